@@ -1,0 +1,1 @@
+"""Read remote tape data as if it were on a local disk."""

@@ -1,0 +1,1 @@
+"""The site agent process: reconciles one site with the desired state."""

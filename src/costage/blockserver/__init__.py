@@ -1,0 +1,1 @@
+"""The block server process: stores and serves the pieces on one disk."""

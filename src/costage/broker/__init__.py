@@ -1,0 +1,1 @@
+"""The broker process: admission, staging, eviction, repair and revocation."""

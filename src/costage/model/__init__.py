@@ -1,0 +1,1 @@
+"""Pure definitions shared by every process: units, errors, records, layouts and tags."""

@@ -1,0 +1,207 @@
+"""The cluster configuration file. In memory, sizes are bytes, rates bytes per second and durations seconds."""
+
+import tomllib
+from collections import Counter
+from collections.abc import Callable
+from pathlib import Path
+from typing import Annotated, Any
+
+import msgspec
+import msgspec.inspect
+
+from costage.model.errors import UsageError
+from costage.model.units import parse_duration, parse_rate, parse_size
+
+CONFIG_VERSION = 1
+
+Size = Annotated[int, msgspec.Meta(ge=0, extra={"unit": "B"})]
+Rate = Annotated[float, msgspec.Meta(gt=0, extra={"unit": "B/s"})]
+Duration = Annotated[float, msgspec.Meta(ge=0, extra={"unit": "s"})]
+Name = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]*$", max_length=64)]
+Address = Annotated[str, msgspec.Meta(pattern=r"^[^\s/]+:\d{1,5}$")]
+"""`host:port`"""
+
+_PARSERS: dict[str, Callable[[str], float]] = {"B": parse_size, "B/s": parse_rate, "s": parse_duration}
+
+
+class Section(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """A table of a TOML file."""
+
+
+class ProcessConfig(Section, frozen=True):
+    name: Name
+    site: Name
+    address: Address
+    data_directory: str
+
+
+class EtcdConfig(ProcessConfig, frozen=True):
+    peer_address: Address
+
+
+class ServerConfig(ProcessConfig, frozen=True):
+    capacity: Size
+    rate: Rate
+
+
+class MoverConfig(ProcessConfig, frozen=True):
+    drive: str
+    spool_capacity: Size = 100 * 10**9
+
+
+class SiteConfig(Section, frozen=True):
+    name: Name
+    slots: Annotated[int, msgspec.Meta(ge=0)] = 0
+    compute_backend: str = "local"
+    compute_options: dict[str, Any] = msgspec.field(default_factory=dict)
+
+
+class LinkConfig(Section, frozen=True):
+    sites: tuple[Name, Name]
+    rate: Rate
+    """The ceiling of each direction."""
+    round_trip: Duration
+
+
+class TapeConfig(Section, frozen=True):
+    backend: str
+    options: dict[str, Any] = msgspec.field(default_factory=dict)
+    drive_rate: Rate = 400e6
+    mount_time: Duration = 80.0
+    seek_time: Duration = 30.0
+
+
+class UserConfig(Section, frozen=True):
+    name: Name
+    site: Name | None = None
+    """The default site of the user's jobs."""
+    account: str | None = None
+    """The operating system account that runs the user's jobs; defaults to `name`."""
+
+
+class ClusterConfig(Section, frozen=True, kw_only=True):
+    version: int
+    security_directory: str
+    sites: tuple[SiteConfig, ...]
+    links: tuple[LinkConfig, ...] = ()
+    etcd: tuple[EtcdConfig, ...]
+    brokers: tuple[ProcessConfig, ...]
+    agents: tuple[ProcessConfig, ...]
+    servers: tuple[ServerConfig, ...]
+    movers: tuple[MoverConfig, ...] = ()
+    gateways: tuple[ProcessConfig, ...] = ()
+    tape: TapeConfig
+    users: tuple[UserConfig, ...] = ()
+    recall_window: Duration = 86400.0
+    server_lost_timeout: Duration = 600.0
+    upload_timeout: Duration = 3600.0
+    """An upload that is neither renewed nor committed for this long is aborted."""
+    grace_period: Duration = 10.0
+    """The time from SIGTERM to SIGKILL."""
+    headroom: Annotated[float, msgspec.Meta(ge=0, lt=1)] = 0.1
+    """The fraction of server and link bandwidth that admission leaves unbooked."""
+    output_fraction: Annotated[float, msgspec.Meta(gt=0, le=1)] = 0.5
+    """The largest fraction of a site's capacity that outputs may use."""
+    best_effort_fraction: Annotated[float, msgspec.Meta(gt=0, le=1)] = 0.5
+    """The largest fraction of a site's capacity that best-effort recalls may retain."""
+
+    def list_processes(self) -> list[ProcessConfig]:
+        return [*self.etcd, *self.brokers, *self.agents, *self.servers, *self.movers, *self.gateways]
+
+    def get_site(self, name: str) -> SiteConfig:
+        for site in self.sites:
+            if site.name == name:
+                return site
+        raise UsageError(f"unknown site {name!r}: the sites are {', '.join(site.name for site in self.sites)}")
+
+    def get_link(self, first_site: str, second_site: str) -> LinkConfig | None:
+        return next((link for link in self.links if set(link.sites) == {first_site, second_site}), None)
+
+    def get_user(self, name: str) -> UserConfig:
+        return next((user for user in self.users if user.name == name), UserConfig(name))
+
+
+def split_address(address: str) -> tuple[str, int]:
+    host, _, port = address.rpartition(":")
+    return host.strip("[]"), int(port)
+
+
+def _map_quantities(value: Any, schema: msgspec.inspect.Type, convert: Callable[[Any, str], Any], key: str) -> Any:
+    """Apply `convert(value, unit)` to each value that `schema` declares as a Size, Rate or Duration."""
+    match schema:
+        case msgspec.inspect.Metadata(extra={"unit": unit}):
+            try:
+                return convert(value, unit)
+            except UsageError as error:
+                raise UsageError(f"{error} - at `{key}`") from None
+        case msgspec.inspect.UnionType(types=(required_type, msgspec.inspect.NoneType())):
+            return _map_quantities(value, required_type, convert, key)
+        case msgspec.inspect.StructType(fields=fields) if isinstance(value, dict):
+            return value | {
+                field.name: _map_quantities(value[field.name], field.type, convert, f"{key}.{field.name}")
+                for field in fields
+                if field.name in value
+            }
+        case msgspec.inspect.CollectionType(item_type=item_type) if isinstance(value, list | tuple):
+            return [_map_quantities(item, item_type, convert, f"{key}[{index}]") for index, item in enumerate(value)]
+    return value
+
+
+def read_toml(path: Path, section_type: type[Section]) -> Any:
+    """Read a TOML file, in which every size, rate and duration has a unit, as a `section_type`."""
+    schema = msgspec.inspect.type_info(section_type)
+    try:
+        document = tomllib.loads(path.read_text(encoding="utf-8-sig"))
+        document = _map_quantities(document, schema, lambda text, unit: _PARSERS[unit](text), "$")
+        return msgspec.convert(document, section_type)
+    except (OSError, ValueError, msgspec.ValidationError) as error:
+        raise UsageError(f"{path}: {error}") from None
+
+
+def format_toml(section: Section) -> str:
+    """Return the text that `read_toml` reads back as `section`."""
+    document = _map_quantities(
+        msgspec.to_builtins(section),
+        msgspec.inspect.type_info(type(section)),
+        lambda number, unit: f"{number:.6f}".rstrip("0").rstrip(".") + unit,
+        "$",
+    )
+    return msgspec.toml.encode(document).decode()
+
+
+def validate_config(config: ClusterConfig) -> None:
+    if config.version != CONFIG_VERSION:
+        raise UsageError(f"unsupported configuration version {config.version}: expected {CONFIG_VERSION}")
+    processes = config.list_processes()
+    for kind, values in {
+        "site name": [site.name for site in config.sites],
+        "process name": [process.name for process in processes],
+        "address": [process.address for process in processes] + [member.peer_address for member in config.etcd],
+        "agent site": [agent.site for agent in config.agents],
+        "link": [" - ".join(sorted(link.sites)) for link in config.links],
+    }.items():
+        for value, count in Counter(values).items():
+            if count > 1:
+                raise UsageError(f"{kind} {value!r} appears {count} times: it must be unique")
+    for name in [process.site for process in processes] + [name for link in config.links for name in link.sites]:
+        config.get_site(name)
+    for kind, members, minimum in (
+        ("etcd members", config.etcd, 3),
+        ("block servers", config.servers, 2),
+        ("brokers", config.brokers, 2),
+    ):
+        site_count = len({member.site for member in members})
+        if site_count < minimum:
+            raise UsageError(f"surviving a site loss takes {kind} at {minimum} sites or more, found {site_count}")
+    managed_sites = {server.site for server in config.servers} | {site.name for site in config.sites if site.slots}
+    for name in sorted(managed_sites - {agent.site for agent in config.agents}):
+        raise UsageError(f"site {name!r} has block servers or slots but no agent")
+
+
+def load_config(path: Path) -> ClusterConfig:
+    config: ClusterConfig = read_toml(path, ClusterConfig)
+    try:
+        validate_config(config)
+    except UsageError as error:
+        raise UsageError(f"{path}: {error}") from None
+    return config

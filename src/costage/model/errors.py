@@ -1,0 +1,89 @@
+"""The errors that users see. Each takes one message, so it survives pickling and the control API unchanged."""
+
+import errno
+from typing import ClassVar
+
+
+class CostageError(Exception):
+    """Base class of every costage error."""
+
+
+class _CostageOSError(CostageError, OSError):
+    error_number: ClassVar[int]
+
+    def __init__(self, message: str) -> None:
+        super().__init__(message)
+        self.errno = self.error_number
+
+
+class UsageError(CostageError, ValueError):
+    """An argument, input file or configuration value is invalid."""
+
+
+class PathNotFoundError(_CostageOSError, FileNotFoundError):
+    """The path is neither in the catalog nor a saved output."""
+
+    error_number = errno.ENOENT
+
+
+class PathExistsError(_CostageOSError, FileExistsError):
+    """The output name is already in use."""
+
+    error_number = errno.EEXIST
+
+
+class PathIsDirectoryError(_CostageOSError, IsADirectoryError):
+    """The operation needs a file, but the path is a directory."""
+
+    error_number = errno.EISDIR
+
+
+# The errors below are not OSErrors, because analysis frameworks skip a file after one and report a wrong result.
+
+
+class AuthenticationError(CostageError):
+    """The token or capability is missing, invalid or expired."""
+
+
+class AccessDeniedError(CostageError):
+    """The caller is authenticated, but may not perform the operation."""
+
+
+class JobNotFoundError(CostageError):
+    """No job has the given id or name."""
+
+
+class JobRefusedError(CostageError):
+    """The job can never fit."""
+
+
+class ConflictError(CostageError):
+    """The request contradicts a committed one; a retry cannot succeed."""
+
+
+class QuotaExceededError(CostageError):
+    """The request exceeds a quota or a limit of size or rate."""
+
+
+class IntegrityError(CostageError):
+    """No copy of the data matches its checksum."""
+
+
+class ReservationRevokedError(CostageError):
+    """The job's reservation can no longer be honored."""
+
+
+class CostageTimeoutError(CostageError):
+    """The caller's timeout expired."""
+
+
+class UnavailableError(CostageError):
+    """A peer is unreachable or cannot answer now; the request may be retried."""
+
+
+class NotLeaderError(UnavailableError):
+    """The broker that received the request is a standby."""
+
+
+class ProtocolError(CostageError):
+    """A message is malformed, oversized or of an unsupported version."""

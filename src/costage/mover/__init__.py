@@ -1,0 +1,1 @@
+"""The mover process: recalls files with one tape drive."""

@@ -1,0 +1,1 @@
+"""Durable control state: the etcd log and the catalog."""

@@ -1,0 +1,1 @@
+"""A whole cluster on one machine, with shaped links and injectable faults."""
