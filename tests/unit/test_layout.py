@@ -1,0 +1,73 @@
+import random
+from collections import Counter
+
+import msgspec
+import pytest
+from hypothesis import given, strategies
+
+from costage.model.layout import BLOCK_SIZE, Layout, build_layout, count_blocks, get_stored_size, replace_server
+
+
+def make_capacities(server_count, spread=4):
+    generator = random.Random(server_count)
+    return {f"server{index}": int(generator.uniform(1, spread) * 10**9) for index in range(server_count)}
+
+
+LAYOUTS = [build_layout(1, "east", make_capacities(count), parity=p) for count in (1, 2, 4, 13) for p in (True, False)]
+
+
+@given(strategies.sampled_from(LAYOUTS), strategies.integers(0, 2**64), strategies.integers(0, 1500 * BLOCK_SIZE))
+def test_prefix_sums_match_enumerated_blocks(layout, content_id, size):
+    pieces = layout.map_blocks(content_id, size)
+    data_blocks = sorted(number for numbers in pieces.values() for number in numbers if number >= 0)
+    assert data_blocks == list(range(count_blocks(size)))
+    assert layout.count_piece_blocks(content_id, size) == {server: len(numbers) for server, numbers in pieces.items()}
+    assert layout.compute_stored_bytes(content_id, size) == {
+        server: sum(get_stored_size(layout.get_block_length(size, number)) for number in numbers)
+        for server, numbers in pieces.items()
+    }
+
+
+@pytest.mark.parametrize("server_count", [1, 2, 3, 4, 9, 17, 40])
+@pytest.mark.parametrize("spread", [1, 4, 10])
+def test_one_dataset_can_fill_90_percent_of_unequal_servers(server_count, spread):
+    capacities = make_capacities(server_count, spread)
+    layout = build_layout(7, "east", capacities, parity=False)
+    generator = random.Random(1)
+    used_bytes, total_size = Counter(), 0
+    while total_size < 0.9 * sum(capacities.values()):
+        size = int(generator.lognormvariate(16, 1))
+        used_bytes.update(layout.compute_stored_bytes(generator.getrandbits(64), size))
+        total_size += size
+    assert all(used_bytes[server] <= capacity for server, capacity in capacities.items())
+
+
+@pytest.mark.parametrize(("server_count", "shape"), [(1, (1, 0)), (2, (1, 1)), (4, (3, 1)), (9, (8, 1)), (40, (8, 1))])
+def test_equal_servers_share_reads_equally(server_count, shape):
+    layout = build_layout(1, "east", make_capacities(server_count, spread=1))
+    assert (layout.data_count, layout.parity_count) == shape
+    assert all(len(set(row)) == sum(shape) for row in layout.rows)
+    assert max(layout.read_shares.values()) <= 1.04 / server_count
+    assert msgspec.msgpack.decode(msgspec.msgpack.encode(layout), type=Layout) == layout
+
+
+def test_replacement_spreads_over_survivors_and_moves_no_other_cell():
+    capacities = make_capacities(40, spread=1)
+    layout = build_layout(1, "east", capacities)
+    assert "server0" in layout.servers
+    repaired = replace_server(layout, "server0", capacities)
+    cells = zip(sum(layout.rows, ()), sum(repaired.rows, ()), strict=True)
+    moves = [(old, new) for old, new in cells if old != new]
+    assert {old for old, _ in moves} == {"server0"}
+    assert len({new for _, new in moves}) == 39
+    assert "server0" not in repaired.servers
+    assert all(len(set(row)) == 9 for row in repaired.rows)
+
+
+def test_row_without_candidate_stays_degraded():
+    capacities = make_capacities(4, spread=1)
+    layout = build_layout(1, "east", capacities)
+    assert replace_server(layout, "server0", capacities) == layout
+    assert layout.is_readable(5, 10 * BLOCK_SIZE, {"server0"})
+    assert not layout.is_readable(5, 10 * BLOCK_SIZE, {"server0", "server1"})
+    assert layout.is_readable(5, 1, set(layout.get_row(5, 0)[1:]))
