@@ -1,0 +1,131 @@
+"""Job records of the control state."""
+
+import enum
+
+import msgspec
+
+from costage.model.records import Record
+
+ANY_SITE = "any"
+
+
+class JobKind(enum.StrEnum):
+    COMPUTE = "compute"
+    STAGE = "stage"
+    """Cache space only; completes when the dataset is sealed."""
+    RESERVE = "reserve"
+    """Cache space and bandwidth for workers that already run."""
+
+
+class JobState(enum.StrEnum):
+    QUEUED = "queued"
+    ADMITTED = "admitted"
+    RUNNING = "running"
+    COMPLETED = "completed"
+    FAILED = "failed"
+    REFUSED = "refused"
+    REVOKED = "revoked"
+    CANCELLED = "cancelled"
+
+    @property
+    def is_final(self) -> bool:
+        return self not in (JobState.QUEUED, JobState.ADMITTED, JobState.RUNNING)
+
+
+class RevokePolicy(enum.StrEnum):
+    STOP = "stop"
+    REQUEUE = "requeue"
+    CONTINUE = "continue"
+
+
+class JobSpec(msgspec.Struct, frozen=True, omit_defaults=True):
+    """What the user asked for. The broker chooses each value that is None; `Job` has the results."""
+
+    dataset: tuple[str, ...]
+    """Directories, files, globs or dataset names."""
+    command: tuple[str, ...] = ()
+    kind: JobKind = JobKind.COMPUTE
+    site: str | None = None
+    worker_count: int | None = None
+    rate: float | None = None
+    time_limit: float | None = None
+    output_size: int | None = None
+    output_globs: tuple[str, ...] = ()
+    name: str | None = None
+    label: str | None = None
+    process_count: int | None = None
+    cpu_count: int | None = None
+    memory_size: int | None = None
+    on_revoke: RevokePolicy = RevokePolicy.STOP
+    working_directory: str = "/"
+    environment: dict[str, str] = msgspec.field(default_factory=dict)
+
+
+class Job(Record, frozen=True):
+    """The immutable part of a job, committed once."""
+
+    job_id: int
+    user: str
+    submission_id: str
+    spec: JobSpec
+    site: str
+    """A site's name, or `ANY_SITE`."""
+    worker_count: int
+    rate: float
+    """The requested rate of each worker."""
+    time_limit: float
+    file_ids: tuple[int, ...]
+    """In path order."""
+    total_size: int
+    submitted_at: float
+    worker_indexes: tuple[int, ...] | None = None
+    """The shares that a retry runs; None means all."""
+
+
+class JobPlan(Record, frozen=True):
+    """The booking of an admitted or running job. It is removed when the job's resources are released."""
+
+    job_id: int
+    site: str
+    rate: float
+    """The reserved rate of each worker."""
+    admission_order: int
+    estimated_start: float
+    start_deadline: float
+    remote_sources: dict[int, str] = msgspec.field(default_factory=dict)
+    """The source site of each file id that is not read at `site`."""
+    source_rates: dict[str, float] = msgspec.field(default_factory=dict)
+    """The job's total reserved rate from each source site, `site` included."""
+
+
+class NoticeKind(enum.StrEnum):
+    REVOKED = "revoked"
+    RATE_REDUCED = "rate_reduced"
+
+
+class Notice(msgspec.Struct, frozen=True):
+    kind: NoticeKind
+    reason_code: str
+    reason: str
+    rate: float = 0.0
+    """The rate of each worker from now on."""
+
+
+class JobStatus(Record, frozen=True):
+    """The mutable part of a job.
+
+    The commit of RUNNING is the launch: the agent of the plan's site starts each (job_id, attempt) once. It stops the
+    workers when the state or the attempt changes, and the plan remains until it has reported their end.
+    """
+
+    job_id: int
+    state: JobState
+    reason_code: str = ""
+    reason: str = ""
+    attempt: int = 0
+    site: str | None = None
+    priority: int = 0
+    started_at: float | None = None
+    ended_at: float | None = None
+    notices: tuple[Notice, ...] = ()
+    failed_worker_indexes: tuple[int, ...] = ()

@@ -1,0 +1,35 @@
+"""Paths of the cluster's namespace."""
+
+import re
+
+from costage.model.errors import UsageError
+
+OUTPUT_ROOT = "/outputs"
+URL_PREFIX = "costage://"
+MAX_PATH_LENGTH = 4096
+
+# Control characters would split a line of a file list, and surrogates have no UTF-8 encoding.
+_INVALID_CHARACTER = re.compile(r"[\x00-\x1f\x7f\ud800-\udfff]")
+
+
+def normalize_path(path: str) -> str:
+    """Return the canonical spelling of an absolute path or a `costage://` URL."""
+    if len(path) > MAX_PATH_LENGTH:
+        raise UsageError(f"invalid path {path[:40]!r}...: {len(path)} characters exceed the limit of {MAX_PATH_LENGTH}")
+    if not path.startswith(("/", URL_PREFIX)):
+        raise UsageError(f"invalid path {path!r}: expected an absolute path, such as /data/run1")
+    if match := _INVALID_CHARACTER.search(path):
+        raise UsageError(f"invalid path {path!r}: it contains the character {match.group()!r}")
+    components = [component for component in path.removeprefix(URL_PREFIX).split("/") if component not in ("", ".")]
+    if ".." in components:
+        raise UsageError(f"invalid path {path!r}: '..' is not allowed")
+    return "/" + "/".join(components)
+
+
+def is_within(path: str, directory: str) -> bool:
+    """Return whether the normalized `path` is `directory` or lies below it."""
+    return path == directory or path.startswith(directory.rstrip("/") + "/")
+
+
+def is_output_path(path: str) -> bool:
+    return is_within(path, OUTPUT_ROOT)

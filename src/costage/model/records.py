@@ -1,0 +1,209 @@
+"""Storage records of the control state, and the descriptions of a file that readers and writers receive.
+
+Times are Unix seconds on the active broker's clock, sizes are bytes, and rates are bytes per second.
+"""
+
+import enum
+
+import msgspec
+
+from costage.model.layout import Layout
+
+UPLOAD_GENERATION = 0
+"""The generation of the replicas that a client uploads. The broker numbers all others from 1."""
+
+
+class Record(msgspec.Struct, frozen=True, tag=True, omit_defaults=True):
+    """A change in the state log. The class name and the field names are the stored format."""
+
+
+class FileInfo(msgspec.Struct, frozen=True, gc=False):
+    """An immutable file: a catalog entry, or one version of an output."""
+
+    file_id: int
+    path: str
+    size: int
+    content_id: int
+    """A random 63-bit number that seeds the file's tags and names its pieces."""
+    checksum: str
+    """`algorithm:lowercase hex`"""
+    cartridge: str | None = None
+    position: int = 0
+
+
+class CatalogSegment(Record, frozen=True):
+    """An immutable part of the catalog, whose files have consecutive ids."""
+
+    segment_id: str
+    first_file_id: int
+    file_count: int
+
+
+class Dataset(Record, frozen=True):
+    name: str
+    owner: str
+    paths: tuple[str, ...]
+
+
+class ServerState(enum.StrEnum):
+    UP = "up"
+    UNREACHABLE = "unreachable"
+    LOST = "lost"
+
+
+class Server(Record, frozen=True):
+    name: str
+    site: str
+    address: str
+    capacity: int
+    rate: float
+    disk_id: str
+    state: ServerState = ServerState.UP
+    is_draining: bool = False
+
+
+class ReplicaState(enum.IntEnum):
+    FILLING = 1
+    """Space is reserved; a recall, a fill or an upload is writing the pieces."""
+    SEALED = 2
+    """Every block is stored or can be reconstructed from parity."""
+    DAMAGED = 3
+    """Some blocks are lost. The others are still served, but the replica does not count as a copy."""
+    DELETING = 4
+    """The tombstone. The record is removed, and its space credited, when the servers confirm the deletion."""
+
+
+class Replica(Record, frozen=True, gc=False):
+    file_id: int
+    site: str
+    state: ReplicaState
+    generation: int
+    layout_id: int
+    size: int
+    content_id: int
+    is_durable: bool = False
+    """One of the two required copies of an output: never evicted."""
+
+    @property
+    def is_readable(self) -> bool:
+        return self.state in (ReplicaState.SEALED, ReplicaState.DAMAGED)
+
+
+class ReplicaRemoval(Record, frozen=True):
+    file_id: int
+    site: str
+
+
+class RecallCause(enum.StrEnum):
+    """Why a file may be read from tape again within its recall window."""
+
+    READ_FAILED = "read_failed"
+    COPIES_LOST = "copies_lost"
+
+
+class Recall(Record, frozen=True):
+    """An unfinished recall into the file's replica at `site`."""
+
+    file_id: int
+    site: str
+    requested_at: float
+    mover: str | None = None
+    """Committed before the mover hears of the recall, so that no second mover reads the file."""
+    cause: RecallCause | None = None
+    failed_read_count: int = 0
+
+
+class RecallCompletion(Record, frozen=True):
+    """Starts the file's recall window."""
+
+    file_id: int
+    completed_at: float
+
+
+class FileFailure(Record, frozen=True):
+    """The file cannot be recalled, such as after repeated checksum mismatches."""
+
+    file_id: int
+    message: str
+    failed_at: float
+
+
+class UploadState(enum.StrEnum):
+    OPEN = "open"
+    COMMITTED = "committed"
+    ABORTED = "aborted"
+
+
+class Output(Record, frozen=True):
+    """The name of a saved output."""
+
+    path: str
+    file_id: int
+    size: int
+    content_id: int
+    checksum: str
+    owner: str
+    saved_at: float
+    is_complete: bool = True
+    """False for a version that `fsync()` saved before `close()`."""
+    job_id: int | None = None
+
+
+class Upload(Record, frozen=True):
+    content_id: int
+    """A keyed hash of the owner and the client's `upload_id`, so that a client cannot choose it."""
+    file_id: int
+    path: str
+    owner: str
+    size: int
+    state: UploadState
+    updated_at: float
+    job_id: int | None = None
+    output: Output | None = None
+    """The result that a retried commit returns."""
+
+
+class UserPolicy(Record, frozen=True):
+    user: str
+    share: float = 1.0
+    """The user's weight in the fair-share order."""
+    output_quota: int | None = None
+    recall_quota: int | None = None
+    """Bytes per recall window."""
+
+
+class Removal(Record, frozen=True):
+    """Removes the record with `key` from the table of the record class named `record_type`."""
+
+    record_type: str
+    key: int | str
+
+
+class ReplicaLocation(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    site: str
+    generation: int
+    layout_id: int
+
+
+class FileLocation(msgspec.Struct, frozen=True):
+    content_id: int
+    size: int
+    grant: bytes
+    """Permits one user to read or to write this content; empty for services."""
+    replicas: tuple[ReplicaLocation, ...]
+    """In order of preference: a job's planned source comes first."""
+
+
+class ClusterMap(msgspec.Struct, frozen=True):
+    """The layouts that some locations name, and their servers."""
+
+    layouts: dict[int, Layout]
+    servers: dict[str, Server]
+
+
+class Capability(msgspec.Struct, frozen=True):
+    """Authenticates connections to block servers. `secret` is sent only over TLS, from the issuer to the holder."""
+
+    claims: bytes
+    secret: bytes
+    expires_at: float

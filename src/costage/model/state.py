@@ -1,0 +1,140 @@
+"""The replicated control state. Brokers and agents apply the same log of deltas, and so hold equal copies."""
+
+from collections.abc import Callable, Iterable
+from typing import Any
+
+import msgspec
+
+from costage.model.file_table import FileTable
+from costage.model.jobs import Job, JobPlan, JobStatus
+from costage.model.layout import Layout
+from costage.model.records import (
+    CatalogSegment,
+    ClusterMap,
+    Dataset,
+    FileFailure,
+    Output,
+    Recall,
+    RecallCompletion,
+    Removal,
+    Replica,
+    ReplicaRemoval,
+    Server,
+    Upload,
+    UserPolicy,
+)
+
+Change = (
+    CatalogSegment
+    | Dataset
+    | FileFailure
+    | Job
+    | JobPlan
+    | JobStatus
+    | Layout
+    | Output
+    | Recall
+    | RecallCompletion
+    | Removal
+    | Replica
+    | ReplicaRemoval
+    | Server
+    | Upload
+    | UserPolicy
+)
+
+Observer = Callable[[Change | None, Change | None], None]
+"""Receives the old and the new record after each change; None means absent. It must not apply changes."""
+
+
+class Delta(msgspec.Struct, frozen=True):
+    """A batch of changes that commits atomically."""
+
+    sequence: int
+    epoch: int
+    time: float
+    changes: list[Change]
+
+
+class ClusterState:
+    def __init__(self) -> None:
+        self.sequence = 0
+        self.epoch = 0
+        self.time = 0.0
+        self.next_file_id = 0
+        self.next_job_id = 1
+        self.next_layout_id = 1
+        self.next_generation = 1
+        self.files = FileTable()
+        self.segments: dict[str, CatalogSegment] = {}
+        self.datasets: dict[str, Dataset] = {}
+        self.servers: dict[str, Server] = {}
+        self.layouts: dict[int, Layout] = {}
+        self.recalls: dict[int, Recall] = {}
+        self.file_failures: dict[int, FileFailure] = {}
+        self.uploads: dict[int, Upload] = {}
+        self.outputs: dict[str, Output] = {}
+        self.user_policies: dict[str, UserPolicy] = {}
+        self.jobs: dict[int, Job] = {}
+        self.job_statuses: dict[int, JobStatus] = {}
+        self.job_plans: dict[int, JobPlan] = {}
+        self.observers: list[Observer] = []
+        # A table's key is its record's first field.
+        self._tables: dict[str, dict[Any, Any]] = {
+            "CatalogSegment": self.segments,
+            "Dataset": self.datasets,
+            "Server": self.servers,
+            "Layout": self.layouts,
+            "Recall": self.recalls,
+            "FileFailure": self.file_failures,
+            "Upload": self.uploads,
+            "Output": self.outputs,
+            "UserPolicy": self.user_policies,
+            "Job": self.jobs,
+            "JobStatus": self.job_statuses,
+            "JobPlan": self.job_plans,
+        }
+
+    def apply_delta(self, delta: Delta) -> None:
+        self.sequence, self.epoch, self.time = delta.sequence, delta.epoch, delta.time
+        for change in delta.changes:
+            self.apply(change)
+
+    def apply(self, change: Change) -> None:
+        old: Change | None = None
+        new: Change | None = change
+        match change:
+            case Replica():
+                old = self.files.get_replica(change.file_id, change.site)
+                self.files.put_replica(change)
+                self.next_generation = max(self.next_generation, change.generation + 1)
+            case ReplicaRemoval():
+                old, new = self.files.get_replica(change.file_id, change.site), None
+                self.files.remove_replica(change.file_id, change.site)
+            case RecallCompletion():
+                self.files.set_recall_time(change.file_id, change.completed_at)
+            case Removal():
+                old, new = self._tables[change.record_type].pop(change.key), None
+            case _:
+                table, key = self._tables[type(change).__name__], getattr(change, change.__struct_fields__[0])
+                old = table.get(key)
+                table[key] = change
+                self._advance_counters(change)
+        for observer in self.observers:
+            observer(old, new)
+
+    def _advance_counters(self, change: Change) -> None:
+        match change:
+            case Job():
+                self.next_job_id = max(self.next_job_id, change.job_id + 1)
+            case Layout():
+                self.next_layout_id = max(self.next_layout_id, change.layout_id + 1)
+            case CatalogSegment():
+                self.next_file_id = max(self.next_file_id, change.first_file_id + change.file_count)
+            case Upload() | Output():
+                self.next_file_id = max(self.next_file_id, change.file_id + 1)
+
+    def build_cluster_map(self, layout_ids: Iterable[int]) -> ClusterMap:
+        layouts = {layout_id: self.layouts[layout_id] for layout_id in layout_ids}
+        sites = {layout.site for layout in layouts.values()}
+        return ClusterMap(layouts, {name: server for name, server in self.servers.items() if server.site in sites})

@@ -1,0 +1,107 @@
+"""Requests about jobs."""
+
+import msgspec
+
+from costage.model.jobs import JobKind, JobSpec, JobState, Notice
+from costage.protocol.rpc_base import BrokerRequest, Request
+
+
+class JobView(msgspec.Struct, frozen=True, kw_only=True):
+    """A job as users see it, and the output of `status --json`."""
+
+    id: int
+    """0 for a dry run."""
+    name: str | None
+    label: str | None
+    user: str
+    kind: JobKind
+    state: JobState
+    reason_code: str
+    reason: str
+    dataset: str
+    """A one-line summary."""
+    command: tuple[str, ...]
+    site: str
+    worker_count: int
+    rate: float
+    time_limit: float
+    file_count: int
+    total_size: int
+    staged_size: int
+    submitted_at: float
+    estimated_start: float | None = None
+    start_deadline: float | None = None
+    started_at: float | None = None
+    ended_at: float | None = None
+    attempt: int = 0
+    source_sizes: dict[str, int] = msgspec.field(default_factory=dict)
+    """The plan: bytes read from each site."""
+    recall_size: int = 0
+    notices: tuple[Notice, ...] = ()
+    failed_worker_indexes: tuple[int, ...] = ()
+
+
+class SubmitJob(BrokerRequest[JobView], frozen=True):
+    """Raises JobRefusedError, and changes nothing, if the job can never fit."""
+
+    spec: JobSpec
+    submission_id: str
+    """Random; a retry with the same value creates no second job."""
+    client_site: str | None
+    """The default for a user without a configured site."""
+    is_dry_run: bool = False
+
+
+class GetJob(BrokerRequest[JobView], frozen=True):
+    job: str
+    """An id, or a name of one of the caller's jobs."""
+    wait_seconds: float = 0.0
+    known_state: JobState | None = None
+    """Delay the reply for up to `wait_seconds` while the job is in this state."""
+
+
+class ListJobs(BrokerRequest[list[JobView]], frozen=True):
+    user: str | None = None
+    label: str | None = None
+    states: tuple[JobState, ...] = ()
+    include_finished: bool = False
+    limit: int = 1000
+
+
+class CancelJob(BrokerRequest[JobView], frozen=True):
+    job: str
+
+
+class ReleaseReservation(BrokerRequest[JobView], frozen=True):
+    """Complete a job of the kind RESERVE."""
+
+    job: str
+
+
+class RetryJob(BrokerRequest[JobView], frozen=True):
+    job: str
+    submission_id: str
+
+
+class LogChunk(msgspec.Struct, frozen=True):
+    log_name: str
+    process_index: int
+    stream: str
+    """`stdout` or `stderr`"""
+    data: bytes
+    end_offset: int
+
+
+class Logs(msgspec.Struct, frozen=True):
+    chunks: list[LogChunk]
+    is_finished: bool
+    """The workers have exited, and no data follows these chunks."""
+
+
+class ReadLogs(Request[Logs], frozen=True):
+    """Sent to the agent of the job's site."""
+
+    job_id: int
+    offsets: dict[str, int]
+    """The latest `end_offset` of each `log_name`."""
+    wait_seconds: float = 0.0

@@ -1,0 +1,106 @@
+"""Reports from agents and movers to the active broker.
+
+Each fact is idempotent, and its sender repeats it until a reply or the replicated state shows that it is committed.
+"""
+
+import msgspec
+
+from costage.model.jobs import JobState, Notice
+from costage.model.records import ClusterMap, FileInfo, RecallCause, ReplicaLocation
+from costage.protocol.rpc_base import BrokerRequest
+
+REPORT_INTERVAL = 0.5
+"""The longest time between two reports of a healthy sender."""
+
+
+class ServerHeartbeat(msgspec.Struct, frozen=True):
+    """A block server that answers the agent's status requests."""
+
+    name: str
+    address: str
+    capacity: int
+    rate: float
+    disk_id: str
+    observed_rate: float | None = None
+    """The rate that the server achieved while it had a backlog; None if it keeps up."""
+    is_reconciled: bool = True
+    """False until the agent has compared the server's inventory with the state."""
+    piece_count: int = 0
+    write_error: str = ""
+    """Why the server cannot store pieces, such as ENOSPC."""
+
+
+class ReplicaKey(msgspec.Struct, frozen=True, array_like=True, order=True, gc=False):
+    """A replica at the reporting site."""
+
+    file_id: int
+    generation: int
+
+
+class JobReport(msgspec.Struct, frozen=True):
+    job_id: int
+    attempt: int
+    state: JobState
+    """RUNNING, or the final state once every worker has exited and the outputs are saved."""
+    reason_code: str = ""
+    reason: str = ""
+    notices: tuple[Notice, ...] = ()
+    failed_worker_indexes: tuple[int, ...] = ()
+
+
+class AgentReply(msgspec.Struct, frozen=True):
+    epoch: int
+    probe_servers: list[str]
+    """Servers of other sites to probe directly, because their own agent does not report them."""
+
+
+class AgentReport(BrokerRequest[AgentReply], frozen=True):
+    site: str
+    sequence: int
+    """The latest delta that the agent has applied."""
+    servers: tuple[ServerHeartbeat, ...] = ()
+    probe_results: dict[str, bool] = msgspec.field(default_factory=dict)
+    """Whether the latest direct probe of each of `probe_servers` succeeded."""
+    sealed: tuple[ReplicaKey, ...] = ()
+    damaged: tuple[ReplicaKey, ...] = ()
+    """Sealed replicas with more blocks known to be lost, not merely unreachable, than parity can reconstruct."""
+    deleted: tuple[ReplicaKey, ...] = ()
+    jobs: tuple[JobReport, ...] = ()
+    link_rates: dict[str, float] = msgspec.field(default_factory=dict)
+    """The rate achieved towards each other site while that link had a backlog."""
+    pending_repair_count: int = 0
+    """Sealed replicas that, as of `sequence`, lack a block that their layout assigns to a server."""
+
+
+class RecallOrder(msgspec.Struct, frozen=True):
+    file: FileInfo
+    destination: ReplicaLocation
+    requested_at: float
+    cause: RecallCause | None = None
+
+
+class RecallResult(msgspec.Struct, frozen=True):
+    file_id: int
+    destination: ReplicaLocation
+    error: str = ""
+    """Empty when `destination` is sealed and fsynced; otherwise why the file failed for good."""
+
+
+class MoverOrders(msgspec.Struct, frozen=True):
+    epoch: int
+    orders: list[RecallOrder]
+    """All of the mover's unfinished recalls, the most urgent cartridge first."""
+    cluster_map: ClusterMap
+
+
+class MoverReport(BrokerRequest[MoverOrders], frozen=True):
+    mover: str
+    mounted_cartridge: str | None = None
+    drive_error: str = ""
+    spooled_file_ids: tuple[int, ...] = ()
+    """Files with bytes in the spool. Another mover would read those bytes from tape again."""
+    returned_file_ids: tuple[int, ...] = ()
+    """Orders that the mover will not read, because its drive failed."""
+    results: tuple[RecallResult, ...] = ()
+    wait_seconds: float = 0.0
+    """Delay the reply for up to this long while there are no orders."""

@@ -1,0 +1,141 @@
+"""Requests about files and outputs. An agent answers each `Request`, and forwards each `BrokerRequest`."""
+
+import msgspec
+
+from costage.model.records import Capability, ClusterMap, FileLocation, Output, ReplicaLocation
+from costage.protocol.rpc_base import BrokerRequest, Request
+
+MAX_LOCATE_PATH_COUNT = 4096
+MAX_LISTING_ENTRY_COUNT = 10_000
+
+
+class Entry(msgspec.Struct, frozen=True):
+    path: str
+    is_directory: bool = False
+    size: int = 0
+    checksum: str | None = None
+    sites: tuple[str, ...] = ()
+    """The sites that have a sealed replica."""
+    is_on_tape: bool = False
+    is_complete: bool = True
+    owner: str | None = None
+    saved_at: float | None = None
+
+
+class StatPath(Request[Entry], frozen=True):
+    path: str
+
+
+class Listing(msgspec.Struct, frozen=True):
+    entries: list[Entry]
+    has_more: bool
+
+
+class ListDirectory(Request[Listing], frozen=True):
+    path: str
+    is_recursive: bool = False
+    """List all files below `path`, and no directories."""
+    start_after: str = ""
+    limit: int = MAX_LISTING_ENTRY_COUNT
+
+
+class LocatedFile(msgspec.Struct, frozen=True):
+    path: str
+    checksum: str
+    location: FileLocation
+    """Has no replica while the file is cold."""
+    wait_reason: str = ""
+    estimated_wait: float | None = None
+    failure: str = ""
+    """Why the file cannot be recalled; the client raises it as an IntegrityError."""
+
+
+class Locations(msgspec.Struct, frozen=True):
+    files: list[LocatedFile]
+    cluster_map: ClusterMap
+    capability: Capability
+    """Of the reserved class for the token of a running job; otherwise best effort."""
+
+
+class LocateFiles(Request[Locations], frozen=True):
+    paths: list[str]
+    site: str | None
+    """The reader's site."""
+    should_stage: bool = False
+    """Request a best-effort recall of each file without a sealed replica. Readers repeat it while they wait."""
+    wait_seconds: float = 0.0
+    """Delay the reply for up to this long, until every file has a sealed replica or a failure."""
+
+
+class ReportCorruption(Request[None], frozen=True):
+    """Sent to the agent of the server's site, which has the server verify the piece before it believes the report."""
+
+    server: str
+    content_id: int
+    generation: int
+
+
+class UploadSpec(msgspec.Struct, frozen=True):
+    upload_id: str
+    """Random, and chosen by the client, so that every request about the upload can be retried."""
+    path: str
+    size: int
+    overwrite: bool
+    site: str | None
+    """The writer's site."""
+
+
+class UploadReservation(msgspec.Struct, frozen=True):
+    content_id: int
+    replicas: tuple[ReplicaLocation, ...]
+    cluster_map: ClusterMap
+
+
+class ReserveUpload(BrokerRequest[UploadReservation], frozen=True):
+    """Open or renew an upload, with space at two sites. A committed upload has no replicas left to write."""
+
+    spec: UploadSpec
+    excluded_sites: tuple[str, ...] = ()
+
+
+class UploadTicket(msgspec.Struct, frozen=True):
+    location: FileLocation
+    cluster_map: ClusterMap
+    capability: Capability
+
+
+class OpenUpload(Request[UploadTicket], frozen=True):
+    """`ReserveUpload`, plus the credentials to write the replicas."""
+
+    reservation: ReserveUpload
+
+
+class CommitUpload(BrokerRequest[Output], frozen=True):
+    spec: UploadSpec
+    checksum: str
+    is_complete: bool
+    replicas: tuple[ReplicaLocation, ...]
+    """The replicas that are sealed and fsynced."""
+
+
+class AbortUpload(BrokerRequest[None], frozen=True):
+    upload_id: str
+
+
+class RemoveOutput(BrokerRequest[None], frozen=True):
+    path: str
+    request_id: str
+    """Random; a retry with the same value has no further effect."""
+
+
+class RenameOutput(BrokerRequest[None], frozen=True):
+    path: str
+    new_path: str
+    overwrite: bool
+    request_id: str
+
+
+class RegisterDataset(BrokerRequest[None], frozen=True):
+    name: str
+    paths: tuple[str, ...]
+    """Directories, files or globs; none removes the name."""

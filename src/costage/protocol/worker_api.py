@@ -1,0 +1,41 @@
+"""Requests from a job's workers, which carry the job's token. Any agent answers them."""
+
+import msgspec
+
+from costage.model.jobs import Notice, RevokePolicy
+from costage.protocol.rpc_base import Request
+
+
+class Reservation(msgspec.Struct, frozen=True):
+    version: int
+    """Changes with the notices, the plan, and the layouts or servers of the plan: the client then locates again."""
+    rate: float
+    worker_count: int
+    round_trip: float
+    """The largest round trip to a planned source."""
+    on_revoke: RevokePolicy
+    notices: tuple[Notice, ...]
+
+
+class WatchReservation(Request[Reservation], frozen=True):
+    known_version: int = -1
+    wait_seconds: float = 0.0
+
+
+class ReportNotice(Request[None], frozen=True):
+    """A worker measured its own starvation or a lasting shortfall. The agent fsyncs the notice before it replies."""
+
+    notice: Notice
+
+
+class ReportReadFailure(Request[None], frozen=True):
+    """A read raised an error, so the job fails whatever its exit status."""
+
+    worker_index: int | None
+    message: str
+
+
+class IssueJobToken(Request[str], frozen=True):
+    """Sent with the owner's token, for a running job of the kind RESERVE."""
+
+    job_id: int
