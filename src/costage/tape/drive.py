@@ -1,0 +1,70 @@
+"""The interface between a mover and a tape system."""
+
+import pkgutil
+from abc import ABC, abstractmethod
+from collections.abc import Callable
+
+import msgspec
+
+from costage.model.config import TapeConfig
+from costage.model.errors import CostageError, UsageError
+
+_BUILT_IN_BACKENDS = {"command": "costage.tape.command:CommandDrive"}
+
+
+class TapeFile(msgspec.Struct, frozen=True):
+    path: str
+    size: int
+    checksum: str
+    cartridge: str
+    """Empty if the tape system does not disclose it."""
+    position: int
+    """The file's sequence number on the cartridge."""
+
+
+class DriveFailedError(CostageError):
+    """The drive is out of service; the file is not at fault."""
+
+
+class CartridgeBusyError(CostageError):
+    """Another drive is using the cartridge."""
+
+
+class TapeReadError(CostageError):
+    """The drive works, but could not read the file."""
+
+
+class TapeDrive(ABC):
+    """One drive. Methods block, are never called concurrently, and may raise `DriveFailedError`.
+
+    The defaults suit a tape system that mounts cartridges by itself.
+    """
+
+    def __init__(self, config: TapeConfig, name: str) -> None:
+        self.config = config
+        self.name = name
+
+    def check_health(self) -> None:  # noqa: B027
+        """Raise `DriveFailedError` if the drive is out of service."""
+
+    def mount_cartridge(self, cartridge: str) -> None:  # noqa: B027
+        """Load `cartridge` unless it is loaded, and hold it exclusively, or raise `CartridgeBusyError`."""
+
+    def release_cartridge(self) -> None:  # noqa: B027
+        """Allow another drive to take the loaded cartridge."""
+
+    @abstractmethod
+    def read_file(self, file: TapeFile, offset: int, write: Callable[[bytes], None]) -> None:
+        """Pass the bytes of `file` from `offset` to its end to `write`, in order, or raise `TapeReadError`."""
+
+
+def open_drive(config: TapeConfig, name: str) -> TapeDrive:
+    """Instantiate `config.backend`: a built-in name or `module:Class`."""
+    try:
+        drive_type: type[TapeDrive] = pkgutil.resolve_name(_BUILT_IN_BACKENDS.get(config.backend, config.backend))
+    except (ImportError, AttributeError, ValueError) as error:
+        raise UsageError(
+            f"invalid tape backend {config.backend!r} ({error}): "
+            f"expected {', '.join(_BUILT_IN_BACKENDS)} or module:Class"
+        ) from None
+    return drive_type(config, name)

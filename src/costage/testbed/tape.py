@@ -1,0 +1,161 @@
+"""The simulated tape library: files, faults and the log. Its state is one directory, shared by all drives."""
+
+import json
+import pkgutil
+import shutil
+import sqlite3
+import time
+import uuid
+from collections.abc import Iterable, Iterator
+from contextlib import closing, contextmanager
+from pathlib import Path
+from typing import Any, Literal
+from urllib.parse import quote
+
+import msgspec
+
+from costage.model.checksums import Hasher
+from costage.model.config import TapeConfig
+from costage.model.errors import UsageError
+from costage.tape.drive import TapeFile, TapeReadError
+from costage.testbed.tape_content import CONTENT_FUNCTION
+
+CHUNK_SIZE = 2**20
+"""The unit of transfer from a drive, and of the log's read events."""
+
+DriveFault = Literal["failed", "stalled"]
+
+_SCHEMA = """
+CREATE TABLE IF NOT EXISTS files (
+    path TEXT PRIMARY KEY, size INTEGER, checksum TEXT, cartridge TEXT, position INTEGER,
+    function TEXT, stored_name TEXT, corrupt_read_count REAL DEFAULT 0, UNIQUE (cartridge, position));
+"""
+
+
+class ArchiveFile(msgspec.Struct, frozen=True):
+    """A file to write to tape."""
+
+    path: str
+    size: int = 0
+    """Ignored if `content` is a local file."""
+    cartridge: str = "T00000"
+    position: int | None = None
+    """The sequence number on the cartridge; by default the next one."""
+    content: str | Path = CONTENT_FUNCTION
+    """A local file to copy (a `Path`), or the `module:function` of (path, offset, length) that returns the bytes."""
+    checksum: str | None = None
+    """By default the adler32 of the content, which takes one pass over it."""
+
+
+class TapeLibrary:
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.log_path = directory / "tape.jsonl"
+        for name in ("files", "cartridges", "drives", "faults"):
+            (directory / name).mkdir(parents=True, exist_ok=True)
+        self.log_path.touch()
+        with self._connect() as database:
+            database.executescript(_SCHEMA)
+
+    @contextmanager
+    def _connect(self) -> Iterator[sqlite3.Connection]:
+        with closing(sqlite3.connect(self.directory / "library.sqlite", timeout=60)) as database, database:
+            yield database
+
+    def get_state_path(self, kind: str, name: str) -> Path:
+        return self.directory / kind / f"{quote(name, safe='')}.state"
+
+    def make_config(self, drive_rate: float, mount_time: float, seek_time: float) -> TapeConfig:
+        options = {"directory": str(self.directory)}
+        return TapeConfig("costage.testbed.tape_drive:SimulatedDrive", options, drive_rate, mount_time, seek_time)
+
+    def add_files(self, files: Iterable[ArchiveFile]) -> list[TapeFile]:
+        """Write all of `files` or none, and return their catalog entries."""
+        stored_files = [self._store_content(file) for file in files]
+        entries = []
+        with self._connect() as database:
+            database.execute("BEGIN IMMEDIATE")
+            for file, size, checksum, function, stored_name in stored_files:
+                position = file.position
+                if position is None:
+                    query = "SELECT coalesce(max(position) + 1, 0) FROM files WHERE cartridge = ?"
+                    position = int(database.execute(query, (file.cartridge,)).fetchone()[0])
+                entries.append(TapeFile(file.path, size, checksum, file.cartridge, position))
+                row = (*msgspec.structs.astuple(entries[-1]), function, stored_name)
+                try:
+                    database.execute("INSERT INTO files VALUES (?, ?, ?, ?, ?, ?, ?, 0)", row)
+                except sqlite3.IntegrityError:
+                    raise UsageError(
+                        f"{file.path} is already on tape, or position {position} of {file.cartridge} is in use"
+                    ) from None
+        return entries
+
+    def _store_content(self, file: ArchiveFile) -> tuple[ArchiveFile, int, str, str, str]:
+        if isinstance(file.content, Path):
+            function, stored_name = "", uuid.uuid4().hex
+            size = shutil.copyfile(file.content, self.directory / "files" / stored_name).stat().st_size
+        else:
+            function, stored_name, size = file.content, "", file.size
+        checksum = file.checksum
+        if checksum is None:
+            hasher = Hasher()
+            for chunk in self._iterate_content(file.path, size, function, stored_name, 0):
+                hasher.update(chunk)
+            checksum = hasher.get_checksum()
+        return file, size, checksum, function, stored_name
+
+    def _iterate_content(self, path: str, size: int, function: str, stored_name: str, offset: int) -> Iterator[bytes]:
+        if function:
+            generate = pkgutil.resolve_name(function)
+            for start in range(offset, size, CHUNK_SIZE):
+                yield generate(path, start, min(CHUNK_SIZE, size - start))
+        else:
+            with (self.directory / "files" / stored_name).open("rb") as source:
+                source.seek(offset)
+                yield from iter(lambda: source.read(CHUNK_SIZE), b"")
+
+    def list_files(self) -> list[TapeFile]:
+        with self._connect() as database:
+            query = "SELECT path, size, checksum, cartridge, position FROM files ORDER BY rowid"
+            return [TapeFile(*row) for row in database.execute(query)]
+
+    def iterate_chunks(self, cartridge: str, path: str, offset: int) -> Iterator[bytes]:
+        """Yield what a drive reads from `offset` to the end of the file, injected corruption included."""
+        with self._connect() as database:
+            query = "SELECT size, function, stored_name, corrupt_read_count FROM files WHERE path = ? AND cartridge = ?"
+            row = database.execute(query, (path, cartridge)).fetchone()
+        if row is None:
+            raise TapeReadError(f"{path} is not on cartridge {cartridge}")
+        size, function, stored_name, corrupt_read_count = row
+        for chunk in self._iterate_content(path, size, function, stored_name, offset):
+            index = size // 2 - offset
+            if corrupt_read_count > 0 and 0 <= index < len(chunk):
+                chunk = b"%b%c%b" % (chunk[:index], chunk[index] ^ 1, chunk[index + 1 :])
+                with self._connect() as database:
+                    query = "UPDATE files SET corrupt_read_count = corrupt_read_count - 1 WHERE path = ?"
+                    database.execute(query, (path,))
+            offset += len(chunk)
+            yield chunk
+
+    def corrupt_file(self, path: str, read_count: float = float("inf")) -> None:
+        """Flip one bit in each of the next `read_count` reads of `path`: by default permanently; 0 undoes it."""
+        with self._connect() as database:
+            query = "UPDATE files SET corrupt_read_count = ? WHERE path = ?"
+            if not database.execute(query, (read_count, path)).rowcount:
+                raise UsageError(f"{path} is not on tape")
+
+    def set_drive_fault(self, drive: str, fault: DriveFault, active: bool = True) -> None:
+        """A failed drive fails every operation and releases its cartridge; a stalled drive blocks."""
+        path = self.get_state_path("faults", f"{drive}.{fault}")
+        if active:
+            path.touch()
+        else:
+            path.unlink(missing_ok=True)
+
+    def append_event(self, event: str, **fields: Any) -> None:
+        with self.log_path.open("ab", buffering=0) as log:
+            log.write(msgspec.json.encode({"event": event, "time": time.time(), **fields}) + b"\n")
+
+    def read_log(self) -> list[dict[str, Any]]:
+        """Return the events. An event's `time` is the Unix time at which the operation of `duration` completed."""
+        return [json.loads(line) for line in self.log_path.read_text().split("\n")[:-1]]

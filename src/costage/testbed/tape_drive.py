@@ -1,0 +1,94 @@
+"""A drive of the simulated tape library. It runs inside the process that uses it."""
+
+import fcntl
+import os
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from costage.model.config import TapeConfig
+from costage.tape.drive import CartridgeBusyError, DriveFailedError, TapeDrive, TapeFile
+from costage.testbed.tape import TapeLibrary
+
+_BUFFER_DURATION = 0.25
+"""Within a file, the drive streams at most this far ahead of a slow consumer. An LTO-9 buffer holds 2.5 s."""
+_FAULT_POLL_INTERVAL = 0.05
+
+
+class SimulatedDrive(TapeDrive):
+    def __init__(self, config: TapeConfig, name: str) -> None:
+        super().__init__(config, name)
+        self._library = TapeLibrary(Path(config.options["directory"]))
+        self._failed_path = self._library.get_state_path("faults", f"{name}.failed")
+        self._stalled_path = self._library.get_state_path("faults", f"{name}.stalled")
+        self._loaded_path = self._library.get_state_path("drives", name)
+        self._loaded_path.touch()
+        self._held: tuple[str, int] | None = None
+        """The cartridge and the descriptor of its lock, which the kernel releases if this process dies."""
+        self._head: tuple[int, int] | None = None
+        """The position and offset of the next byte, if known."""
+
+    def check_health(self) -> None:
+        while self._stalled_path.exists() and not self._failed_path.exists():
+            time.sleep(_FAULT_POLL_INTERVAL)
+        if self._failed_path.exists():
+            self._loaded_path.write_text("")
+            self.release_cartridge()
+            raise DriveFailedError(f"drive {self.name} has failed")
+
+    def _sleep_until(self, deadline: float) -> None:
+        self.check_health()
+        while (remaining := deadline - time.monotonic()) > _FAULT_POLL_INTERVAL:
+            time.sleep(_FAULT_POLL_INTERVAL)
+            self.check_health()
+        if remaining > 0:
+            time.sleep(remaining)
+
+    def mount_cartridge(self, cartridge: str) -> None:
+        self.check_health()
+        if self._held is not None and self._held[0] == cartridge:
+            return
+        self.release_cartridge()
+        owner_path = self._library.get_state_path("cartridges", cartridge)
+        descriptor = os.open(owner_path, os.O_RDWR | os.O_CREAT, 0o644)
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            os.close(descriptor)
+            raise CartridgeBusyError(f"cartridge {cartridge} is in use in another drive") from None
+        self._held = cartridge, descriptor
+        if owner_path.read_text() == self.name and self._loaded_path.read_text() == cartridge:
+            return
+        self._loaded_path.write_text("")
+        owner_path.write_text(self.name)
+        self._sleep_until(time.monotonic() + self.config.mount_time)
+        self._library.append_event("mount", drive=self.name, cartridge=cartridge, duration=self.config.mount_time)
+        self._loaded_path.write_text(cartridge)
+        self._head = 0, 0
+
+    def release_cartridge(self) -> None:
+        if self._held is not None:
+            os.close(self._held[1])
+            self._held = None
+
+    def read_file(self, file: TapeFile, offset: int, write: Callable[[bytes], None]) -> None:
+        if self._held is None:
+            raise DriveFailedError(f"drive {self.name} holds no cartridge")
+        cartridge = self._held[0]
+        fields = {"drive": self.name, "cartridge": cartridge, "path": file.path}
+        seek_time = 0.0 if self._head == (file.position, offset) else self.config.seek_time
+        self._head = None
+        ready_time = time.monotonic() + seek_time
+        for chunk in self._library.iterate_chunks(cartridge, file.path, offset):
+            duration = len(chunk) / self.config.drive_rate
+            ready_time = max(ready_time, time.monotonic() - _BUFFER_DURATION) + duration
+            self._sleep_until(ready_time)
+            # The log records completed transfers: one that fails or whose process dies in `write` has no event.
+            write(chunk)
+            self._library.append_event(
+                "read", **fields, offset=offset, length=len(chunk), duration=duration, seek_time=seek_time
+            )
+            offset += len(chunk)
+            seek_time = 0.0
+        self._sleep_until(ready_time)
+        self._head = file.position + 1, 0
