@@ -1,0 +1,102 @@
+"""Who is calling, and what their WLCG scopes allow."""
+
+from typing import Literal
+
+import msgspec
+
+from costage.model.errors import AccessDeniedError
+
+DEFAULT_SCOPES = (
+    "storage.read:/",
+    "storage.stage:/",
+    "storage.modify:/",
+    "compute.create",
+    "compute.read",
+    "compute.modify",
+    "compute.cancel",
+)
+_STAT_ACTIONS = ("storage.read", "storage.create", "storage.modify", "storage.stage")
+
+
+def _split_components(path: str) -> list[str]:
+    return [component for component in path.split("/") if component not in ("", ".")]
+
+
+class Identity(msgspec.Struct, frozen=True):
+    """An authenticated caller. Each `require_*` method raises AccessDeniedError; services and admins pass all."""
+
+    user: str
+    scopes: tuple[str, ...] = DEFAULT_SCOPES
+    job_id: int | None = None
+    is_service: bool = False
+    is_admin: bool = False
+
+    @property
+    def is_privileged(self) -> bool:
+        return self.is_service or self.is_admin
+
+    def can_read(self, path: str) -> bool:
+        return self._find_denial(("storage.read",), path) is None
+
+    def can_stat(self, path: str) -> bool:
+        """Return whether `path` may be shown in a listing; the ancestors of a scope's path may."""
+        return self._find_denial(_STAT_ACTIONS, path, allow_ancestor=True) is None
+
+    def require_stat(self, path: str) -> None:
+        self._raise_denial(self._find_denial(_STAT_ACTIONS, path, allow_ancestor=True), path)
+
+    def require_read(self, path: str) -> None:
+        self._raise_denial(self._find_denial(("storage.read",), path), path)
+
+    def require_stage(self, path: str) -> None:
+        self._raise_denial(self._find_denial(("storage.stage",), path), path)
+
+    def require_write(self, path: str, *, modify: bool = False) -> None:
+        """Check the creation of an output; `modify` is for overwriting and removing."""
+        components = _split_components(path)
+        if components[:1] != ["outputs"] or not (self.is_privileged or components[1:2] == [self.user]):
+            self._raise_denial(f"only paths under /outputs/{self.user}/ are writable", path)
+        actions = ("storage.modify",) if modify else ("storage.create", "storage.modify")
+        self._raise_denial(self._find_denial(actions, path), path)
+
+    def require_jobs(self, action: Literal["create", "read", "modify", "cancel"], owner: str | None = None) -> None:
+        """Check the scope `compute.<action>`, and that the job's `owner`, if given, is the caller."""
+        if self.is_privileged:
+            return
+        if f"compute.{action}" not in self.scopes:
+            raise AccessDeniedError(f"access denied: the token of {self.user} lacks the scope compute.{action}")
+        if owner not in (None, self.user):
+            raise AccessDeniedError(f"access denied: the job belongs to {owner}, not to {self.user}")
+
+    def require_admin(self) -> None:
+        if not self.is_privileged:
+            raise AccessDeniedError(f"access denied: {self.user} is not an administrator")
+
+    def require_service(self) -> None:
+        if not self.is_service:
+            raise AccessDeniedError(f"access denied: {self.user} is not a costage service")
+
+    def _raise_denial(self, reason: str | None, path: str) -> None:
+        if reason is not None:
+            raise AccessDeniedError(f"{path}: access denied to {self.user}: {reason}")
+
+    def _find_denial(self, actions: tuple[str, ...], path: str, *, allow_ancestor: bool = False) -> str | None:
+        components = _split_components(path)
+        if ".." in components:
+            return "the path contains '..'"
+        if self.is_privileged:
+            return None
+        is_foreign_output = len(components) > 1 and components[0] == "outputs" and components[1] != self.user
+        for scope in self.scopes:
+            action, _, scope_path = scope.partition(":")
+            if action not in actions or not scope_path.startswith("/"):
+                continue
+            prefix = _split_components(scope_path)
+            # A scope on "/" is what every user has, so it does not open other users' outputs.
+            if is_foreign_output and not prefix:
+                continue
+            if components[: len(prefix)] == prefix or (allow_ancestor and prefix[: len(components)] == components):
+                return None
+        if is_foreign_output:
+            return f"the outputs of {components[1]} are private"
+        return f"the token has no {actions[0]} scope that covers the path"

@@ -1,0 +1,125 @@
+"""Creation of the cluster's certificates and keys."""
+
+import datetime
+import ipaddress
+import os
+import secrets
+import tempfile
+from collections.abc import Iterable
+from pathlib import Path
+
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+from costage.model.config import ClusterConfig, split_address
+from costage.model.errors import UsageError
+from costage.protocol import tls
+
+CERTIFICATE_LIFETIME = datetime.timedelta(days=3650)
+_CA_NAME = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, "costage cluster CA")])
+_SERVICE_NAME = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, "costage-service")])
+
+
+def list_hosts(config: ClusterConfig) -> list[str]:
+    addresses = [process.address for process in config.list_processes()]
+    addresses += [member.peer_address for member in config.etcd]
+    return sorted({split_address(address)[0] for address in addresses})
+
+
+def create_security_directory(directory: str | Path, hosts: Iterable[str]) -> None:
+    """Create the keys that are missing, and issue the service certificate for `hosts`.
+
+    Existing keys are kept, so a call with more hosts invalidates no token and no certificate.
+    """
+    directory = Path(directory)
+    directory.mkdir(parents=True, exist_ok=True)
+    ca_path = directory / tls.CA_CERTIFICATE_FILE
+    if ca_path.exists():
+        ca_key = load_private_key(directory / tls.CA_KEY_FILE)
+    else:
+        ca_key = _ensure_private_key(directory / tls.CA_KEY_FILE)
+        _write_certificate(ca_path, _start_certificate(ca_key, ca_key), ca_key)
+    service_certificate = (
+        _start_certificate(_ensure_private_key(directory / tls.SERVICE_KEY_FILE), ca_key)
+        .add_extension(
+            x509.SubjectAlternativeName(map(_encode_host, sorted({"localhost", "127.0.0.1", *hosts}))), critical=False
+        )
+        .add_extension(
+            x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]), critical=False
+        )
+    )
+    _write_certificate(directory / tls.SERVICE_CERTIFICATE_FILE, service_certificate, ca_key)
+    _ensure_private_key(directory / tls.TOKEN_KEY_FILE)
+    if not (directory / tls.CAPABILITY_KEY_FILE).exists():
+        _write_file(directory / tls.CAPABILITY_KEY_FILE, secrets.token_bytes(32), 0o600)
+
+
+def load_private_key(path: Path) -> ec.EllipticCurvePrivateKey:
+    try:
+        key = serialization.load_pem_private_key(path.read_bytes(), password=None)
+    except (OSError, ValueError) as error:
+        raise UsageError(f"cannot load the private key {path}: {error}") from None
+    if not isinstance(key, ec.EllipticCurvePrivateKey):
+        raise UsageError(f"{path} is not an elliptic curve private key")
+    return key
+
+
+def _ensure_private_key(path: Path) -> ec.EllipticCurvePrivateKey:
+    if not path.exists():
+        content = ec.generate_private_key(ec.SECP256R1()).private_bytes(
+            serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+        )
+        _write_file(path, content, 0o600)
+    return load_private_key(path)
+
+
+def _encode_host(host: str) -> x509.GeneralName:
+    try:
+        return x509.IPAddress(ipaddress.ip_address(host))
+    except ValueError:
+        return x509.DNSName(host)
+
+
+def _start_certificate(key: ec.EllipticCurvePrivateKey, ca_key: ec.EllipticCurvePrivateKey) -> x509.CertificateBuilder:
+    is_ca = key is ca_key
+    now = datetime.datetime.now(datetime.UTC)
+    key_usage = x509.KeyUsage(
+        digital_signature=True,
+        key_cert_sign=is_ca,
+        crl_sign=is_ca,
+        content_commitment=False,
+        key_encipherment=False,
+        data_encipherment=False,
+        key_agreement=False,
+        encipher_only=False,
+        decipher_only=False,
+    )
+    return (
+        x509.CertificateBuilder()
+        .subject_name(_CA_NAME if is_ca else _SERVICE_NAME)
+        .issuer_name(_CA_NAME)
+        .public_key(key.public_key())
+        .serial_number(x509.random_serial_number())
+        .not_valid_before(now - datetime.timedelta(days=1))
+        .not_valid_after(now + CERTIFICATE_LIFETIME)
+        .add_extension(x509.BasicConstraints(ca=is_ca, path_length=None), critical=True)
+        .add_extension(key_usage, critical=True)
+        .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
+        .add_extension(x509.AuthorityKeyIdentifier.from_issuer_public_key(ca_key.public_key()), critical=False)
+    )
+
+
+def _write_certificate(path: Path, builder: x509.CertificateBuilder, ca_key: ec.EllipticCurvePrivateKey) -> None:
+    _write_file(path, builder.sign(ca_key, hashes.SHA256()).public_bytes(serialization.Encoding.PEM), 0o644)
+
+
+def _write_file(path: Path, content: bytes, mode: int) -> None:
+    # The temporary file is created with mode 0600, so a private key is never readable by others.
+    with tempfile.NamedTemporaryFile(dir=path.parent, delete=False) as file:
+        file.write(content)
+        file.flush()
+        os.fchmod(file.fileno(), mode)
+        os.fsync(file.fileno())
+    os.replace(file.name, path)

@@ -1,0 +1,104 @@
+"""The asyncio client of the control API, for services."""
+
+import asyncio
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+import aiohttp
+
+from costage.model.errors import NotLeaderError, UnavailableError
+from costage.protocol import rpc_base
+from costage.protocol.rpc_base import ReplyT, Request
+from costage.protocol.tls import create_client_context
+
+DEFAULT_TIMEOUT = 10.0
+CONNECT_TIMEOUT = 3.0
+HEDGE_DELAY = 0.5
+"""How long the last known leader may stay silent before the other brokers get the request too."""
+RETRY_INTERVAL = 0.2
+
+
+class AsyncRpcClient:
+    """Keeps warm connections to any number of servers. Create it inside the event loop."""
+
+    def __init__(self, security_directory: str | Path, get_token: Callable[[], str]) -> None:
+        self._get_token = get_token
+        connector = aiohttp.TCPConnector(ssl=create_client_context(security_directory), limit=0, keepalive_timeout=100)
+        self._session = aiohttp.ClientSession(connector=connector, auto_decompress=False)
+
+    async def call(
+        self, address: str, request: Request[ReplyT], *, token: str | None = None, timeout: float = DEFAULT_TIMEOUT
+    ) -> ReplyT:
+        """Send `request` once. A transport failure, or silence for `timeout` seconds, raises UnavailableError."""
+        name = type(request).__name__
+        try:
+            async with self._session.post(
+                f"https://{address}{rpc_base.PATH_PREFIX}{name}",
+                data=rpc_base.encode_request(request),
+                headers=rpc_base.build_headers(token or self._get_token()),
+                timeout=aiohttp.ClientTimeout(total=timeout + request.get_poll_timeout(), connect=CONNECT_TIMEOUT),
+                allow_redirects=False,
+            ) as response:
+                rpc_base.check_message_size(response.content_length, rpc_base.MAX_MESSAGE_SIZE)
+                body = await response.read()
+        except (aiohttp.ClientError, OSError) as error:
+            raise UnavailableError(f"{name} to {address}: {str(error) or f'no reply in {timeout:g} s'}") from None
+        return rpc_base.decode_reply(request, response.status, body)
+
+    async def close(self) -> None:
+        await self._session.close()
+
+
+class BrokerClient:
+    """Sends requests to whichever broker is active. Standbys must answer NotLeaderError."""
+
+    def __init__(self, client: AsyncRpcClient, addresses: Sequence[str]) -> None:
+        self._client = client
+        self._addresses = addresses
+        self.leader_address: str | None = None
+
+    async def call(
+        self, request: Request[ReplyT], *, token: str | None = None, timeout: float = DEFAULT_TIMEOUT
+    ) -> ReplyT:
+        """Retry `request` until a broker answers; raise UnavailableError after `timeout` seconds.
+
+        A slow leader's attempt stays open while the others are tried, so load causes no duplicate work.
+        """
+        failures: dict[str, UnavailableError] = {}
+        attempts: dict[asyncio.Task[ReplyT], str] = {}
+
+        async def call_until_answered(address: str) -> ReplyT:
+            while True:
+                try:
+                    return await self._client.call(address, request, token=token, timeout=timeout)
+                except UnavailableError as error:
+                    failures[address] = error
+                await asyncio.sleep(RETRY_INTERVAL)
+
+        leader = self.leader_address
+        leader_timeout = min(HEDGE_DELAY, timeout / 2) + request.get_poll_timeout() if leader else 0.0
+        phases = [([leader], leader_timeout)] if leader else []
+        others = [address for address in self._addresses if address != leader]
+        phases.append((others, timeout + request.get_poll_timeout() - leader_timeout))
+        try:
+            for addresses, phase_timeout in phases:
+                attempts |= {asyncio.create_task(call_until_answered(address)): address for address in addresses}
+                finished, _ = await asyncio.wait(attempts, timeout=phase_timeout, return_when=asyncio.FIRST_COMPLETED)
+                if finished:
+                    attempt = min(finished, key=lambda task: task.exception() is not None)
+                    # An error does not identify the leader: standbys reject invalid tokens too.
+                    reply = attempt.result()
+                    self.leader_address = attempts[attempt]
+                    return reply
+        finally:
+            for attempt in attempts:
+                attempt.cancel()
+        self.leader_address = None
+        causes = "; ".join(_describe_failure(address, failures.get(address)) for address in self._addresses)
+        raise UnavailableError(f"no broker completed {type(request).__name__} in {timeout:g} s: {causes}")
+
+
+def _describe_failure(address: str, error: UnavailableError | None) -> str:
+    if error is None:
+        return f"{address} did not reply"
+    return f"{address} is a standby" if isinstance(error, NotLeaderError) else str(error)

@@ -1,0 +1,113 @@
+"""The control API's encoding: `POST /v1/<request class name>` with msgpack bodies.
+
+Clients resend a request after a lost reply, so every request must be idempotent.
+"""
+
+import functools
+import os
+import typing
+from contextvars import ContextVar
+from types import ModuleType
+from typing import Any, Generic, TypeVar
+
+import msgspec
+
+from costage.model import errors
+from costage.model.errors import CostageError, ProtocolError
+
+PATH_PREFIX = "/v1/"
+CONTENT_TYPE = "application/msgpack"
+REQUEST_ID_HEADER = "X-Request-Id"
+MAX_USER_REQUEST_SIZE = 16 * 2**20
+MAX_MESSAGE_SIZE = 256 * 2**20
+"""The limit for replies, and for the requests of services and administrators."""
+
+ReplyT = TypeVar("ReplyT")
+
+current_request_id: ContextVar[str | None] = ContextVar("request_id", default=None)
+"""The id of the request being handled; logged, and passed on to the requests that it causes."""
+
+
+class Request(msgspec.Struct, Generic[ReplyT], frozen=True):
+    """Declare a request as `class Foo(Request[FooReply], frozen=True)`; the reply type may be None."""
+
+    def get_poll_timeout(self) -> float:
+        """Return how many seconds a healthy server may hold this request. Long polls override this."""
+        return 0.0
+
+
+class BrokerRequest(Request[ReplyT], frozen=True):
+    """A request that only the active broker answers; agents forward it."""
+
+
+class _ErrorReply(msgspec.Struct):
+    error: str
+    message: str
+
+
+@functools.cache
+def get_reply_type(request_type: type[Any]) -> Any:
+    for ancestor in request_type.__mro__:
+        for base in vars(ancestor).get("__orig_bases__", ()):
+            origin = typing.get_origin(base)
+            if origin is not None and issubclass(origin, Request):
+                return typing.get_args(base)[0]
+    raise TypeError(f"{request_type.__name__} does not derive from Request[ReplyType]")
+
+
+def list_request_types(*modules: ModuleType) -> list[type[Request[Any]]]:
+    """Return the request classes that `modules` define."""
+    return [
+        value
+        for module in modules
+        for value in vars(module).values()
+        if isinstance(value, type) and issubclass(value, Request) and value.__module__ == module.__name__
+    ]
+
+
+def build_headers(token: str) -> dict[str, str]:
+    request_id = current_request_id.get() or os.urandom(8).hex()
+    return {"Authorization": f"Bearer {token}", "Content-Type": CONTENT_TYPE, REQUEST_ID_HEADER: request_id}
+
+
+def check_message_size(size: int | None, limit: int) -> None:
+    if size is None:
+        raise ProtocolError("the message has no Content-Length")
+    if size > limit:
+        raise ProtocolError(f"the message of {size} bytes exceeds the limit of {limit} bytes")
+
+
+def encode_request(request: Request[Any]) -> bytes:
+    try:
+        return msgspec.msgpack.encode(request)
+    except (UnicodeError, OverflowError, TypeError) as error:
+        raise errors.UsageError(f"cannot encode {type(request).__name__}: {error}") from None
+
+
+def decode_message(body: bytes, message_type: Any) -> Any:
+    try:
+        return msgspec.msgpack.decode(body, type=message_type)
+    except (msgspec.DecodeError, ValueError, RecursionError) as error:
+        raise ProtocolError(f"malformed {getattr(message_type, '__name__', message_type)}: {error}") from None
+
+
+def encode_error(error: CostageError) -> bytes:
+    public_type = next(base for base in type(error).__mro__ if base.__module__ == errors.__name__)
+    message = str(error).encode(errors="backslashreplace").decode()
+    return msgspec.msgpack.encode(_ErrorReply(public_type.__name__, message))
+
+
+def decode_reply(request: Request[ReplyT], status: int, body: bytes) -> ReplyT:
+    """Return the reply to `request`, or raise the error that the server sent."""
+    if status == 200:
+        request_type: Any = type(request)
+        reply: ReplyT = decode_message(body, get_reply_type(request_type))
+        return reply
+    try:
+        error_reply = decode_message(body, _ErrorReply)
+    except ProtocolError:
+        raise ProtocolError(f"unexpected HTTP status {status} for {type(request).__name__}") from None
+    error_type = getattr(errors, error_reply.error, None)
+    if not (isinstance(error_type, type) and issubclass(error_type, CostageError)):
+        error_type = CostageError
+    raise error_type(error_reply.message)

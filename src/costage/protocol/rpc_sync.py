@@ -1,0 +1,77 @@
+"""The blocking client of the control API, for users. It imports in a fraction of aiohttp's time."""
+
+import collections
+import contextlib
+import http.client
+import os
+import socket
+import time
+from pathlib import Path
+
+from costage.model.config import split_address
+from costage.model.errors import UnavailableError
+from costage.protocol import rpc_base
+from costage.protocol.rpc_base import ReplyT, Request
+from costage.protocol.tls import create_client_context
+
+DEFAULT_TIMEOUT = 15.0
+CONNECT_TIMEOUT = 3.0
+MAX_IDLE_CONNECTION_COUNT = 16
+MAX_IDLE_TIME = 100.0
+
+
+class RpcClient:
+    """Thread-safe and fork-safe: it has no lock, and a process reuses only the connections that it opened."""
+
+    def __init__(self, security_directory: str | Path) -> None:
+        self._context = create_client_context(security_directory)
+        self._pools: dict[tuple[int, str], collections.deque[tuple[http.client.HTTPSConnection, float]]] = {}
+
+    def call(self, address: str, request: Request[ReplyT], *, token: str, timeout: float = DEFAULT_TIMEOUT) -> ReplyT:
+        """Send `request`. A transport failure, or silence for `timeout` seconds, raises UnavailableError."""
+        pool = self._pools.setdefault((os.getpid(), address), collections.deque())
+        body = rpc_base.encode_request(request)
+        name = type(request).__name__
+        while True:
+            try:
+                connection, release_time = pool.pop()
+                if time.monotonic() - release_time > MAX_IDLE_TIME:
+                    connection.close()
+            except IndexError:
+                connection = http.client.HTTPSConnection(*split_address(address), context=self._context)
+            is_reused = connection.sock is not None
+            with contextlib.ExitStack() as cleanup:
+                cleanup.callback(connection.close)
+                try:
+                    if not is_reused:
+                        _connect(connection, min(timeout, CONNECT_TIMEOUT))
+                    connection.timeout = timeout + request.get_poll_timeout()
+                    connection.sock.settimeout(connection.timeout)
+                    connection.request("POST", rpc_base.PATH_PREFIX + name, body, rpc_base.build_headers(token))
+                    response = connection.getresponse()
+                    rpc_base.check_message_size(response.length, rpc_base.MAX_MESSAGE_SIZE)
+                    reply_body = response.read()
+                except TimeoutError:
+                    raise UnavailableError(f"{name} to {address}: no reply in {connection.timeout:.3g} s") from None
+                except (OSError, http.client.HTTPException) as error:
+                    if is_reused:
+                        continue  # The server closed the idle connection, or restarted.
+                    raise UnavailableError(f"{name} to {address}: {error}") from None
+                if len(pool) < MAX_IDLE_CONNECTION_COUNT:
+                    cleanup.pop_all()
+                    pool.append((connection, time.monotonic()))
+            return rpc_base.decode_reply(request, response.status, reply_body)
+
+    def close(self) -> None:
+        """Close the idle connections. The client stays usable."""
+        for pool in list(self._pools.values()):
+            with contextlib.suppress(IndexError):
+                while True:
+                    pool.pop()[0].close()
+
+
+def _connect(connection: http.client.HTTPSConnection, timeout: float) -> None:
+    connection.timeout = timeout
+    connection.connect()
+    # Detects a partition from the missing TCP acknowledgement, long before a slow request's timeout.
+    connection.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(CONNECT_TIMEOUT * 1000))

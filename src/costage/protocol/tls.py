@@ -1,0 +1,45 @@
+"""TLS contexts, and the names of the files in `security_directory`."""
+
+import ssl
+from pathlib import Path
+
+from costage.model.errors import UsageError
+
+CA_CERTIFICATE_FILE = "ca.pem"
+"""The only file that users need."""
+CA_KEY_FILE = "ca.key"
+SERVICE_CERTIFICATE_FILE = "service.pem"
+SERVICE_KEY_FILE = "service.key"
+TOKEN_KEY_FILE = "token.key"
+CAPABILITY_KEY_FILE = "capability.key"
+ISSUERS_DIRECTORY = "issuers"
+
+
+def _load_service_certificate(context: ssl.SSLContext, security_directory: str | Path) -> None:
+    path = Path(security_directory, SERVICE_CERTIFICATE_FILE)
+    try:
+        context.load_cert_chain(path, Path(security_directory, SERVICE_KEY_FILE))
+    except OSError as error:
+        raise UsageError(f"cannot load the service certificate {path} and its key: {error}") from None
+
+
+def create_server_context(security_directory: str | Path) -> ssl.SSLContext:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    _load_service_certificate(context, security_directory)
+    return context
+
+
+def create_client_context(security_directory: str | Path, *, with_certificate: bool = False) -> ssl.SSLContext:
+    """Return a context that trusts only the cluster's CA. etcd requires `with_certificate`."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    # The CA signs only service certificates, and all services are equally trusted. A host name check would add
+    # nothing, and every added server would need a new certificate.
+    context.check_hostname = False
+    path = Path(security_directory, CA_CERTIFICATE_FILE)
+    try:
+        context.load_verify_locations(path)
+    except OSError as error:
+        raise UsageError(f"cannot load the CA certificate {path}: {error}") from None
+    if with_certificate:
+        _load_service_certificate(context, security_directory)
+    return context

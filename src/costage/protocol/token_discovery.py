@@ -1,0 +1,44 @@
+"""WLCG bearer token discovery. Separate from tokens.py, whose imports would slow every command's start."""
+
+import os
+import re
+from collections.abc import Iterator
+from pathlib import Path
+
+from costage.model.errors import AuthenticationError
+
+_TOKEN_PATTERN = re.compile(r"[A-Za-z0-9._~+/-]+=*")
+
+
+def validate_token_syntax(token: str, source: str) -> str:
+    if _TOKEN_PATTERN.fullmatch(token) is None:
+        raise AuthenticationError(f"{source} does not hold a valid bearer token")
+    return token
+
+
+def _read_candidates() -> Iterator[tuple[str, str]]:
+    yield "$BEARER_TOKEN", os.environ.get("BEARER_TOKEN", "")
+    explicit_path = os.environ.get("BEARER_TOKEN_FILE")
+    directories = filter(None, (os.environ.get("XDG_RUNTIME_DIR"), "/tmp"))
+    for path in filter(None, (explicit_path, *(f"{directory}/bt_u{os.geteuid()}" for directory in directories))):
+        try:
+            with Path(path).open(encoding="utf-8-sig", errors="replace") as file:
+                # Anyone can create a file in /tmp, and would then receive this user's outputs.
+                if path != explicit_path and os.fstat(file.fileno()).st_uid != os.geteuid():
+                    raise AuthenticationError(f"the token file {path} belongs to another account")
+                content = file.read()
+        except FileNotFoundError:
+            continue
+        except OSError as error:
+            raise AuthenticationError(f"cannot read the token file {path}: {error.strerror}") from None
+        yield path, content
+
+
+def discover_token() -> str:
+    for source, content in _read_candidates():
+        if token := content.strip():
+            return validate_token_syntax(token, source)
+    raise AuthenticationError(
+        f"no bearer token found in $BEARER_TOKEN, $BEARER_TOKEN_FILE, $XDG_RUNTIME_DIR/bt_u{os.geteuid()} "
+        f"or /tmp/bt_u{os.geteuid()}"
+    )

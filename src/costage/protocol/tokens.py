@@ -1,0 +1,148 @@
+"""Issuing and verifying bearer tokens in the WLCG JWT profile."""
+
+import datetime
+import functools
+import secrets
+import time
+from pathlib import Path
+from typing import Annotated, Any
+
+import jwt
+import msgspec
+
+from costage.model.config import Name
+from costage.model.errors import AuthenticationError, UsageError
+from costage.model.identity import Identity
+from costage.protocol import tls
+from costage.protocol.pki import load_private_key
+
+CLUSTER_ISSUER = "costage"
+CLUSTER_AUDIENCE = "costage"
+ANY_AUDIENCE = "https://wlcg.cern.ch/jwt/v1/any"
+DEFAULT_LIFETIME = 86400.0
+MAX_TOKEN_LENGTH = 8000
+CLOCK_SKEW_ALLOWANCE = 60.0
+VERIFICATION_CACHE_SIZE = 16384
+
+_Timestamp = Annotated[float, msgspec.Meta(ge=0, le=2e11)]
+
+
+class _Claims(msgspec.Struct):
+    exp: _Timestamp
+    profile_version: Annotated[str, msgspec.Meta(pattern=r"^1\.")] = msgspec.field(name="wlcg.ver")
+    nbf: _Timestamp = 0
+    scope: str = ""
+
+
+class _IssuerFile(msgspec.Struct, forbid_unknown_fields=True):
+    """`security_directory/issuers/NAME.json`: an external issuer that the cluster trusts to name its users."""
+
+    issuer: str
+    keys: list[dict[str, Any]]
+    """The `keys` of the issuer's JSON Web Key Set."""
+    audience: str = CLUSTER_AUDIENCE
+    user_claim: str = "sub"
+
+
+class TokenIssuer:
+    def __init__(self, security_directory: str | Path) -> None:
+        self._key = _convert_key(load_private_key(Path(security_directory, tls.TOKEN_KEY_FILE)))
+        self._service_tokens: dict[str, tuple[str, float]] = {}
+
+    def issue_token(self, identity: Identity, lifetime: float = DEFAULT_LIFETIME) -> str:
+        """Return a token that verifies as `identity` for `lifetime` seconds."""
+        now = time.time()
+        claims = {
+            "wlcg.ver": "1.0",
+            "iss": CLUSTER_ISSUER,
+            "aud": CLUSTER_AUDIENCE,
+            "sub": identity.user,
+            "jti": secrets.token_hex(8),
+            "iat": int(now),
+            "exp": int(now + lifetime) + 1,
+            "scope": " ".join(identity.scopes),
+            "costage": [identity.job_id, identity.is_service, identity.is_admin],
+        }
+        return jwt.encode(claims, self._key, algorithm="ES256")
+
+    def get_service_token(self, name: str) -> str:
+        """Return the token of the service process `name`, renewed at half of its lifetime."""
+        token, renewal_time = self._service_tokens.get(name, ("", 0.0))
+        if time.time() >= renewal_time:
+            token = self.issue_token(Identity(name, scopes=(), is_service=True))
+            self._service_tokens[name] = token, time.time() + DEFAULT_LIFETIME / 2
+        return token
+
+
+class TokenVerifier:
+    def __init__(self, security_directory: str | Path) -> None:
+        self._cluster_key = _convert_key(load_private_key(Path(security_directory, tls.TOKEN_KEY_FILE)).public_key())
+        self._issuers: dict[str, tuple[_IssuerFile, jwt.PyJWKSet]] = {}
+        for path in sorted(Path(security_directory, tls.ISSUERS_DIRECTORY).glob("*.json")):
+            try:
+                issuer = msgspec.json.decode(path.read_text(encoding="utf-8-sig"), type=_IssuerFile)
+                self._issuers[issuer.issuer] = issuer, jwt.PyJWKSet(issuer.keys)
+            except (OSError, ValueError, msgspec.DecodeError, jwt.PyJWTError) as error:
+                raise UsageError(f"{path}: {error}") from None
+        self._decode_cached = functools.lru_cache(VERIFICATION_CACHE_SIZE)(self._decode_token)
+
+    def verify_token(self, token: str) -> Identity:
+        if len(token) > MAX_TOKEN_LENGTH:
+            raise AuthenticationError(f"invalid token: {len(token)} characters exceed the limit of {MAX_TOKEN_LENGTH}")
+        try:
+            identity, claims = self._decode_cached(token)
+        except (jwt.PyJWTError, msgspec.ValidationError, ValueError, TypeError, KeyError, RecursionError) as error:
+            raise AuthenticationError(f"invalid token: {error}") from None
+        now = time.time()
+        if now >= claims.exp:
+            raise AuthenticationError(f"the token of {identity.user} expired at {_format_timestamp(claims.exp)}")
+        if now + CLOCK_SKEW_ALLOWANCE < claims.nbf:
+            raise AuthenticationError(f"the token of {identity.user} is invalid until {_format_timestamp(claims.nbf)}")
+        return identity
+
+    def verify_header(self, authorization: str | None) -> Identity:
+        """Verify the value of an HTTP `Authorization` header."""
+        return self.verify_token(parse_bearer_header(authorization))
+
+    def _decode_token(self, token: str) -> tuple[Identity, _Claims]:
+        """Check everything that does not depend on the time, so that the result can be cached."""
+        issuer_name = jwt.decode(token, options={"verify_signature": False}).get("iss")
+        if issuer_name == CLUSTER_ISSUER:
+            payload = _verify_signature(token, self._cluster_key, ["ES256"], CLUSTER_AUDIENCE)
+            user, privileges = payload["sub"], payload["costage"]
+        elif issuer_name in self._issuers:
+            issuer, key_set = self._issuers[issuer_name]
+            key = key_set[jwt.get_unverified_header(token).get("kid", "")]
+            payload = _verify_signature(token, key, ["ES256", "RS256"], issuer.audience)
+            user, privileges = payload.get(issuer.user_claim), ()
+        else:
+            raise AuthenticationError(f"invalid token: the issuer {issuer_name!r} is not trusted")
+        claims = msgspec.convert(payload, _Claims)
+        if msgspec.convert(user, Name).endswith("\n"):
+            raise AuthenticationError(f"invalid token: {user!r} is not a user name")
+        return Identity(user, tuple(claims.scope.split()), *privileges), claims
+
+
+def parse_bearer_header(authorization: str | None) -> str:
+    scheme, _, token = (authorization or "").partition(" ")
+    if scheme.lower() != "bearer" or not token.strip():
+        raise AuthenticationError("the request has no bearer token")
+    return token.strip()
+
+
+def _convert_key(key: Any) -> jwt.PyJWK:
+    return jwt.PyJWK(jwt.get_algorithm_by_name("ES256").to_jwk(key, as_dict=True), "ES256")
+
+
+def _verify_signature(token: str, key: jwt.PyJWK, algorithms: list[str], audience: str) -> dict[str, Any]:
+    return jwt.decode(
+        token,
+        key,
+        algorithms=algorithms,
+        audience=[audience, ANY_AUDIENCE],
+        options={"verify_exp": False, "verify_nbf": False, "verify_iat": False},
+    )
+
+
+def _format_timestamp(timestamp: float) -> str:
+    return datetime.datetime.fromtimestamp(timestamp, datetime.UTC).isoformat(timespec="seconds")
