@@ -1,0 +1,151 @@
+"""Self-identifying checksums of blocks and pages, and XOR parity.
+
+Every block travels with `TAGS_SIZE` bytes of tags, each a little-endian xxh3-64 hash:
+
+| Field | Data block | Parity block |
+| --- | --- | --- |
+| 256 page tags | the hash of each page, 0 past the end | the XOR of the data blocks' page tags |
+| stripe tag | 0 | the XOR of the data blocks' block tags |
+| block tag | the hash of the data and of the fields above | the same |
+
+The seeds derive from the content id, the block number and the page index, and xxh3 covers the length. So correct bytes
+from another file or offset fail like a flipped bit, and a reconstruction is verified against the original tags.
+"""
+
+import struct
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from xxhash import xxh3_64_intdigest
+
+from costage.model.errors import IntegrityError
+from costage.model.layout import BLOCK_SIZE, PAGE_SIZE, get_parity_number
+
+Buffer = bytes | bytearray | memoryview
+
+PAGES_PER_BLOCK = BLOCK_SIZE // PAGE_SIZE
+TAG_SIZE = 8
+PAGE_TAGS_SIZE = PAGES_PER_BLOCK * TAG_SIZE
+TAGS_SIZE = PAGE_TAGS_SIZE + 2 * TAG_SIZE
+
+_pack_identity = struct.Struct("<Qq").pack
+# These tables let `map` hash a run of pages without executing bytecode for each page.
+_PAGE_SLICES = [slice(offset, offset + PAGE_SIZE) for offset in range(0, BLOCK_SIZE, PAGE_SIZE)]
+_TAG_PACKERS = [struct.Struct(f"<{count}Q").pack for count in range(PAGES_PER_BLOCK + 1)]
+
+
+class TaggedBlock(NamedTuple):
+    number: int
+    """The block number of `costage.model.layout`: negative for parity."""
+    data: Buffer
+    tags: bytes
+
+
+Extent = tuple[int, int, int]
+"""`(block_number, offset, length)` in bytes. It starts on a page boundary, and ends on one or at the block's end."""
+
+
+def count_pages(length: int) -> int:
+    return -(-length // PAGE_SIZE)
+
+
+def _compute_seed(content_id: int, block_number: int) -> int:
+    # The shift leaves room to add a page index without overflow.
+    return xxh3_64_intdigest(_pack_identity(content_id, block_number)) >> 1
+
+
+def _compute_page_tags(first_seed: int, data: memoryview) -> bytes:
+    count = count_pages(len(data))
+    pages = map(data.__getitem__, _PAGE_SLICES[:count])
+    return _TAG_PACKERS[count](*map(xxh3_64_intdigest, pages, range(first_seed, first_seed + count)))
+
+
+def _compute_block_tag(content_id: int, block_number: int, data: Buffer, other_tags: bytes) -> bytes:
+    data_hash = xxh3_64_intdigest(data, _compute_seed(content_id, block_number))
+    return xxh3_64_intdigest(other_tags, data_hash).to_bytes(TAG_SIZE, "little")
+
+
+def tag_block(content_id: int, block_number: int, data: Buffer) -> TaggedBlock:
+    """Tag a data block of 1 to `BLOCK_SIZE` bytes. Call it only on original data, never on a cached copy."""
+    tags = _compute_page_tags(_compute_seed(content_id, block_number), memoryview(data))
+    tags = tags.ljust(TAGS_SIZE - TAG_SIZE, b"\0")
+    return TaggedBlock(block_number, data, tags + _compute_block_tag(content_id, block_number, data, tags))
+
+
+def verify_block(content_id: int, block: TaggedBlock) -> bool:
+    """Return whether the data and all tags of a data or parity block are intact."""
+    number, data, tags = block
+    return len(tags) == TAGS_SIZE and tags[-TAG_SIZE:] == _compute_block_tag(content_id, number, data, tags[:-TAG_SIZE])
+
+
+def verify_pages(content_id: int, block_number: int, offset: int, data: Buffer, page_tags: Buffer) -> bool:
+    """Return whether `data` is the extent at `offset` of a data block. Parity pages have no tags of their own."""
+    first_seed = _compute_seed(content_id, block_number) + offset // PAGE_SIZE
+    return _compute_page_tags(first_seed, memoryview(data)) == page_tags
+
+
+def find_corrupt_extents(content_id: int, extents: Sequence[Extent], data: Buffer, page_tags: bytes) -> list[int]:
+    """Return the indexes of the data extents that fail verification; parity extents are skipped.
+
+    `data` and `page_tags` are concatenated in the order of `extents`, as in the reply to a page read.
+    """
+    view = memoryview(data)
+    corrupt_indexes = []
+    data_end = tags_end = 0
+    for index, (block_number, offset, length) in enumerate(extents):
+        data_start, tags_start = data_end, tags_end
+        data_end += length
+        tags_end += count_pages(length) * TAG_SIZE
+        if block_number >= 0 and not verify_pages(
+            content_id, block_number, offset, view[data_start:data_end], page_tags[tags_start:tags_end]
+        ):
+            corrupt_indexes.append(index)
+    return corrupt_indexes
+
+
+def xor_buffers(buffers: Sequence[Buffer], length: int) -> bytearray:
+    """Return the XOR of `buffers`, each truncated or zero-padded to `length`."""
+    import numpy as np  # Deferred: the import takes 0.1 s, and most commands never compute parity.
+
+    result = bytearray(length)
+    accumulator = np.frombuffer(result, np.uint8)
+    for buffer in buffers:
+        operand = np.frombuffer(buffer, np.uint8)[:length]
+        target = accumulator[: len(operand)]
+        np.bitwise_xor(target, operand, out=target)
+    return result
+
+
+def compute_parity(content_id: int, stripe_index: int, blocks: Sequence[TaggedBlock]) -> TaggedBlock:
+    """Return the parity block of a stripe, from all of its data blocks."""
+    number = get_parity_number(stripe_index)
+    data = xor_buffers([block.data for block in blocks], max(len(block.data) for block in blocks))
+    combined = xor_buffers([block.tags for block in blocks], TAGS_SIZE)
+    tags = bytes(combined[:PAGE_TAGS_SIZE] + combined[-TAG_SIZE:])
+    return TaggedBlock(number, data, tags + _compute_block_tag(content_id, number, data, tags))
+
+
+def reconstruct_block(content_id: int, block_number: int, length: int, others: Sequence[TaggedBlock]) -> TaggedBlock:
+    """Return a verified data block with its original tags, from all other blocks of its stripe, parity included."""
+    operands = [
+        tags if number >= 0 else tags[:PAGE_TAGS_SIZE] + bytes(TAG_SIZE) + tags[PAGE_TAGS_SIZE:-TAG_SIZE]
+        for number, _, tags in others
+    ]
+    data = xor_buffers([other.data for other in others], length)
+    block = TaggedBlock(block_number, data, bytes(xor_buffers(operands, TAGS_SIZE)))
+    if not verify_block(content_id, block):
+        raise IntegrityError(f"reconstructed block {block_number} of content {content_id:016x} does not match its tag")
+    return block
+
+
+def reconstruct_pages(content_id: int, extent: Extent, others: Sequence[tuple[Buffer, Buffer]]) -> bytearray:
+    """Return a verified extent, from the `(data, page_tags)` of the same pages of all other blocks of its stripe.
+
+    A block that ends within the extent contributes the pages that it has, and one that ends before it is left out.
+    """
+    block_number, offset, length = extent
+    data = xor_buffers([data for data, _ in others], length)
+    page_tags = xor_buffers([page_tags for _, page_tags in others], count_pages(length) * TAG_SIZE)
+    if not verify_pages(content_id, block_number, offset, data, page_tags):
+        raise IntegrityError(f"reconstructed extent {extent} of content {content_id:016x} does not match its tags")
+    return data

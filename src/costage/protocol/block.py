@@ -1,0 +1,143 @@
+"""The frames and errors of the block protocol. `docs/block-protocol.md` describes the exchanges."""
+
+import enum
+import itertools
+import struct
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from costage.model.errors import (
+    AccessDeniedError,
+    AuthenticationError,
+    ConflictError,
+    CostageError,
+    IntegrityError,
+    ProtocolError,
+    UnavailableError,
+)
+from costage.model.layout import BLOCK_SIZE, PAGE_SIZE
+from costage.model.tags import TAGS_SIZE, Buffer, Extent
+
+MAGIC = b"CSTG"
+VERSION = 1
+CHALLENGE_SIZE = 16
+
+HELLO = struct.Struct("<4sH64s")
+"""The client's first bytes: magic, version, and its site."""
+REQUEST_HEADER = struct.Struct("<B3xIQQQq16s")
+"""Operation, body length, request id, content id, generation, block number, grant. The body follows."""
+REPLY_HEADER = struct.Struct("<B3xIQIff")
+"""Status, metadata length, request id, data length, queue delay in s, service rate in B/s. Metadata and data follow."""
+EXTENT = struct.Struct("<qII")
+
+CONNECTION_REQUEST_ID = 0
+"""Marks a reply that concerns the connection: the challenge, a keepalive, or an error that closes it."""
+KEEPALIVE_INTERVAL = 1.0
+"""A server that owes a reply sends a keepalive at this interval."""
+
+MAX_EXTENT_COUNT = 1024
+MAX_READ_SIZE = 4 * BLOCK_SIZE
+"""The largest sum of extent lengths in one page read."""
+MAX_PENDING_REQUESTS = 4096
+"""The most unanswered requests on one connection."""
+MAX_RECORD_SIZE = 1 << 16
+MAX_MESSAGE_SIZE = 1 << 24
+"""The largest management request, and the largest metadata of a reply."""
+
+
+class Operation(enum.IntEnum):
+    AUTHENTICATE = 1
+    READ_BLOCK = 2
+    READ_PAGES = 3
+    CANCEL = 4
+    REPORT_CORRUPTION = 5
+    WRITE_BLOCK = 6
+    COMMIT_WRITE = 7
+    ABORT_WRITE = 8
+    MANAGE = 9
+
+
+WRITE_PREFIX = struct.Struct("<Q")
+"""Starts the body of each write operation: the write id, which the client chooses and the connection scopes."""
+
+BODY_LENGTHS: dict[int, range] = {
+    Operation.AUTHENTICATE: range(33, 2048),
+    Operation.READ_BLOCK: range(1),
+    Operation.READ_PAGES: range(EXTENT.size, EXTENT.size * MAX_EXTENT_COUNT + 1, EXTENT.size),
+    Operation.CANCEL: range(1),
+    Operation.REPORT_CORRUPTION: range(1),
+    Operation.WRITE_BLOCK: range(WRITE_PREFIX.size + TAGS_SIZE + 1, WRITE_PREFIX.size + TAGS_SIZE + BLOCK_SIZE + 1),
+    Operation.COMMIT_WRITE: range(WRITE_PREFIX.size, WRITE_PREFIX.size + MAX_RECORD_SIZE + 1),
+    Operation.ABORT_WRITE: range(WRITE_PREFIX.size, WRITE_PREFIX.size + 1),
+    Operation.MANAGE: range(1, MAX_MESSAGE_SIZE + 1),
+}
+
+
+class PieceKey(NamedTuple):
+    content_id: int
+    generation: int
+
+    def __str__(self) -> str:
+        return f"{self.content_id:016x}-{self.generation}"
+
+
+class ConnectionFailedError(UnavailableError):
+    """The connection to a block server could not be opened, was lost, or timed out."""
+
+
+class BlockMissingError(UnavailableError):
+    """The server does not hold the block, or has quarantined it."""
+
+
+class DiskError(UnavailableError):
+    """The server's disk reported an I/O error."""
+
+
+class DiskFullError(DiskError):
+    """The server's file system or its configured capacity is full."""
+
+
+class ServerBusyError(UnavailableError):
+    """The request exceeds a limit on pending requests or open writes."""
+
+
+class PieceDeletedError(ConflictError):
+    """The piece was deleted, so its generation accepts no more writes."""
+
+
+STATUS_OK = 0
+STATUS_ERRORS: dict[int, type[CostageError]] = {
+    1: ProtocolError,
+    2: AuthenticationError,
+    3: AccessDeniedError,
+    4: BlockMissingError,
+    5: IntegrityError,
+    6: DiskFullError,
+    7: DiskError,
+    8: ServerBusyError,
+    9: PieceDeletedError,
+    10: UnavailableError,
+    11: CostageError,
+}
+"""A subclass precedes its base class."""
+
+
+def get_error_status(error: CostageError) -> int:
+    return next(status for status, error_type in STATUS_ERRORS.items() if isinstance(error, error_type))
+
+
+def encode_extents(extents: Sequence[Extent]) -> bytes:
+    return b"".join(itertools.starmap(EXTENT.pack, extents))
+
+
+def decode_extents(body: Buffer) -> tuple[list[Extent], int]:
+    """Return the extents of a page read and the sum of their lengths."""
+    extents: list[Extent] = list(EXTENT.iter_unpack(body))
+    total_length = 0
+    for _, offset, length in extents:
+        if offset % PAGE_SIZE or not 0 < length <= BLOCK_SIZE - offset:
+            raise ProtocolError(f"extent with {offset=} and {length=} is not a run of pages within one block")
+        total_length += length
+    if total_length > MAX_READ_SIZE:
+        raise ProtocolError(f"page read of {total_length} bytes exceeds the limit of {MAX_READ_SIZE}")
+    return extents, total_length

@@ -1,0 +1,119 @@
+"""The msgpack bodies of the block protocol's MANAGE operation, which only services may use."""
+
+from typing import Annotated
+
+import msgspec
+
+from costage.model.layout import Layout
+from costage.protocol.block import PieceKey
+from costage.protocol.capabilities import RequestClass
+
+MAX_PIECES_PER_REQUEST = 1000
+
+PieceKeys = Annotated[list[PieceKey], msgspec.Meta(max_length=MAX_PIECES_PER_REQUEST)]
+
+
+class ServerStatus(msgspec.Struct, frozen=True):
+    disk_id: str
+    """Random, and new whenever the server finds its directory empty."""
+    inventory_id: str
+    """Random, and new whenever pieces may have changed unreported: at each start, so also for an old or empty disk.
+
+    An inventory that was listed under another value is invalid.
+    """
+    capacity: int
+    used_bytes: int
+    free_bytes: int
+    """The smaller of the unused capacity and the file system's free space."""
+    piece_count: int
+    damaged_pieces: list[PieceKey]
+    """Pieces found to lack a block since the request's `damage_cursor`: quarantined, or requested but absent."""
+    damage_cursor: int
+    write_error: str | None
+    """Why the disk accepts no writes now, such as ENOSPC or EIO."""
+    sent_bytes: dict[str, int]
+    """Payload bytes since the start, by the client's site."""
+    unreserved_sent_bytes: dict[str, int]
+    """The part of `sent_bytes` that link rate limits apply to."""
+    throttled_sites: list[str]
+    """Sites for which a read waited for the link rate limit within the last seconds."""
+    received_bytes: int
+    service_rate: float
+    """The send rate while requests were queued; the configured rate until one is measured."""
+
+
+class PieceInfo(msgspec.Struct, frozen=True, array_like=True):
+    key: PieceKey
+    block_numbers: list[int]
+    """The durable blocks that are not quarantined, in ascending order."""
+    stored_bytes: int
+    record: bytes
+    """The opaque record of an output; empty for cached files."""
+
+
+class InventoryPage(msgspec.Struct, frozen=True):
+    inventory_id: str
+    pieces: list[PieceInfo]
+    next_key: PieceKey | None
+    """The `after_key` of the next page; None on the last."""
+
+
+class CopyReplica(msgspec.Struct, frozen=True):
+    generation: int
+    layout: Layout
+
+
+class CopyServer(msgspec.Struct, frozen=True):
+    name: str
+    site: str
+    address: str
+
+
+class CopyResult(msgspec.Struct, frozen=True):
+    incomplete_servers: list[str]
+    """The destination servers that still lack blocks. The replica is readable without them."""
+
+
+class _Request(msgspec.Struct, frozen=True, tag=True):
+    pass
+
+
+class GetStatus(_Request, frozen=True):
+    damage_cursor: int = 0
+
+
+class ListInventory(_Request, frozen=True):
+    after_key: PieceKey | None = None
+
+
+class DescribePieces(_Request, frozen=True):
+    keys: PieceKeys
+
+
+class DeletePieces(_Request, frozen=True):
+    keys: PieceKeys
+
+
+class VerifyPiece(_Request, frozen=True):
+    key: PieceKey
+
+
+class SetLinkRates(_Request, frozen=True):
+    rates: dict[str, Annotated[float, msgspec.Meta(ge=0)]]
+    """This server's share of each outgoing link's unreserved rate, by destination site. Other sites have no limit."""
+
+
+class CopyFile(_Request, frozen=True):
+    """Store the blocks that `destination` lacks. For a repair, list `destination` among the `sources` too."""
+
+    content_id: int
+    size: int
+    sources: list[CopyReplica]
+    destination: CopyReplica
+    servers: list[CopyServer]
+    """The servers of all these layouts. One that is left out counts as unreachable."""
+    request_class: RequestClass = RequestClass.RESERVED_WRITE
+    record: bytes = b""
+
+
+ManagementRequest = GetStatus | ListInventory | DescribePieces | DeletePieces | VerifyPiece | SetLinkRates | CopyFile

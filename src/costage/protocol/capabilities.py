@@ -1,0 +1,91 @@
+"""Capabilities and per-file grants, which block servers check offline with the cluster key.
+
+A capability is public claims and a secret, the HMAC of the claims. Its holder proves possession by answering a
+challenge, so the secret never crosses a connection. A grant names a user and is useless without that user's capability.
+"""
+
+import enum
+import hmac
+import math
+from pathlib import Path
+
+import msgspec
+
+from costage.model.errors import AccessDeniedError, AuthenticationError, UsageError
+from costage.model.records import Capability
+from costage.protocol.tls import CAPABILITY_KEY_FILE
+
+KEY_SIZE = 32
+GRANT_SIZE = 16
+PROOF_SIZE = 32
+
+
+class RequestClass(enum.IntEnum):
+    """A block server serves lower values first."""
+
+    RESERVED_READ = 0
+    RESERVED_WRITE = 1
+    """Fills, recalls and outputs of admitted jobs."""
+    REPAIR = 2
+    BEST_EFFORT = 3
+
+
+class Claims(msgspec.Struct, frozen=True, omit_defaults=True):
+    user: str
+    expires_at: float
+    """Unix time."""
+    request_class: RequestClass = RequestClass.BEST_EFFORT
+    job_id: int | None = None
+    admission_order: int = 0
+    """In a shortage, reserved reads with lower values are served first."""
+    rate: float = 0.0
+    """The reserved rate of the whole job, over all of its workers."""
+    is_service: bool = False
+    """A service needs no grants, and may manage the server."""
+
+
+def compute_proof(secret: bytes, server_name: str, challenge: bytes) -> bytes:
+    """Return the answer to `challenge`. It is valid only at the server `server_name`."""
+    return hmac.digest(secret, server_name.encode() + b"\0" + challenge, "sha256")
+
+
+class CapabilityAuthority:
+    """Issues and checks capabilities and grants."""
+
+    def __init__(self, key: bytes) -> None:
+        if len(key) != KEY_SIZE:
+            raise UsageError(f"{CAPABILITY_KEY_FILE} has {len(key)} bytes: expected {KEY_SIZE}")
+        self._key = key
+
+    def issue_capability(self, claims: Claims) -> Capability:
+        encoded_claims = msgspec.msgpack.encode(claims)
+        return Capability(encoded_claims, self._compute_secret(encoded_claims), claims.expires_at)
+
+    def issue_service_capability(
+        self, name: str, request_class: RequestClass = RequestClass.RESERVED_WRITE
+    ) -> Capability:
+        """Return a capability for the calling process itself. It holds the key, so an expiry would protect nothing."""
+        return self.issue_capability(Claims(name, math.inf, request_class, is_service=True))
+
+    def issue_grant(self, user: str, content_id: int, *, write: bool = False) -> bytes:
+        message = b"grant 1 %d %d %s" % (write, content_id, user.encode())
+        return hmac.digest(self._key, message, "sha256")[:GRANT_SIZE]
+
+    def check_proof(self, encoded_claims: bytes, proof: bytes, server_name: str, challenge: bytes) -> Claims:
+        """Return the authenticated claims. The caller checks their expiry, at each request."""
+        if not hmac.compare_digest(proof, compute_proof(self._compute_secret(encoded_claims), server_name, challenge)):
+            raise AuthenticationError(f"the capability is not valid for block server {server_name}")
+        return msgspec.msgpack.decode(encoded_claims, type=Claims)
+
+    def check_grant(self, claims: Claims, content_id: int, grant: bytes, *, write: bool = False) -> None:
+        if claims.is_service or hmac.compare_digest(grant, self.issue_grant(claims.user, content_id, write=write)):
+            return
+        mode = "write" if write else "read"
+        raise AccessDeniedError(f"user {claims.user!r} has no {mode} grant for content {content_id:016x}")
+
+    def _compute_secret(self, encoded_claims: bytes) -> bytes:
+        return hmac.digest(self._key, b"capability 1 " + encoded_claims, "sha256")
+
+
+def load_authority(security_directory: str | Path) -> CapabilityAuthority:
+    return CapabilityAuthority(Path(security_directory, CAPABILITY_KEY_FILE).read_bytes())

@@ -1,0 +1,385 @@
+"""The client side of one pipelined connection to a block server."""
+
+import asyncio
+import itertools
+import ssl
+from collections.abc import Callable, Sequence
+from typing import Any, Protocol, cast
+
+from costage.model.config import split_address
+from costage.model.errors import CostageError, IntegrityError
+from costage.model.records import Capability
+from costage.model.tags import TAGS_SIZE, Buffer, Extent, TaggedBlock
+from costage.protocol.block import (
+    CONNECTION_REQUEST_ID,
+    HELLO,
+    KEEPALIVE_INTERVAL,
+    MAGIC,
+    MAX_MESSAGE_SIZE,
+    MAX_READ_SIZE,
+    REPLY_HEADER,
+    REQUEST_HEADER,
+    STATUS_ERRORS,
+    STATUS_OK,
+    VERSION,
+    WRITE_PREFIX,
+    ConnectionFailedError,
+    Operation,
+    PieceKey,
+    encode_extents,
+)
+from costage.protocol.capabilities import compute_proof
+
+SILENCE_TIMEOUT = 6.0
+"""A connection with pending requests fails after this long without a byte. A live server sends keepalives."""
+
+_NO_PIECE = PieceKey(0, 0)
+_HEADER_BUFFER_SIZE = 16384
+# Receives the data of cancelled requests. Nothing reads it, so all connections share it.
+_DISCARD_BUFFER = memoryview(bytearray(1 << 18))
+
+
+class ServerEndpoint(Protocol):
+    @property
+    def name(self) -> str: ...
+    @property
+    def site(self) -> str: ...
+    @property
+    def address(self) -> str: ...
+
+
+class PendingRequest:
+    """A request in flight. Unless it is cancelled, `callback` runs once, and never inside the call that sent it."""
+
+    __slots__ = ("buffer", "callback", "connection", "context", "error", "metadata", "request_id")
+
+    def __init__(
+        self,
+        connection: "BlockConnection",
+        request_id: int,
+        buffer: memoryview,
+        callback: Callable[["PendingRequest"], None],
+        context: Any,
+    ) -> None:
+        self.connection = connection
+        self.request_id = request_id
+        self.buffer = buffer
+        self.callback = callback
+        self.context = context
+        self.error: CostageError | None = None
+        self.metadata = b""
+        """For a read, the tags, which the caller must verify."""
+
+    def cancel(self) -> None:
+        """Ask the server to drop the request. From now on `buffer` is not written, and `callback` does not run."""
+        self.connection.cancel_request(self)
+
+
+class BlockConnection(asyncio.BufferedProtocol):
+    """Connects in the background, and accepts requests at once. A failure fails all of them and is final."""
+
+    def __init__(
+        self, server: ServerEndpoint, client_site: str, capability: Capability, tls_context: ssl.SSLContext | None
+    ) -> None:
+        self.server = server
+        self.error: CostageError | None = None
+        self.queue_delay = 0.0
+        """From the latest reply: the server's estimate of how long a new request of this client would queue."""
+        self.service_rate = 0.0
+        """From the latest reply: the server's send rate over all clients while it is busy."""
+        self._loop = asyncio.get_running_loop()
+        self.last_receive_time = self._loop.time()
+        self._client_site = client_site
+        self._capability = capability
+        self._tls_context = tls_context
+        self._transport: asyncio.Transport | None = None
+        self._challenge: bytes | None = None
+        self._unsent: list[Buffer] = []
+        self._pending: dict[int, PendingRequest] = {}
+        self._ids = itertools.count(CONNECTION_REQUEST_ID + 1)
+        self._header_buffer = memoryview(bytearray(_HEADER_BUFFER_SIZE))
+        self._header_length = 0
+        self._receiving: PendingRequest | None = None
+        self._remaining_length = 0
+        self._silent_time = 0.0
+        self._silence_timer: asyncio.TimerHandle | None = None
+        self._connect_task = self._loop.create_task(self._connect())
+
+    @property
+    def pending_count(self) -> int:
+        return len(self._pending)
+
+    @property
+    def is_established(self) -> bool:
+        return self._challenge is not None and self.error is None
+
+    def read_block(
+        self,
+        key: PieceKey,
+        grant: bytes,
+        block_number: int,
+        buffer: memoryview,
+        callback: Callable[[PendingRequest], None],
+        context: Any = None,
+    ) -> PendingRequest:
+        """Read a whole block into `buffer`, which has the block's length. The reply's metadata is the block's tags."""
+        request = self._add_request(buffer, callback, context)
+        self._send(REQUEST_HEADER.pack(Operation.READ_BLOCK, 0, request.request_id, *key, block_number, grant))
+        return request
+
+    def read_pages(
+        self,
+        key: PieceKey,
+        grant: bytes,
+        extents: Sequence[Extent],
+        buffer: memoryview,
+        callback: Callable[[PendingRequest], None],
+        context: Any = None,
+    ) -> PendingRequest:
+        """Read `extents`, concatenated, into `buffer`. The reply's metadata is their page tags, concatenated."""
+        request = self._add_request(buffer, callback, context)
+        body = encode_extents(extents)
+        self._send(REQUEST_HEADER.pack(Operation.READ_PAGES, len(body), request.request_id, *key, 0, grant) + body)
+        return request
+
+    def report_corruption(self, key: PieceKey, grant: bytes, block_number: int) -> None:
+        """Make the server verify its copy of a block, and quarantine it if it is corrupt."""
+        self._send(REQUEST_HEADER.pack(Operation.REPORT_CORRUPTION, 0, next(self._ids), *key, block_number, grant))
+
+    def start_write(self, key: PieceKey, grant: bytes = b"") -> "PieceWrite":
+        return PieceWrite(self, key, grant, next(self._ids))
+
+    def send_request(
+        self,
+        operation: Operation,
+        body_parts: Sequence[Buffer],
+        key: PieceKey = _NO_PIECE,
+        grant: bytes = b"",
+        block_number: int = 0,
+    ) -> asyncio.Future[bytes]:
+        """Send a request now, and return the future of its reply's metadata. Cancelling it cancels the request."""
+        future: asyncio.Future[bytes] = self._loop.create_future()
+        request = self._add_request(_DISCARD_BUFFER[:0], _resolve_future, future)
+        future.add_done_callback(lambda _: request.cancel())
+        body_length = sum(map(len, body_parts))
+        header = REQUEST_HEADER.pack(operation, body_length, request.request_id, *key, block_number, grant)
+        self._send(header, *body_parts)
+        return future
+
+    def abort_write(self, write_id: int) -> None:
+        header = REQUEST_HEADER.pack(Operation.ABORT_WRITE, WRITE_PREFIX.size, next(self._ids), *_NO_PIECE, 0, b"")
+        self._send(header + WRITE_PREFIX.pack(write_id))
+
+    def cancel_request(self, request: PendingRequest) -> None:
+        if self._pending.pop(request.request_id, None) is None:
+            return
+        if request is self._receiving:
+            self._receiving = None
+        else:
+            self._send(REQUEST_HEADER.pack(Operation.CANCEL, 0, request.request_id, *_NO_PIECE, 0, b""))
+
+    def set_capability(self, capability: Capability) -> None:
+        """Use `capability`, which must name the same user, for all later requests."""
+        self._capability = capability
+        if self._challenge is not None:
+            self._send(self._encode_authentication(self._challenge))
+
+    def abort(self, reason: str = "closed by the client") -> None:
+        """Close the connection, and fail its pending requests with a `ConnectionFailedError` that names `reason`."""
+        self._fail(self._build_error(ConnectionFailedError, reason))
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        if self.error is not None:
+            self._transport.abort()
+            return
+        self._transport.write(HELLO.pack(MAGIC, VERSION, self._client_site.encode()))
+        if self._tls_context is not None:
+            # TLS hides the proof from everyone but the server, so it needs no challenge. That saves a round trip.
+            self._authenticate(b"")
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.abort(f"connection lost: {exc or 'closed by the server'}")
+
+    def get_buffer(self, sizehint: int) -> memoryview:
+        if not self._remaining_length:
+            return self._header_buffer[self._header_length :]
+        if self._receiving is None:
+            return _DISCARD_BUFFER[: self._remaining_length]
+        return self._receiving.buffer[-self._remaining_length :]
+
+    def buffer_updated(self, nbytes: int) -> None:
+        self._silent_time = 0.0
+        self.last_receive_time = self._loop.time()
+        if not self._remaining_length:
+            self._header_length += nbytes
+            self._parse_replies()
+            return
+        self._remaining_length -= nbytes
+        if not self._remaining_length and (request := self._receiving) is not None:
+            self._receiving = None
+            self._complete_request(request)
+
+    def _parse_replies(self) -> None:
+        """Consume the header buffer. Data that arrived with a header is copied; the rest is received in place."""
+        buffer, start, end = self._header_buffer, 0, self._header_length
+        required_size = _HEADER_BUFFER_SIZE
+        while end - start >= REPLY_HEADER.size and self.error is None:
+            status, metadata_length, request_id, data_length, self.queue_delay, self.service_rate = (
+                REPLY_HEADER.unpack_from(buffer, start)
+            )
+            if status > len(STATUS_ERRORS) or metadata_length > MAX_MESSAGE_SIZE or data_length > MAX_READ_SIZE:
+                self.abort(f"malformed reply with {status=}, {metadata_length=} and {data_length=}")
+                break
+            data_start = start + REPLY_HEADER.size + metadata_length
+            if data_start > end:
+                required_size = max(required_size, data_start - start)
+                break
+            metadata = bytes(buffer[start + REPLY_HEADER.size : data_start])
+            request = self._match_reply(status, request_id, metadata, data_length)
+            start = min(data_start + data_length, end)
+            self._remaining_length = data_start + data_length - start
+            if request is not None:
+                request.buffer[: start - data_start] = buffer[data_start:start]
+                if self._remaining_length:
+                    self._receiving = request
+                else:
+                    self._complete_request(request)
+        self._header_length = 0 if self.error else end - start
+        if required_size != len(buffer):
+            self._header_buffer = memoryview(bytearray(required_size))
+        if self._header_length:
+            self._header_buffer[: self._header_length] = buffer[start:end]
+
+    def _match_reply(self, status: int, request_id: int, metadata: bytes, data_length: int) -> PendingRequest | None:
+        """Return the request that receives the reply's data, or handle the reply and return None."""
+        request = self._pending.get(request_id)
+        error = None
+        if status != STATUS_OK:
+            error = self._build_error(STATUS_ERRORS[status], metadata.decode(errors="replace"))
+        elif request is not None:
+            if data_length == len(request.buffer):
+                request.metadata = metadata
+                return request
+            error = self._build_error(IntegrityError, f"reply has {data_length} bytes: expected {len(request.buffer)}")
+        if request is not None:
+            request.error = error
+            self._complete_request(request)
+        elif request_id == CONNECTION_REQUEST_ID:
+            if error is not None:
+                self._fail(error)
+            elif self._challenge is None and metadata:
+                self._authenticate(metadata)
+        return None
+
+    def _complete_request(self, request: PendingRequest) -> None:
+        if self._pending.pop(request.request_id, None) is not None:
+            request.callback(request)
+
+    def _add_request(
+        self, buffer: memoryview, callback: Callable[[PendingRequest], None], context: Any
+    ) -> PendingRequest:
+        request = PendingRequest(self, next(self._ids), buffer, callback, context)
+        self._pending[request.request_id] = request
+        if self.error is not None:
+            self._fail_request(request)
+        elif self._silence_timer is None:
+            self._silence_timer = self._loop.call_later(KEEPALIVE_INTERVAL, self._check_silence)
+        return request
+
+    def _send(self, *parts: Buffer) -> None:
+        if self.error is not None:
+            return
+        if self._transport is None or self._challenge is None:
+            self._unsent += parts
+        elif not self._transport.is_closing():
+            self._transport.writelines(parts)
+
+    def _encode_authentication(self, challenge: bytes) -> bytes:
+        body = compute_proof(self._capability.secret, self.server.name, challenge) + self._capability.claims
+        return REQUEST_HEADER.pack(Operation.AUTHENTICATE, len(body), CONNECTION_REQUEST_ID, *_NO_PIECE, 0, b"") + body
+
+    def _authenticate(self, challenge: bytes) -> None:
+        self._challenge = challenge
+        unsent, self._unsent = self._unsent, []
+        self._send(self._encode_authentication(challenge), *unsent)
+
+    async def _connect(self) -> None:
+        try:
+            await self._loop.create_connection(lambda: self, *split_address(self.server.address), ssl=self._tls_context)
+        except OSError as error:
+            self.abort(f"cannot connect: {error}")
+
+    def _check_silence(self) -> None:
+        # Counting timer runs instead of reading the clock keeps a pause of this process from causing a timeout.
+        self._silence_timer = None
+        if not self._pending:
+            return
+        self._silent_time += KEEPALIVE_INTERVAL
+        if self._silent_time >= SILENCE_TIMEOUT:
+            self.abort(f"no reply to {len(self._pending)} requests within the timeout of {SILENCE_TIMEOUT:g} s")
+        else:
+            self._silence_timer = self._loop.call_later(KEEPALIVE_INTERVAL, self._check_silence)
+
+    def _build_error(self, error_type: type[CostageError], message: str) -> CostageError:
+        return error_type(f"block server {self.server.name} at {self.server.address}: {message}")
+
+    def _fail(self, error: CostageError) -> None:
+        if self.error is not None:
+            return
+        self.error = error
+        self._receiving = None
+        self._unsent.clear()
+        self._connect_task.cancel()
+        if self._transport is not None:
+            self._transport.abort()
+        for request in self._pending.values():
+            self._fail_request(request)
+
+    def _fail_request(self, request: PendingRequest) -> None:
+        request.error = self.error
+        self._loop.call_soon(self._complete_request, request)
+
+
+def _resolve_future(request: PendingRequest) -> None:
+    future: asyncio.Future[bytes] = request.context
+    if future.done():
+        return
+    if request.error is None:
+        future.set_result(request.metadata)
+    else:
+        future.set_exception(request.error)
+
+
+class PieceWrite:
+    """Blocks for one piece. They are invisible until `commit`, and discarded by `abort` or the connection's end."""
+
+    def __init__(self, connection: BlockConnection, key: PieceKey, grant: bytes, write_id: int) -> None:
+        self.connection = connection
+        self._key = key
+        self._grant = grant
+        self._write_id = write_id
+        self._block_count = 0
+
+    def write_block(self, block: TaggedBlock) -> asyncio.Future[bytes]:
+        """Send `block` now. The future ends when the server has verified and written it; the caller bounds how many
+        are pending, and leaves `block.data` unchanged meanwhile.
+        """
+        assert len(block.tags) == TAGS_SIZE
+        self._block_count += 1
+        body_parts = [WRITE_PREFIX.pack(self._write_id) + block.tags, block.data]
+        return self.connection.send_request(Operation.WRITE_BLOCK, body_parts, self._key, self._grant, block.number)
+
+    def commit(self, record: bytes = b"") -> asyncio.Future[bytes]:
+        """Add the blocks to the piece durably, or fail if any of them failed. It need not wait for their futures.
+
+        Blocks that the piece already has are kept, and so is the `record` of an existing piece.
+        """
+        body_parts = [WRITE_PREFIX.pack(self._write_id) + record]
+        return self.connection.send_request(
+            Operation.COMMIT_WRITE, body_parts, self._key, self._grant, self._block_count
+        )
+
+    def abort(self) -> None:
+        """Discard the blocks, unless they are committed."""
+        self.connection.abort_write(self._write_id)
