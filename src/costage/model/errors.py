@@ -61,6 +61,10 @@ class ConflictError(CostageError):
     """The request contradicts a committed one; a retry cannot succeed."""
 
 
+class UploadExpiredError(CostageError):
+    """The replicas that a commit names are no longer valid; the client writes them again."""
+
+
 class QuotaExceededError(CostageError):
     """The request exceeds a quota or a limit of size or rate."""
 

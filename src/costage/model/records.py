@@ -9,8 +9,9 @@ import msgspec
 
 from costage.model.layout import Layout
 
-UPLOAD_GENERATION = 0
-"""The generation of the replicas that a client uploads. The broker numbers all others from 1."""
+PROVISIONAL_GENERATION_BASE = 1 << 62
+"""The broker numbers generations from 1. A small output is written before the broker hears of it, which saves two round
+trips; its generation is this base plus the Unix second from which the broker refuses its commit."""
 
 
 class Record(msgspec.Struct, frozen=True, tag=True, omit_defaults=True):
@@ -60,6 +61,7 @@ class Server(Record, frozen=True):
     disk_id: str
     state: ServerState = ServerState.UP
     is_draining: bool = False
+    write_error: str = ""
 
 
 class ReplicaState(enum.IntEnum):
@@ -147,6 +149,7 @@ class Output(Record, frozen=True):
     is_complete: bool = True
     """False for a version that `fsync()` saved before `close()`."""
     job_id: int | None = None
+    attempt: int = 0
 
 
 class Upload(Record, frozen=True):
@@ -161,6 +164,13 @@ class Upload(Record, frozen=True):
     job_id: int | None = None
     output: Output | None = None
     """The result that a retried commit returns."""
+
+
+class Receipt(Record, frozen=True):
+    """Marks a removal or a rename as done, so that its retry cannot affect a newer output of the same name."""
+
+    request_key: int
+    recorded_at: float
 
 
 class UserPolicy(Record, frozen=True):

@@ -9,6 +9,7 @@ from costage.model.file_table import FileTable
 from costage.model.jobs import Job, JobPlan, JobStatus
 from costage.model.layout import Layout
 from costage.model.records import (
+    PROVISIONAL_GENERATION_BASE,
     CatalogSegment,
     ClusterMap,
     Dataset,
@@ -16,6 +17,7 @@ from costage.model.records import (
     Output,
     Recall,
     RecallCompletion,
+    Receipt,
     Removal,
     Replica,
     ReplicaRemoval,
@@ -35,6 +37,7 @@ Change = (
     | Output
     | Recall
     | RecallCompletion
+    | Receipt
     | Removal
     | Replica
     | ReplicaRemoval
@@ -73,6 +76,7 @@ class ClusterState:
         self.recalls: dict[int, Recall] = {}
         self.file_failures: dict[int, FileFailure] = {}
         self.uploads: dict[int, Upload] = {}
+        self.receipts: dict[int, Receipt] = {}
         self.outputs: dict[str, Output] = {}
         self.user_policies: dict[str, UserPolicy] = {}
         self.jobs: dict[int, Job] = {}
@@ -88,6 +92,7 @@ class ClusterState:
             "Recall": self.recalls,
             "FileFailure": self.file_failures,
             "Upload": self.uploads,
+            "Receipt": self.receipts,
             "Output": self.outputs,
             "UserPolicy": self.user_policies,
             "Job": self.jobs,
@@ -107,7 +112,8 @@ class ClusterState:
             case Replica():
                 old = self.files.get_replica(change.file_id, change.site)
                 self.files.put_replica(change)
-                self.next_generation = max(self.next_generation, change.generation + 1)
+                if change.generation < PROVISIONAL_GENERATION_BASE:
+                    self.next_generation = max(self.next_generation, change.generation + 1)
             case ReplicaRemoval():
                 old, new = self.files.get_replica(change.file_id, change.site), None
                 self.files.remove_replica(change.file_id, change.site)
@@ -133,6 +139,15 @@ class ClusterState:
                 self.next_file_id = max(self.next_file_id, change.first_file_id + change.file_count)
             case Upload() | Output():
                 self.next_file_id = max(self.next_file_id, change.file_id + 1)
+
+    def is_generation_settled(self, generation: int) -> bool:
+        """Return whether no later delta can create a replica of `generation`.
+
+        A piece of a settled generation that has no replica was tombstoned, or its upload can never commit.
+        """
+        if generation >= PROVISIONAL_GENERATION_BASE:
+            return self.time >= generation - PROVISIONAL_GENERATION_BASE
+        return generation < self.next_generation
 
     def build_cluster_map(self, layout_ids: Iterable[int]) -> ClusterMap:
         layouts = {layout_id: self.layouts[layout_id] for layout_id in layout_ids}

@@ -7,6 +7,7 @@ from costage.protocol.rpc_base import BrokerRequest, Request
 
 MAX_LOCATE_PATH_COUNT = 4096
 MAX_LISTING_ENTRY_COUNT = 10_000
+MAX_PROVISIONAL_UPLOAD_SIZE = 1 << 20
 
 
 class Entry(msgspec.Struct, frozen=True):
@@ -108,6 +109,8 @@ class OpenUpload(Request[UploadTicket], frozen=True):
     """`ReserveUpload`, plus the credentials to write the replicas."""
 
     reservation: ReserveUpload
+    is_retry: bool = False
+    """Rules out a provisional generation."""
 
 
 class CommitUpload(BrokerRequest[Output], frozen=True):

@@ -1,0 +1,71 @@
+"""What the parts of the broker's state machine share."""
+
+from collections.abc import Callable
+from typing import Any
+
+from msgspec.structs import replace
+
+from costage.broker.storage.space import SpaceLedger
+from costage.model.config import ClusterConfig
+from costage.model.identity import Identity
+from costage.model.layout import Layout
+from costage.model.placement import ServerIndex
+from costage.model.records import FileInfo, Removal, Replica, ReplicaState, Upload
+from costage.model.state import Change, ClusterState
+from costage.protocol.service_api import REPORT_INTERVAL
+from costage.store.namespace import Namespace
+
+SILENCE_TIMEOUT = 6 * REPORT_INTERVAL
+"""An agent, mover or server that has been silent for this long is unreachable."""
+
+Handlers = dict[type, Callable[[float, Identity, Any], Any]]
+
+
+class BrokerContext:
+    def __init__(self, config: ClusterConfig, state: ClusterState, namespace: Namespace, now: float) -> None:
+        self.config = config
+        self.state = state
+        self.namespace = namespace
+        self.started_at = now
+        """When this broker became the leader; every timeout restarts then."""
+        self.space = SpaceLedger(state)
+        self.servers = ServerIndex(state)
+        self.agent_report_times: dict[str, float] = {}
+        self.mover_report_times: dict[str, float] = {}
+        self.space_requests: dict[int, list[Upload | Replica]] = {}
+        """By layout id, the outputs that found no space. The scheduler evicts for them and removes the entry."""
+        self.changes: list[Change] = []
+
+    def apply(self, change: Change) -> None:
+        self.state.apply(change)
+        self.changes.append(change)
+
+    def remove_record(self, record_type: type, key: int | str) -> None:
+        self.apply(Removal(record_type.__name__, key))
+
+    def create_replica(self, file: FileInfo | Upload | Replica, layout: Layout, *, is_durable: bool = False) -> Replica:
+        """Reserve space for `file`. The caller has checked that it fits, and that the site has no replica of it."""
+        assert self.state.files.get_replica(file.file_id, layout.site) is None
+        replica = Replica(
+            file.file_id,
+            layout.site,
+            ReplicaState.FILLING,
+            self.state.next_generation,
+            layout.layout_id,
+            file.size,
+            file.content_id,
+            is_durable,
+        )
+        self.apply(replica)
+        return replica
+
+    def set_replica_state(self, replica: Replica, state: ReplicaState) -> None:
+        if replica.state is not state:
+            self.apply(replace(replica, state=state))
+
+    def is_site_reachable(self, now: float, site: str) -> bool:
+        """Return whether the site's agent has reported to this broker recently."""
+        return now - self.agent_report_times.get(site, -float("inf")) < SILENCE_TIMEOUT
+
+    def is_mover_reachable(self, now: float, mover: str) -> bool:
+        return now - self.mover_report_times.get(mover, -float("inf")) < SILENCE_TIMEOUT

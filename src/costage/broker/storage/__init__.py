@@ -1,0 +1,1 @@
+"""Server liveness, layouts, space, replica transitions and outputs."""

@@ -1,0 +1,171 @@
+"""Disk space accounting for each block server."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable
+from typing import Protocol
+
+import numpy as np
+import numpy.typing as npt
+
+from costage.model.layout import BLOCK_OVERHEAD, BLOCK_SIZE, PAGE_SIZE, Layout, get_stored_size
+from costage.model.records import Replica, ReplicaState, ServerState
+from costage.model.state import Change, ClusterState
+
+OUTPUT_RESERVE = 0.02
+"""The fraction of each server that the cache leaves free, so that small outputs never wait for an eviction."""
+
+Integers = npt.NDArray[np.int64]
+
+
+class Content(Protocol):
+    """A `FileInfo`, `Replica`, `Upload` or `Output`."""
+
+    @property
+    def content_id(self) -> int: ...
+    @property
+    def size(self) -> int: ...
+
+
+def compute_cell_sizes(layout: Layout, content_ids: npt.ArrayLike, sizes: npt.ArrayLike) -> Integers:
+    """Return the disk space that the files take in each cell of `layout`, indexed by row and column."""
+    row_count = len(layout.rows)
+    starts = (np.asarray(content_ids, np.uint64) % np.uint64(row_count)).astype(np.int64)
+    full_counts, remainders = np.divmod(np.asarray(sizes, np.int64), layout.data_count * BLOCK_SIZE)
+    cycle_counts, ends = np.divmod(starts + full_counts, row_count)
+    steps = np.bincount(starts, minlength=row_count) - np.bincount(ends, minlength=row_count)
+    full_sizes = (steps.cumsum() + cycle_counts.sum()) * get_stored_size(BLOCK_SIZE)
+    remainders = -(-remainders // PAGE_SIZE) * PAGE_SIZE
+    columns = []
+    for column in range(layout.data_count):
+        lengths = np.clip(remainders - column * BLOCK_SIZE, 0, BLOCK_SIZE)
+        columns.append(np.bincount(ends, lengths + (lengths > 0) * BLOCK_OVERHEAD, row_count) + full_sizes)
+    return np.stack(columns + columns[: layout.parity_count], axis=1).astype(np.int64)
+
+
+class _CellTotals:
+    """The space of a set of replicas in one layout. It is kept by cell, so it stays valid when a server is replaced."""
+
+    def __init__(self) -> None:
+        self.replica_count = 0
+        self._sizes: Integers = np.zeros((1, 1), np.int64)
+        # Changes are summed in batches, because one NumPy pass costs as much for 1 replica as for 1,000.
+        self._pending: dict[int, list[Replica]] = {1: [], -1: []}
+
+    def add_replica(self, replica: Replica, sign: int) -> None:
+        self.replica_count += sign
+        self._pending[sign].append(replica)
+
+    def get_sizes(self, layout: Layout) -> Integers:
+        for sign, replicas in self._pending.items():
+            if replicas:
+                self._sizes = self._sizes + sign * _sum_cells(layout, replicas)
+                replicas.clear()
+        return self._sizes
+
+
+def _sum_cells(layout: Layout, files: Iterable[Content]) -> Integers:
+    files = list(files)
+    return compute_cell_sizes(layout, [file.content_id for file in files], [file.size for file in files])
+
+
+class SpaceLedger:
+    """Derived from the replica table. A replica counts from its creation until its deletion is confirmed."""
+
+    def __init__(self, state: ClusterState) -> None:
+        self._state = state
+        self._totals: defaultdict[tuple[int, bool], _CellTotals] = defaultdict(_CellTotals)
+        """By layout id, and by whether the replicas are being deleted."""
+        self._cell_servers: dict[int, Integers] = {}
+        self._used_sizes: dict[tuple[str, bool], Counter[str]] = {}
+        self.output_sizes: Counter[str] = Counter()
+        """The file bytes of each site's durable replicas."""
+        for replica in state.files.iterate_replicas():
+            self._add_replica(replica, 1)
+        state.observers.append(self._observe_change)
+
+    def _observe_change(self, old: Change | None, new: Change | None) -> None:
+        if isinstance(old, Replica):
+            self._add_replica(old, -1)
+        if isinstance(new, Replica):
+            self._add_replica(new, 1)
+        if isinstance(old, Layout):
+            self._cell_servers.pop(old.layout_id, None)
+            self._used_sizes.clear()
+            if new is None:
+                for is_deleting in (False, True):
+                    self._totals.pop((old.layout_id, is_deleting), None)
+
+    def _add_replica(self, replica: Replica, sign: int) -> None:
+        is_deleting = replica.state is ReplicaState.DELETING
+        self._totals[replica.layout_id, is_deleting].add_replica(replica, sign)
+        self._used_sizes.pop((replica.site, is_deleting), None)
+        if replica.is_durable and not is_deleting:
+            self.output_sizes[replica.site] += sign * replica.size
+
+    def _sum_by_server(self, layout: Layout, cell_sizes: npt.ArrayLike) -> dict[str, int]:
+        if layout.layout_id not in self._cell_servers:
+            self._cell_servers[layout.layout_id] = np.searchsorted(layout.servers, layout.rows)
+        cell_servers = self._cell_servers[layout.layout_id]
+        sums = np.bincount(cell_servers.ravel(), np.broadcast_to(cell_sizes, cell_servers.shape).ravel())
+        return dict(zip(layout.servers, sums.astype(np.int64).tolist(), strict=True))
+
+    def _get_used_sizes(self, site: str, is_deleting: bool) -> Counter[str]:
+        if (site, is_deleting) not in self._used_sizes:
+            sizes = self._used_sizes[site, is_deleting] = Counter()
+            for layout in self._state.layouts.values():
+                if layout.site == site:
+                    sizes.update(
+                        self._sum_by_server(layout, self._totals[layout.layout_id, is_deleting].get_sizes(layout))
+                    )
+        return self._used_sizes[site, is_deleting]
+
+    def count_replicas(self, layout_id: int) -> int:
+        return self._totals[layout_id, False].replica_count + self._totals[layout_id, True].replica_count
+
+    def get_capacity(self, site: str) -> int:
+        """Return the disk space of the site's servers that are not lost."""
+        return sum(
+            server.capacity
+            for server in self._state.servers.values()
+            if server.site == site and server.state is not ServerState.LOST
+        )
+
+    def get_used_size(self, site: str) -> int:
+        return self._get_used_sizes(site, False).total() + self._get_used_sizes(site, True).total()
+
+    def compute_demand(self, layout: Layout, files: Iterable[Content]) -> dict[str, int]:
+        """Return the exact disk space that `files` take on each server of `layout`."""
+        return self._sum_by_server(layout, _sum_cells(layout, files))
+
+    def get_free_sizes(
+        self, layout: Layout, *, after_deletions: bool = False, for_output: bool = False
+    ) -> dict[str, int]:
+        """Return the free disk space on each server of `layout`; negative on a server that took over a lost one's rows."""
+        used, deleting = self._get_used_sizes(layout.site, False), self._get_used_sizes(layout.site, True)
+        fraction = 1 if for_output else 1 - OUTPUT_RESERVE
+        return {
+            name: int(self._state.servers[name].capacity * fraction)
+            - used[name]
+            - (0 if after_deletions else deleting[name])
+            for name in layout.servers
+        }
+
+    def has_space(
+        self, layout: Layout, files: Iterable[Content], *, after_deletions: bool = False, for_output: bool = False
+    ) -> bool:
+        free_sizes = self.get_free_sizes(layout, after_deletions=after_deletions, for_output=for_output)
+        return all(size <= free_sizes[name] for name, size in self.compute_demand(layout, files).items() if size)
+
+    def estimate_free_size(self, layout: Layout, *, after_deletions: bool = False) -> int:
+        """Return the file bytes that fit until the first server is full, if they spread evenly over the rows."""
+        return self._convert_to_file_size(layout, self.get_free_sizes(layout, after_deletions=after_deletions))
+
+    def estimate_capacity(self, layout: Layout) -> int:
+        """Return `estimate_free_size` for empty servers."""
+        sizes = {name: int(self._state.servers[name].capacity * (1 - OUTPUT_RESERVE)) for name in layout.servers}
+        return self._convert_to_file_size(layout, sizes)
+
+    def _convert_to_file_size(self, layout: Layout, disk_sizes: dict[str, int]) -> int:
+        cycle_sizes = self._sum_by_server(layout, get_stored_size(BLOCK_SIZE))
+        cycle_count = min(disk_sizes[name] / size for name, size in cycle_sizes.items())
+        return int(cycle_count * len(layout.rows) * layout.data_count * BLOCK_SIZE)

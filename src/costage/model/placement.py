@@ -1,0 +1,75 @@
+"""Which layouts take new replicas, and which replicas the servers' present states leave usable."""
+
+from costage.model.config import ClusterConfig
+from costage.model.layout import Layout
+from costage.model.records import Replica, Server, ServerState
+from costage.model.state import Change, ClusterState
+
+
+def accepts_replicas(server: Server) -> bool:
+    return (
+        server.state is not ServerState.LOST and server.capacity > 0 and not (server.is_draining or server.write_error)
+    )
+
+
+class ServerIndex:
+    """Derived from the server and layout tables."""
+
+    def __init__(self, state: ClusterState) -> None:
+        self._state = state
+        self._active_layouts: dict[tuple[str, bool], list[Layout]] = {}
+        self.lost: set[str] = set()
+        self.unavailable: set[str] = set()
+        """Lost or unreachable servers."""
+        for server in state.servers.values():
+            self._observe_change(None, server)
+        state.observers.append(self._observe_change)
+
+    def _observe_change(self, old: Change | None, new: Change | None) -> None:
+        if isinstance(old or new, Server | Layout):
+            self._active_layouts.clear()
+        if isinstance(new, Server):
+            (self.lost.add if new.state is ServerState.LOST else self.lost.discard)(new.name)
+            (self.unavailable.discard if new.state is ServerState.UP else self.unavailable.add)(new.name)
+
+    def list_active_layouts(self, site: str, *, parity: bool = True) -> list[Layout]:
+        """Return the layouts for new replicas at `site`. They share no server; a single server never has parity."""
+        if (site, parity) not in self._active_layouts:
+            uncovered = {
+                name for name, server in self._state.servers.items() if server.site == site and accepts_replicas(server)
+            }
+            layouts = self._active_layouts[site, parity] = []
+            for _, layout in sorted(self._state.layouts.items(), reverse=True):
+                if uncovered.issuperset(layout.servers) and (layout.parity_count == parity or len(layout.servers) == 1):
+                    uncovered.difference_update(layout.servers)
+                    layouts.append(layout)
+        return self._active_layouts[site, parity]
+
+    def is_layout_writable(self, layout: Layout) -> bool:
+        """Return whether any file can be sealed in `layout` now."""
+        return len(self.unavailable.intersection(layout.servers)) <= layout.parity_count
+
+    def is_usable_without(self, replica: Replica, servers: set[str]) -> bool:
+        """Return whether the replica can be sealed, and read whole, without `servers`."""
+        if not servers:
+            return True
+        layout = self._state.layouts[replica.layout_id]
+        return layout.is_readable(replica.content_id, replica.size, servers.intersection(layout.servers))
+
+    def is_replica_reachable(self, replica: Replica) -> bool:
+        return self.is_usable_without(replica, self.unavailable)
+
+    def list_output_layouts(self, config: ClusterConfig, writer_site: str | None, content_id: int) -> list[Layout]:
+        """Return one writable layout of each site, in order of the round trip from `writer_site`."""
+
+        def get_round_trip(site: str) -> float:
+            if site == writer_site:
+                return -1
+            link = config.get_link(site, writer_site or "")
+            return link.round_trip if link else float("inf")
+
+        layouts = []
+        for site in sorted((site.name for site in config.sites), key=get_round_trip):
+            if candidates := list(filter(self.is_layout_writable, self.list_active_layouts(site))):
+                layouts.append(candidates[(content_id >> 32) % len(candidates)])
+        return layouts
