@@ -32,8 +32,8 @@ class Request(msgspec.Struct, Generic[ReplyT], frozen=True):
     """Declare a request as `class Foo(Request[FooReply], frozen=True)`; the reply type may be None."""
 
     def get_poll_timeout(self) -> float:
-        """Return how many seconds a healthy server may hold this request. Long polls override this."""
-        return 0.0
+        """Return how many seconds a healthy server may hold this request. Long polls have a `wait_seconds` field."""
+        return float(getattr(self, "wait_seconds", 0.0))
 
 
 class BrokerRequest(Request[ReplyT], frozen=True):

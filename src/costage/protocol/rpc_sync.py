@@ -20,15 +20,19 @@ MAX_IDLE_CONNECTION_COUNT = 16
 MAX_IDLE_TIME = 100.0
 
 
+class TransportError(UnavailableError):
+    """The server sent no reply, as opposed to replying that it cannot answer now."""
+
+
 class RpcClient:
     """Thread-safe and fork-safe: it has no lock, and a process reuses only the connections that it opened."""
 
     def __init__(self, security_directory: str | Path) -> None:
-        self._context = create_client_context(security_directory)
+        self.ssl_context = create_client_context(security_directory)
         self._pools: dict[tuple[int, str], collections.deque[tuple[http.client.HTTPSConnection, float]]] = {}
 
     def call(self, address: str, request: Request[ReplyT], *, token: str, timeout: float = DEFAULT_TIMEOUT) -> ReplyT:
-        """Send `request`. A transport failure, or silence for `timeout` seconds, raises UnavailableError."""
+        """Send `request`. A transport failure, or silence for `timeout` seconds, raises TransportError."""
         pool = self._pools.setdefault((os.getpid(), address), collections.deque())
         body = rpc_base.encode_request(request)
         name = type(request).__name__
@@ -38,7 +42,7 @@ class RpcClient:
                 if time.monotonic() - release_time > MAX_IDLE_TIME:
                     connection.close()
             except IndexError:
-                connection = http.client.HTTPSConnection(*split_address(address), context=self._context)
+                connection = http.client.HTTPSConnection(*split_address(address), context=self.ssl_context)
             is_reused = connection.sock is not None
             with contextlib.ExitStack() as cleanup:
                 cleanup.callback(connection.close)
@@ -52,11 +56,11 @@ class RpcClient:
                     rpc_base.check_message_size(response.length, rpc_base.MAX_MESSAGE_SIZE)
                     reply_body = response.read()
                 except TimeoutError:
-                    raise UnavailableError(f"{name} to {address}: no reply in {connection.timeout:.3g} s") from None
+                    raise TransportError(f"{name} to {address}: no reply in {connection.timeout:.3g} s") from None
                 except (OSError, http.client.HTTPException) as error:
                     if is_reused:
                         continue  # The server closed the idle connection, or restarted.
-                    raise UnavailableError(f"{name} to {address}: {error}") from None
+                    raise TransportError(f"{name} to {address}: {error}") from None
                 if len(pool) < MAX_IDLE_CONNECTION_COUNT:
                     cleanup.pop_all()
                     pool.append((connection, time.monotonic()))

@@ -1,0 +1,141 @@
+"""A user's settings, and control calls that fail over between the sites' agents."""
+
+import base64
+import functools
+import itertools
+import math
+import os
+import ssl
+import time
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from costage.model.config import load_config
+from costage.model.errors import AuthenticationError, UnavailableError, UsageError
+from costage.protocol.rpc_base import BrokerRequest, ReplyT, Request
+from costage.protocol.rpc_sync import RpcClient, TransportError
+from costage.protocol.token_discovery import discover_token, validate_token_syntax
+
+DEFAULT_CALL_TIMEOUT = 30.0
+LOOKUP_ATTEMPT_TIMEOUT = 2.0
+BROKER_ATTEMPT_TIMEOUT = 6.0
+"""Covers a broker failover. Both attempt timeouts grow with each round over the agents."""
+FAILURE_PENALTY_TIME = 20.0
+"""How long an agent that sent no reply is tried last."""
+
+
+class _UnverifiedClaims(msgspec.Struct):
+    sub: str = ""
+    costage: tuple[int | None, bool, bool] = (None, False, False)
+
+
+class _Cluster:
+    """What the sessions of one configuration file share."""
+
+    def __init__(self, config_path: Path) -> None:
+        self.config = load_config(config_path)
+        self.rpc_client = RpcClient(self.config.security_directory)
+        self.penalty_deadlines: dict[str, float] = {}
+
+
+@functools.lru_cache(maxsize=8)
+def _load_cluster(config_path: Path, modification_time: int) -> _Cluster:
+    return _Cluster(config_path)
+
+
+class Session:
+    """Cheap to create, thread-safe, fork-safe and picklable.
+
+    `config` defaults to $COSTAGE_CONFIG and `token` to WLCG token discovery. `site` is where this process runs: it
+    defaults to $COSTAGE_SITE, and None means outside every site.
+    """
+
+    def __init__(self, config: str | Path | None = None, site: str | None = None, token: str | None = None) -> None:
+        config = config or os.environ.get("COSTAGE_CONFIG")
+        if not config:
+            raise UsageError("COSTAGE_CONFIG is not set: it must name the cluster's configuration file")
+        self.config_path = Path(config).absolute()
+        try:
+            self._cluster = _load_cluster(self.config_path, self.config_path.stat().st_mtime_ns)
+        except OSError as error:
+            raise UsageError(f"cannot read the configuration file {config}: {error.strerror}") from None
+        self.config = self._cluster.config
+        self.site = site or os.environ.get("COSTAGE_SITE") or None
+        if self.site is not None:
+            self.config.get_site(self.site)
+        self._explicit_site = site
+        self._explicit_token = token
+        self._token = discover_token() if token is None else validate_token_syntax(token, "the token argument")
+        claims = _decode_claims(self._token)
+        self.job_id = claims.costage[0]
+        self._nearest_site = self.site or self.config.get_user(claims.sub).site
+        # An explicit token is compared whole, because nothing has verified its claims yet.
+        token_source = token or (os.environ.get("BEARER_TOKEN"), os.environ.get("BEARER_TOKEN_FILE"), claims.sub)
+        self.key = (self.config_path, self.site, token_source, self.job_id)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        # A discovered token stays out of the pickle: the receiving process discovers its own.
+        return Session, (self.config_path, self._explicit_site, self._explicit_token)
+
+    def get_ssl_context(self) -> ssl.SSLContext:
+        return self._cluster.rpc_client.ssl_context
+
+    def call(
+        self, request: Request[ReplyT], *, timeout: float = DEFAULT_CALL_TIMEOUT, site: str | None = None
+    ) -> ReplyT:
+        """Send `request` to the nearest agent that answers, or only to the agent of `site`.
+
+        Retries for `timeout` seconds, and then raises UnavailableError with each agent's failure.
+        """
+        deadline = time.monotonic() + timeout
+        attempt_timeout = BROKER_ATTEMPT_TIMEOUT if isinstance(request, BrokerRequest) else LOOKUP_ATTEMPT_TIMEOUT
+        failures: dict[str, str] = {}
+        for round_number in itertools.count(1):
+            for address in self._rank_agents(site):
+                remaining_time = deadline - time.monotonic()
+                if remaining_time <= 0:
+                    causes = "; ".join(failures.values())
+                    raise UnavailableError(f"no agent completed {type(request).__name__} in {timeout:.3g} s: {causes}")
+                try:
+                    return self._call_agent(address, request, min(attempt_timeout * round_number, remaining_time))
+                except UnavailableError as error:
+                    failures.setdefault(address, str(error))
+                    if isinstance(error, TransportError):
+                        self._cluster.penalty_deadlines[address] = time.monotonic() + FAILURE_PENALTY_TIME
+            time.sleep(max(0.0, min(0.1 * round_number, 1.0, deadline - time.monotonic())))
+        raise AssertionError("unreachable")
+
+    def _call_agent(self, address: str, request: Request[ReplyT], timeout: float) -> ReplyT:
+        token = self._token
+        try:
+            return self._cluster.rpc_client.call(address, request, token=token, timeout=timeout)
+        except AuthenticationError:
+            # The token file may have been renewed since it was read.
+            self._token = self._explicit_token or discover_token()
+            if self._token == token:
+                raise
+        return self._cluster.rpc_client.call(address, request, token=self._token, timeout=timeout)
+
+    def _rank_agents(self, site: str | None) -> list[str]:
+        agents = [agent for agent in self.config.agents if site in (None, agent.site)]
+        if not agents:
+            raise UsageError(f"site {site!r} has no agent")
+        now = time.monotonic()
+        deadlines = self._cluster.penalty_deadlines
+        agents.sort(key=lambda agent: (max(deadlines.get(agent.address, now), now), self._get_round_trip(agent.site)))
+        return [agent.address for agent in agents]
+
+    def _get_round_trip(self, site: str) -> float:
+        if self._nearest_site is None or site == self._nearest_site:
+            return -math.inf
+        link = self.config.get_link(self._nearest_site, site)
+        return link.round_trip if link else math.inf
+
+
+def _decode_claims(token: str) -> _UnverifiedClaims:
+    try:
+        return msgspec.json.decode(base64.urlsafe_b64decode(token.split(".")[1] + "=="), type=_UnverifiedClaims)
+    except (IndexError, ValueError, RecursionError, msgspec.DecodeError):
+        raise AuthenticationError("invalid token: it is not a JSON Web Token") from None
