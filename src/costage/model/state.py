@@ -10,7 +10,6 @@ from costage.model.jobs import Job, JobPlan, JobStatus
 from costage.model.layout import Layout
 from costage.model.records import (
     PROVISIONAL_GENERATION_BASE,
-    CatalogSegment,
     ClusterMap,
     Dataset,
     FileFailure,
@@ -25,9 +24,11 @@ from costage.model.records import (
     Upload,
     UserPolicy,
 )
+from costage.model.segments import Archival, CatalogSegment, OutputTombstone
 
 Change = (
-    CatalogSegment
+    Archival
+    | CatalogSegment
     | Dataset
     | FileFailure
     | Job
@@ -35,6 +36,7 @@ Change = (
     | JobStatus
     | Layout
     | Output
+    | OutputTombstone
     | Recall
     | RecallCompletion
     | Receipt
@@ -48,6 +50,14 @@ Change = (
 
 Observer = Callable[[Change | None, Change | None], None]
 """Receives the old and the new record after each change; None means absent. It must not apply changes."""
+
+
+COUNTER_NAMES = ("sequence", "epoch", "time", "next_file_id", "next_job_id", "next_layout_id", "next_generation")
+
+
+def get_record_key(record: msgspec.Struct) -> Any:
+    """A table's key is its record's first field."""
+    return getattr(record, record.__struct_fields__[0])
 
 
 class Delta(msgspec.Struct, frozen=True):
@@ -82,9 +92,10 @@ class ClusterState:
         self.jobs: dict[int, Job] = {}
         self.job_statuses: dict[int, JobStatus] = {}
         self.job_plans: dict[int, JobPlan] = {}
+        self.output_tombstones: dict[str, OutputTombstone] = {}
         self.observers: list[Observer] = []
-        # A table's key is its record's first field.
-        self._tables: dict[str, dict[Any, Any]] = {
+        # By record class name. A record refers only to records of earlier tables.
+        self.tables: dict[str, dict[Any, Any]] = {
             "CatalogSegment": self.segments,
             "Dataset": self.datasets,
             "Server": self.servers,
@@ -94,10 +105,11 @@ class ClusterState:
             "Upload": self.uploads,
             "Receipt": self.receipts,
             "Output": self.outputs,
+            "OutputTombstone": self.output_tombstones,
             "UserPolicy": self.user_policies,
             "Job": self.jobs,
-            "JobStatus": self.job_statuses,
             "JobPlan": self.job_plans,
+            "JobStatus": self.job_statuses,
         }
 
     def apply_delta(self, delta: Delta) -> None:
@@ -106,6 +118,7 @@ class ClusterState:
             self.apply(change)
 
     def apply(self, change: Change) -> None:
+        """Every change is idempotent, so a log may be replayed over checkpoint pages that already contain it."""
         old: Change | None = None
         new: Change | None = change
         match change:
@@ -119,15 +132,33 @@ class ClusterState:
                 self.files.remove_replica(change.file_id, change.site)
             case RecallCompletion():
                 self.files.set_recall_time(change.file_id, change.completed_at)
-            case Removal():
-                old, new = self._tables[change.record_type].pop(change.key), None
+            case Removal() | Archival():
+                if isinstance(change, Removal) and change.record_type == "Output":
+                    self.apply(OutputTombstone(str(change.key)))
+                old, new = self.tables[change.record_type].pop(change.key, None), None
             case _:
-                table, key = self._tables[type(change).__name__], getattr(change, change.__struct_fields__[0])
+                table, key = self.tables[type(change).__name__], get_record_key(change)
                 old = table.get(key)
                 table[key] = change
                 self._advance_counters(change)
-        for observer in self.observers:
-            observer(old, new)
+        if old is not None or new is not None:
+            for observer in self.observers:
+                observer(old, new)
+
+    def replace_with(self, target: "ClusterState") -> None:
+        """Become equal to `target` through ordinary changes, so that the observers' indexes stay valid."""
+        for name, table in self.tables.items():
+            for key, record in target.tables[name].items():
+                if table.get(key) != record:
+                    self.apply(record)
+            if table is self.layouts:
+                for change in self.files.iterate_changes_to(target.files):
+                    self.apply(change)
+        for name, table in reversed(self.tables.items()):
+            for key in [key for key in table if key not in target.tables[name]]:
+                self.apply(Archival(name, key))
+        for name in COUNTER_NAMES:
+            setattr(self, name, getattr(target, name))
 
     def _advance_counters(self, change: Change) -> None:
         match change:

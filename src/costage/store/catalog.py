@@ -1,0 +1,190 @@
+"""The SQLite index of the catalog segments: archive files, old output names and finished jobs."""
+
+import itertools
+import sqlite3
+import threading
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from costage.model.jobs import Job, JobState, JobStatus
+from costage.model.records import FileInfo, Output
+from costage.model.segments import CatalogSegment, Segment, SegmentKind
+from costage.store.codec import decode_value, encode_value
+
+SCHEMA_VERSION = 1
+_SCHEMA = """
+CREATE TABLE IF NOT EXISTS segments (segment_id TEXT PRIMARY KEY, record BLOB);
+CREATE TABLE IF NOT EXISTS files (
+    file_id INTEGER PRIMARY KEY, path TEXT UNIQUE, size INT, content_id INT, checksum TEXT, cartridge TEXT, position INT
+);
+CREATE TABLE IF NOT EXISTS outputs (path TEXT PRIMARY KEY, file_id INT, owner TEXT, size INT, record BLOB);
+CREATE INDEX IF NOT EXISTS outputs_by_id ON outputs (file_id);
+CREATE TABLE IF NOT EXISTS output_sizes (owner TEXT PRIMARY KEY, size INT);
+CREATE TRIGGER IF NOT EXISTS add_output_size AFTER INSERT ON outputs BEGIN
+    INSERT INTO output_sizes VALUES (new.owner, new.size) ON CONFLICT (owner) DO UPDATE SET size = size + new.size;
+END;
+CREATE TRIGGER IF NOT EXISTS subtract_output_size AFTER DELETE ON outputs BEGIN
+    UPDATE output_sizes SET size = size - old.size WHERE owner = old.owner;
+END;
+CREATE TABLE IF NOT EXISTS jobs (
+    job_id INTEGER PRIMARY KEY, user TEXT, name TEXT, label TEXT, state TEXT, segment_index INT, record BLOB
+);
+CREATE INDEX IF NOT EXISTS jobs_by_user ON jobs (user);
+CREATE INDEX IF NOT EXISTS jobs_by_name ON jobs (user, name) WHERE name IS NOT NULL;
+CREATE INDEX IF NOT EXISTS jobs_by_state ON jobs (state);
+CREATE INDEX IF NOT EXISTS jobs_by_user_and_state ON jobs (user, state);
+CREATE INDEX IF NOT EXISTS jobs_by_label ON jobs (label) WHERE label IS NOT NULL;
+CREATE INDEX IF NOT EXISTS jobs_by_segment ON jobs (segment_index);
+"""
+_IN_LIST = "IN (SELECT value FROM json_each(?))"
+
+FinishedJob = tuple[Job, JobStatus]
+
+
+def open_database(path: Path | None, schema: str) -> sqlite3.Connection:
+    """Open a database that survives a crash intact, but may lose its last transactions in a power failure."""
+    connection = sqlite3.connect(path or ":memory:", timeout=60, check_same_thread=False)
+    connection.executescript(
+        f"PRAGMA journal_mode=WAL; PRAGMA synchronous=NORMAL; PRAGMA journal_size_limit={64 << 20}; {schema}"
+    )
+    return connection
+
+
+def _encode_list(values: Iterable[int | str]) -> str:
+    return msgspec.json.encode(list(values)).decode()
+
+
+class Catalog:
+    """Each thread gets its own connection, so a `path` of None (in memory) serves only one thread."""
+
+    def __init__(self, path: Path | None = None) -> None:
+        self._path = path
+        self._connections: dict[int, sqlite3.Connection] = {}
+        self.segments: dict[str, CatalogSegment] = {
+            segment_id: decode_value(record, CatalogSegment)
+            for segment_id, record in self._query("SELECT * FROM segments")
+        }
+        """The loaded segments. Each change replaces the dictionary, so its identity versions the catalog."""
+
+    def close(self) -> None:
+        while self._connections:
+            self._connections.popitem()[1].close()
+
+    def _connect(self) -> sqlite3.Connection:
+        thread_id = threading.get_ident()
+        if thread_id not in self._connections:
+            self._connections[thread_id] = open_database(self._path, _SCHEMA)
+        return self._connections[thread_id]
+
+    def _query(self, statement: str, *parameters: object) -> list[Any]:
+        return self._connect().execute(statement, parameters).fetchall()
+
+    def add_files(self, files: Iterable[FileInfo]) -> None:
+        """Add files that belong to no segment, as a simulation does."""
+        with self._connect() as connection:
+            connection.executemany("INSERT INTO files VALUES (?,?,?,?,?,?,?)", map(msgspec.structs.astuple, files))
+
+    def load_segment(self, record: CatalogSegment, segment: Segment) -> None:
+        with self._connect() as connection:
+            connection.execute("INSERT INTO segments VALUES (?,?)", (record.segment_id, encode_value(record)))
+            connection.executemany(
+                "INSERT INTO files VALUES (?,?,?,?,?,?,?)",
+                (
+                    (file_id, file.path, file.size, content_id, file.checksum, file.cartridge, file.position)
+                    for file_id, file, content_id in zip(
+                        itertools.count(record.first_file_id), segment.files, segment.content_ids
+                    )
+                ),
+            )
+            connection.executemany(
+                "UPDATE files SET cartridge = ?, position = ? WHERE path = ?",
+                ((file.cartridge, file.position, file.path) for file in segment.moved_files),
+            )
+            replaced_paths = [*segment.removed_output_paths, *(output.path for output in segment.outputs)]
+            connection.execute(f"DELETE FROM outputs WHERE path {_IN_LIST}", (_encode_list(replaced_paths),))
+            connection.executemany(
+                "INSERT INTO outputs VALUES (?,?,?,?,?)",
+                (
+                    (output.path, output.file_id, output.owner, output.size, msgspec.msgpack.encode(output))
+                    for output in segment.outputs
+                ),
+            )
+            for job, status in segment.jobs:
+                columns = (job.job_id, job.user, job.spec.name, job.spec.label, status.state.value, record.index)
+                connection.execute("REPLACE INTO jobs VALUES (?,?,?,?,?,?,?)", (*columns, encode_value((job, status))))
+        self.segments = self.segments | {record.segment_id: record}
+
+    def unload_segment(self, record: CatalogSegment) -> None:
+        """Remove a segment. Later segments may depend on one of files or outputs, so that empties the catalog."""
+        with self._connect() as connection:
+            if record.kind is SegmentKind.JOBS:
+                self.segments = {key: value for key, value in self.segments.items() if key != record.segment_id}
+                connection.execute("DELETE FROM jobs WHERE segment_index = ?", (record.index,))
+                connection.execute("DELETE FROM segments WHERE segment_id = ?", (record.segment_id,))
+            else:
+                self.segments = {}
+                for table in ("segments", "files", "outputs", "output_sizes", "jobs"):
+                    connection.execute(f"DELETE FROM {table}")
+
+    def _select_files(self, condition: str, *parameters: object) -> list[FileInfo]:
+        return list(itertools.starmap(FileInfo, self._query(f"SELECT * FROM files WHERE {condition}", *parameters)))
+
+    def get_file(self, path: str) -> FileInfo | None:
+        return next(iter(self._select_files("path = ?", path)), None)
+
+    def get_files(self, file_ids: Iterable[int]) -> list[FileInfo]:
+        return self._select_files(f"file_id {_IN_LIST}", _encode_list(file_ids))
+
+    def find_files(self, paths: Iterable[str]) -> list[FileInfo]:
+        return self._select_files(f"path {_IN_LIST}", _encode_list(paths))
+
+    def scan_files(self, start: str, end: str, limit: int) -> list[FileInfo]:
+        return self._select_files("path >= ? AND path < ? ORDER BY path LIMIT ?", start, end, limit)
+
+    def find_directory(self, paths: Iterable[str]) -> str | None:
+        """Return one of `paths` that has archive files below it."""
+        rows = self._query(
+            "SELECT value FROM json_each(?) WHERE EXISTS"
+            " (SELECT 1 FROM files WHERE files.path > value || '/' AND files.path < value || '0') LIMIT 1",
+            _encode_list(paths),
+        )
+        return rows[0][0] if rows else None
+
+    def _select_outputs(self, condition: str, *parameters: object) -> list[Output]:
+        rows = self._query(f"SELECT record FROM outputs WHERE {condition}", *parameters)
+        return [msgspec.msgpack.decode(record, type=Output) for (record,) in rows]
+
+    def get_outputs(self, file_ids: Iterable[int]) -> list[Output]:
+        return self._select_outputs(f"file_id {_IN_LIST}", _encode_list(file_ids))
+
+    def find_outputs(self, paths: Iterable[str]) -> list[Output]:
+        return self._select_outputs(f"path {_IN_LIST}", _encode_list(paths))
+
+    def scan_outputs(self, start: str, end: str, limit: int) -> list[Output]:
+        return self._select_outputs("path >= ? AND path < ? ORDER BY path LIMIT ?", start, end, limit)
+
+    def get_output_sizes(self) -> dict[str, int]:
+        return dict(self._query("SELECT * FROM output_sizes"))
+
+    def _select_jobs(self, condition: str, *parameters: object) -> list[FinishedJob]:
+        rows = self._query(f"SELECT record FROM jobs WHERE {condition}", *parameters)
+        return [decode_value(record, FinishedJob) for (record,) in rows]
+
+    def get_job(self, job_id: int) -> FinishedJob | None:
+        # As text, because a user's number may exceed SQLite's 64 bits.
+        return next(iter(self._select_jobs("job_id = ?", str(job_id))), None)
+
+    def find_job(self, user: str, name: str) -> FinishedJob | None:
+        return next(iter(self._select_jobs("user = ? AND name = ? ORDER BY job_id DESC LIMIT 1", user, name)), None)
+
+    def list_jobs(
+        self, user: str | None, label: str | None, states: Sequence[JobState], limit: int
+    ) -> list[FinishedJob]:
+        """Return the newest jobs that match every filter that is given."""
+        filters = {"user = ?": user, "label = ?": label, f"state {_IN_LIST}": _encode_list(states) if states else None}
+        given = {condition: value for condition, value in filters.items() if value is not None}
+        condition = " AND ".join(given) or "TRUE"
+        return self._select_jobs(f"{condition} ORDER BY job_id DESC LIMIT ?", *given.values(), max(limit, 0))

@@ -1,0 +1,278 @@
+"""A client for the JSON gateway of etcd 3.4."""
+
+import asyncio
+import contextlib
+import itertools
+import ssl
+import time
+from collections.abc import AsyncGenerator, AsyncIterator, Sequence
+from typing import Any, Self, TypeVar
+
+import aiohttp
+import msgspec
+
+from costage.model.config import ClusterConfig
+from costage.model.errors import UnavailableError
+
+DEFAULT_TIMEOUT = 5.0
+_HEDGE_DELAY = 0.5
+_SCAN_HEDGE_DELAY = 2.0
+_MIN_UPLOAD_RATE = 1e6
+_RETRY_DELAY = 0.05
+_ENDPOINT_RESET_INTERVAL = 10.0
+_GRPC_OUT_OF_RANGE = 11
+
+Reply = TypeVar("Reply")
+Operation = dict[str, Any]
+
+
+class CompactedError(UnavailableError):
+    """The requested revision is outside the history that etcd holds."""
+
+
+class KeyValue(msgspec.Struct, frozen=True):
+    key: bytes
+    value: bytes = b""
+    mod_revision: int = 0
+
+
+class Header(msgspec.Struct, frozen=True):
+    member_id: str = ""
+    revision: int = 0
+
+
+class RangeReply(msgspec.Struct, frozen=True):
+    header: Header = Header()
+    kvs: tuple[KeyValue, ...] = ()
+    more: bool = False
+
+
+class OperationReply(msgspec.Struct, frozen=True):
+    response_range: RangeReply = RangeReply()
+
+
+class TransactionReply(msgspec.Struct, frozen=True):
+    header: Header
+    succeeded: bool = False
+    responses: tuple[OperationReply, ...] = ()
+
+
+class StatusReply(msgspec.Struct, frozen=True, rename="camel"):
+    header: Header
+    leader: str = ""
+    db_size: int = 0
+
+
+class Event(msgspec.Struct, frozen=True):
+    kv: KeyValue
+    type: str = "PUT"
+
+
+class _WatchReply(msgspec.Struct, frozen=True):
+    events: tuple[Event, ...] = ()
+    canceled: bool = False
+    compact_revision: int = 0
+
+
+class _WatchMessage(msgspec.Struct, frozen=True):
+    result: _WatchReply | None = None
+
+
+class _ErrorReply(msgspec.Struct, frozen=True):
+    message: str = ""
+    code: int = 0
+
+
+def get_prefix_end(prefix: bytes) -> bytes:
+    return prefix[:-1] + bytes([prefix[-1] + 1])
+
+
+def build_put(key: bytes, value: bytes) -> Operation:
+    return {"request_put": {"key": key, "value": value}}
+
+
+def build_get(key: bytes, end: bytes = b"") -> Operation:
+    return {"request_range": {"key": key, "range_end": end}}
+
+
+def build_delete(key: bytes, end: bytes = b"") -> Operation:
+    return {"request_delete_range": {"key": key, "range_end": end}}
+
+
+def compare_value(key: bytes, value: bytes) -> Operation:
+    return {"key": key, "target": "VALUE", "value": value}
+
+
+def compare_revision(key: bytes, mod_revision: int) -> Operation:
+    """A `mod_revision` of 0 matches a missing key."""
+    return {"key": key, "target": "MOD", "mod_revision": mod_revision}
+
+
+def get_round_trip(config: ClusterConfig, first_site: str, second_site: str) -> float:
+    """Return the round trip between two sites for sorting by distance; sites without a link sort last."""
+    link = config.get_link(first_site, second_site)
+    return 0.0 if first_site == second_site else link.round_trip + 1e-6 if link else 1.0
+
+
+def list_endpoints(config: ClusterConfig, site: str) -> list[str]:
+    """Return the members' client addresses, nearest to `site` first."""
+    members = sorted(config.etcd, key=lambda member: get_round_trip(config, site, member.site))
+    return [member.address for member in members]
+
+
+class EtcdClient:
+    """Sends each request to the first endpoint that works. Requests are repeated, so they must be idempotent."""
+
+    def __init__(self, endpoints: Sequence[str], context: ssl.SSLContext) -> None:
+        self.endpoints = tuple(endpoints)
+        self._preferred_index = 0
+        self._preferred_until = 0.0
+        self._session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(ssl=context),
+            timeout=aiohttp.ClientTimeout(),
+            # A member without a leader refuses requests and ends watches, instead of blocking them.
+            headers={"Grpc-Metadata-hasleader": "true"},
+        )
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        await self._session.close()
+
+    async def call_endpoint(
+        self, endpoint: str, method: str, request: Operation, reply_type: type[Reply], timeout: float = DEFAULT_TIMEOUT
+    ) -> Reply:
+        """Send `request` once, to one member."""
+        async with self._post(endpoint, method, request, aiohttp.ClientTimeout(total=timeout)) as response:
+            return msgspec.json.decode(await response.read(), type=reply_type, strict=False)
+
+    @contextlib.asynccontextmanager
+    async def _post(
+        self, endpoint: str, method: str, request: Operation, timeout: aiohttp.ClientTimeout
+    ) -> AsyncIterator[aiohttp.ClientResponse]:
+        url = f"https://{endpoint}/v3/{method}"
+        try:
+            async with self._session.post(url, data=msgspec.json.encode(request), timeout=timeout) as response:
+                if response.status != 200:
+                    failure = msgspec.json.decode(await response.read(), type=_ErrorReply)
+                    error_type = CompactedError if failure.code == _GRPC_OUT_OF_RANGE else UnavailableError
+                    raise error_type(f"etcd at {endpoint} refused {method}: {failure.message}")
+                yield response
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+            raise UnavailableError(f"etcd at {endpoint} failed {method}: {type(error).__name__} {error}") from None
+
+    def _get_first_index(self) -> int:
+        return self._preferred_index if time.monotonic() < self._preferred_until else 0
+
+    def _prefer_endpoint(self, index: int) -> None:
+        if index != self._get_first_index():
+            self._preferred_index = index
+            self._preferred_until = time.monotonic() + _ENDPOINT_RESET_INTERVAL
+
+    async def call(
+        self,
+        method: str,
+        request: Operation,
+        reply_type: type[Reply],
+        timeout: float = DEFAULT_TIMEOUT,
+        hedge_delay: float = _HEDGE_DELAY,
+    ) -> Reply:
+        """Return the first reply from any member.
+
+        Another attempt starts every `hedge_delay`, because a paused member never answers, and a proposal that is lost
+        in an election is reported only after 7 s.
+        """
+        deadline = time.monotonic() + timeout
+        attempts: dict[asyncio.Task[Reply], int] = {}
+        last_error = UnavailableError("no member replied")
+        try:
+            for attempt_index in itertools.count(self._get_first_index()):
+                if (remaining := deadline - time.monotonic()) <= 0:
+                    break
+                index = attempt_index % len(self.endpoints)
+                attempt = self.call_endpoint(self.endpoints[index], method, request, reply_type, remaining)
+                attempts[asyncio.create_task(attempt)] = index
+                finished, _ = await asyncio.wait(attempts, timeout=hedge_delay, return_when=asyncio.FIRST_COMPLETED)
+                for task in finished:
+                    index = attempts.pop(task)
+                    try:
+                        reply = task.result()
+                    except CompactedError:
+                        raise
+                    except UnavailableError as error:
+                        last_error = error
+                        await asyncio.sleep(_RETRY_DELAY)
+                    else:
+                        self._prefer_endpoint(index)
+                        return reply
+            raise UnavailableError(f"etcd did not complete {method} within {timeout:.3g} s: {last_error}")
+        finally:
+            for task in attempts:
+                task.cancel()
+            await asyncio.gather(*attempts, return_exceptions=True)
+
+    async def get(self, key: bytes, timeout: float = DEFAULT_TIMEOUT) -> RangeReply:
+        return await self.call("kv/range", {"key": key}, RangeReply, timeout)
+
+    async def scan(self, start: bytes, end: bytes, revision: int, batch_size: int) -> AsyncIterator[Sequence[KeyValue]]:
+        """Yield the entries from `start` up to `end` as of `revision`, in key order."""
+        while True:
+            request = {"key": start, "range_end": end, "revision": revision, "limit": batch_size}
+            reply = await self.call("kv/range", request, RangeReply, timeout=30, hedge_delay=_SCAN_HEDGE_DELAY)
+            yield reply.kvs
+            if not reply.more:
+                return
+            start = reply.kvs[-1].key + b"\0"
+
+    async def transact(
+        self,
+        compare: Sequence[Operation],
+        success: Sequence[Operation],
+        failure: Sequence[Operation] = (),
+        timeout: float = DEFAULT_TIMEOUT,
+    ) -> TransactionReply:
+        puts = [operation["request_put"] for operation in success if "request_put" in operation]
+        upload_time = sum(len(put["value"]) for put in puts) / _MIN_UPLOAD_RATE
+        request = {"compare": compare, "success": success, "failure": failure}
+        return await self.call("kv/txn", request, TransactionReply, timeout + upload_time, _HEDGE_DELAY + upload_time)
+
+    async def compact(self, revision: int) -> None:
+        with contextlib.suppress(CompactedError):
+            await self.call("kv/compaction", {"revision": revision}, dict)
+
+    async def watch(self, prefix: bytes, start_revision: int, idle_timeout: float) -> AsyncGenerator[Sequence[Event]]:
+        """Yield whole revisions of events until the member fails, or sends nothing for `idle_timeout` seconds.
+
+        Always ends with an `UnavailableError`; the next request then goes to another member.
+        """
+        index = self._get_first_index()
+        endpoint = self.endpoints[index]
+        request = {"key": prefix, "range_end": get_prefix_end(prefix), "start_revision": start_revision}
+        timeout = aiohttp.ClientTimeout(connect=idle_timeout, sock_read=idle_timeout)
+        try:
+            async with self._post(endpoint, "watch", {"create_request": request}, timeout) as response:
+                async for line in _read_lines(response.content):
+                    reply = msgspec.json.decode(line, type=_WatchMessage, strict=False).result
+                    if reply is not None and reply.compact_revision:
+                        raise CompactedError(f"etcd at {endpoint} has compacted revision {start_revision}")
+                    if reply is None or reply.canceled:
+                        break
+                    if reply.events:
+                        yield reply.events
+            raise UnavailableError(f"etcd at {endpoint} ended the watch")
+        except UnavailableError as error:
+            if not isinstance(error, CompactedError):
+                self._prefer_endpoint((index + 1) % len(self.endpoints))
+            raise
+
+
+async def _read_lines(stream: aiohttp.StreamReader) -> AsyncIterator[bytes]:
+    """Yield lines of any length; `StreamReader.readline` has a limit and is quadratic in the length."""
+    fragments: list[bytes] = []
+    async for chunk in stream.iter_any():
+        *line_ends, remainder = chunk.split(b"\n")
+        for line_end in line_ends:
+            yield b"".join([*fragments, line_end])
+            fragments.clear()
+        fragments.append(remainder)

@@ -1,0 +1,305 @@
+"""One tree of archive files and outputs. A directory exists while it has a file below it."""
+
+import bisect
+import fnmatch
+import heapq
+import itertools
+import re
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator
+from operator import attrgetter
+from typing import TypeVar
+
+from costage.model.errors import (
+    PathIsDirectoryError,
+    PathNotFoundError,
+    QuotaExceededError,
+    UnavailableError,
+    UsageError,
+)
+from costage.model.paths import OUTPUT_ROOT, URL_PREFIX, is_output_path, normalize_path
+from costage.model.records import FileInfo, Output, ReplicaState
+from costage.model.segments import CatalogSegment, OutputTombstone, SegmentKind
+from costage.model.state import Change, ClusterState
+from costage.protocol.user_api import MAX_LISTING_ENTRY_COUNT, Entry, ListDirectory, Listing
+from costage.store.catalog import Catalog
+
+MAX_DATASET_FILE_COUNT = 100_000
+MAX_SCANNED_ENTRY_COUNT = 300_000
+"""Bounds the time for which one dataset's resolution blocks the broker to about a second."""
+
+_WILDCARD = re.compile(r"[*?\[]")
+_MAX_CHARACTER = "\U0010ffff"
+_get_path = attrgetter("path")
+
+File = FileInfo | Output
+Row = TypeVar("Row", FileInfo, Output)
+
+
+def _get_range(directory: str) -> tuple[str, str]:
+    """Return the half-open range of the paths below `directory`; "0" is the character after "/"."""
+    return directory.rstrip("/") + "/", directory.rstrip("/") + "0"
+
+
+def _get_successor(path: str) -> str:
+    """Return a bound that sorts after `path` and before every later path, since paths have no control characters."""
+    return path + "\x01"
+
+
+def _convert_to_info(file: File) -> FileInfo:
+    if isinstance(file, FileInfo):
+        return file
+    return FileInfo(file.file_id, file.path, file.size, file.content_id, file.checksum)
+
+
+def _scan_in_batches(scan: Callable[[str, str, int], list[Row]], start: str, end: str) -> Iterator[Row]:
+    # Batches start small, because a directory listing abandons the scan at each subdirectory.
+    limit = 1
+    while rows := scan(start, end, limit):
+        yield from rows
+        if len(rows) < limit:
+            return
+        start, limit = _get_successor(rows[-1].path), min(limit * 8, 4096)
+
+
+class Namespace:
+    """Reads the state first, then the catalog. Paths must be normalized, except in dataset specifications.
+
+    A method raises `UnavailableError` if its answer may depend on a segment that the catalog has not loaded yet.
+    """
+
+    def __init__(self, catalog: Catalog, state: ClusterState) -> None:
+        self.catalog = catalog
+        self._state = state
+        self._state_paths = sorted(state.outputs.keys() | state.output_tombstones.keys())
+        self._outputs_by_id = {output.file_id: output for output in state.outputs.values()}
+        self._compared_segments: object = None
+        self._stale_kinds: set[SegmentKind] = set()
+        self._has_foreign_files = False
+        self._output_sizes: Counter[str] | None = None
+        state.observers.append(self._observe_change)
+
+    def _observe_change(self, old: Change | None, new: Change | None) -> None:
+        record = new or old
+        if isinstance(record, CatalogSegment):
+            self._compared_segments = None
+        if not isinstance(record, Output | OutputTombstone):
+            return
+        path = record.path
+        index = bisect.bisect_left(self._state_paths, path)
+        was_in_state = self._state_paths[index : index + 1] == [path]
+        if was_in_state != self._is_in_state(path):
+            self._state_paths[index : index + was_in_state] = [] if was_in_state else [path]
+            if self._output_sizes is not None:
+                self._count_sizes(self.catalog.find_outputs([path]), 1 if was_in_state else -1)
+        if isinstance(old, Output):
+            self._count_sizes([old], -1)
+            # A rename may add the file's new name before it removes the old one.
+            if self._outputs_by_id.get(old.file_id) is old:
+                del self._outputs_by_id[old.file_id]
+        if isinstance(new, Output):
+            self._count_sizes([new], 1)
+            self._outputs_by_id[new.file_id] = new
+
+    def _count_sizes(self, outputs: Iterable[Output], sign: int) -> None:
+        if self._output_sizes is not None:
+            for output in outputs:
+                self._output_sizes[output.owner] += sign * output.size
+
+    def _is_in_state(self, path: str) -> bool:
+        return path in self._state.outputs or path in self._state.output_tombstones
+
+    def get_stale_kinds(self) -> set[SegmentKind]:
+        """Return the kinds of the segments in which the catalog and the state differ."""
+        if self._compared_segments is not (segments := self.catalog.segments):
+            loaded, committed = set(segments.values()), set(self._state.segments.values())
+            self._stale_kinds = {segment.kind for segment in loaded ^ committed}
+            self._has_foreign_files = any(segment.kind is SegmentKind.FILES for segment in loaded - committed)
+            self._compared_segments, self._output_sizes = segments, None
+        return self._stale_kinds
+
+    def require_segments(self, kind: SegmentKind) -> None:
+        if kind in self.get_stale_kinds():
+            loaded_count, total_count = len(self.catalog.segments), len(self._state.segments)
+            raise UnavailableError(f"the catalog is loading: it has {loaded_count} of {total_count} segments")
+
+    def get_output_size(self, owner: str) -> int:
+        """Return the total size of the saved outputs of `owner`."""
+        self.require_segments(SegmentKind.OUTPUTS)
+        if self._output_sizes is None:
+            self._output_sizes = Counter(self.catalog.get_output_sizes())
+            self._count_sizes(self.catalog.find_outputs(self._state_paths), -1)
+            self._count_sizes(self._state.outputs.values(), 1)
+        return self._output_sizes[owner]
+
+    def get_output(self, path: str) -> Output | None:
+        if self._is_in_state(path):
+            return self._state.outputs.get(path)
+        self.require_segments(SegmentKind.OUTPUTS)
+        return next(iter(self.catalog.find_outputs([path])), None)
+
+    def _find_file(self, path: str) -> File | None:
+        if is_output_path(path):
+            return self.get_output(path)
+        # The kinds are read first, because another thread may load a segment between the two steps.
+        is_stale = SegmentKind.FILES in self.get_stale_kinds()
+        file = self.catalog.get_file(path)
+        if is_stale and (file is None or self._has_foreign_files):
+            raise UnavailableError(f"cannot look up {path}: the catalog is loading")
+        return file
+
+    def get_file(self, path: str) -> FileInfo:
+        if file := self._find_file(path):
+            return _convert_to_info(file)
+        self._require_directory(path)
+        raise PathIsDirectoryError(f"{path}: is a directory")
+
+    def get_files(self, file_ids: Iterable[int]) -> dict[int, FileInfo]:
+        """Return the files in the order of `file_ids`, without outputs that were removed or overwritten."""
+        is_stale = bool(self.get_stale_kinds() - {SegmentKind.JOBS})
+        files: dict[int, File | None] = {file_id: self._outputs_by_id.get(file_id) for file_id in file_ids}
+        files.update((file.file_id, file) for file in self.catalog.get_files(files))
+        missing_ids = [file_id for file_id, file in files.items() if file is None]
+        if self._has_foreign_files or (missing_ids and is_stale):
+            raise UnavailableError(f"cannot look up {len(files)} file ids: the catalog is loading")
+        if missing_ids:
+            outputs = self.catalog.get_outputs(missing_ids)
+            files.update((output.file_id, output) for output in outputs if not self._is_in_state(output.path))
+        return {file_id: _convert_to_info(file) for file_id, file in files.items() if file is not None}
+
+    def _scan(self, start: str, end: str) -> Iterator[File]:
+        """Iterate over the files from `start` up to `end`, in path order."""
+        outputs_start, outputs_end = _get_range(OUTPUT_ROOT)
+        sources: list[Iterator[File]] = []
+        if start < outputs_start or end > outputs_end:
+            self.require_segments(SegmentKind.FILES)
+            sources.append(_scan_in_batches(self.catalog.scan_files, start, end))
+        if start < outputs_end and end > outputs_start:
+            self.require_segments(SegmentKind.OUTPUTS)
+            archived = _scan_in_batches(self.catalog.scan_outputs, start, end)
+            sources.append(output for output in archived if not self._is_in_state(output.path))
+            indexes = range(bisect.bisect_left(self._state_paths, start), bisect.bisect_left(self._state_paths, end))
+            sources.append(output for index in indexes if (output := self._state.outputs.get(self._state_paths[index])))
+        return heapq.merge(*sources, key=_get_path)
+
+    def is_directory(self, path: str) -> bool:
+        return path in ("/", OUTPUT_ROOT) or any(self._scan(*_get_range(path)))
+
+    def _require_directory(self, path: str) -> None:
+        if not self.is_directory(path):
+            raise PathNotFoundError(f"{path}: no such file or directory")
+
+    def _scan_children(self, directory: str, start: str, end: str) -> Iterator[File | str]:
+        """Yield the files in `directory` and the paths of its subdirectories, from `start` up to `end`."""
+        name_offset = len(_get_range(directory)[0])
+        while start < end:
+            for file in self._scan(start, end):
+                if (name_end := file.path.find("/", name_offset)) >= 0:
+                    yield file.path[:name_end]
+                    start = _get_range(file.path[:name_end])[1]
+                    break
+                yield file
+            else:
+                return
+
+    def _build_entry(self, child: File | str) -> Entry:
+        if isinstance(child, str):
+            return Entry(child, is_directory=True)
+        replicas = self._state.files.list_replicas(child.file_id)
+        sites = tuple(replica.site for replica in replicas if replica.state is ReplicaState.SEALED)
+        if isinstance(child, FileInfo):
+            return Entry(child.path, size=child.size, checksum=child.checksum, sites=sites, is_on_tape=True)
+        return Entry(
+            child.path,
+            size=child.size,
+            checksum=child.checksum,
+            sites=sites,
+            is_complete=child.is_complete,
+            owner=child.owner,
+            saved_at=child.saved_at,
+        )
+
+    def stat_path(self, path: str) -> Entry:
+        if file := self._find_file(path):
+            return self._build_entry(file)
+        self._require_directory(path)
+        return self._build_entry(path)
+
+    def list_directory(self, request: ListDirectory) -> Listing:
+        """Return one page of a listing; a file lists as itself. A subdirectory sorts as its name followed by "/"."""
+        path = normalize_path(request.path)
+        if not 1 <= request.limit <= MAX_LISTING_ENTRY_COUNT:
+            raise UsageError(f"invalid limit {request.limit}: expected 1 to {MAX_LISTING_ENTRY_COUNT}")
+        if not (entry := self.stat_path(path)).is_directory:
+            return Listing([entry], has_more=False)
+        start, end = _get_range(path)
+        if request.start_after:
+            cursor = normalize_path(request.start_after)
+            start = max(start, _get_range(cursor)[1] if self.is_directory(cursor) else _get_successor(cursor))
+        children = self._scan(start, end) if request.is_recursive else self._scan_children(path, start, end)
+        entries = [self._build_entry(child) for child in itertools.islice(children, request.limit + 1)]
+        output_root = self._build_entry(OUTPUT_ROOT)
+        if path == "/" and not request.is_recursive and start <= OUTPUT_ROOT + "/" and output_root not in entries:
+            bisect.insort(entries, output_root, key=lambda entry: entry.path + "/" * entry.is_directory)
+        return Listing(entries[: request.limit], has_more=len(entries) > request.limit)
+
+    def resolve_dataset(self, specifications: Iterable[str]) -> list[FileInfo]:
+        """Return the distinct files of some directories, files, globs and dataset names, in path order."""
+        files: dict[str, File] = {}
+        scanned_count = 0
+        for pattern in dict.fromkeys(self._expand_names(specifications)):
+            has_match = False
+            for file in self._match_pattern(pattern):
+                scanned_count += 1
+                if file is not None:
+                    files[file.path], has_match = file, True
+                if len(files) > MAX_DATASET_FILE_COUNT:
+                    raise QuotaExceededError(f"{pattern}: a dataset may have at most {MAX_DATASET_FILE_COUNT} files")
+                if scanned_count > MAX_SCANNED_ENTRY_COUNT:
+                    raise QuotaExceededError(f"{pattern}: a dataset may search at most {MAX_SCANNED_ENTRY_COUNT} names")
+            if not has_match:
+                cause = "no file matches the pattern" if _WILDCARD.search(pattern) else "no such file or directory"
+                raise PathNotFoundError(f"{pattern}: {cause}")
+        if not files:
+            raise UsageError("the dataset is empty")
+        return [_convert_to_info(files[path]) for path in sorted(files)]
+
+    def _expand_names(self, specifications: Iterable[str]) -> Iterator[str]:
+        for specification in specifications:
+            if specification.startswith(("/", URL_PREFIX)):
+                yield normalize_path(specification)
+            elif dataset := self._state.datasets.get(specification):
+                yield from map(normalize_path, dataset.paths)
+            else:
+                raise PathNotFoundError(f"{specification!r} is neither a dataset name nor an absolute path")
+
+    def _match_pattern(self, pattern: str) -> Iterator[File | None]:
+        """Iterate over the matching files, with a None for each name that was searched in vain."""
+        if file := self._find_file(pattern):
+            return iter([file])
+        if _WILDCARD.search(pattern) and not self.is_directory(pattern):
+            return self._match_components("", pattern.split("/")[1:])
+        return self._scan(*_get_range(pattern))
+
+    def _match_components(self, directory: str, components: list[str]) -> Iterator[File | None]:
+        """Match as a shell does: `*` stays within one name, and `**` spans any number of directories."""
+        pending = [(directory, components)]
+        while pending:
+            directory, components = pending.pop()
+            yield None
+            if components in ([], ["**"]):
+                yield from self._scan(*_get_range(directory))
+                continue
+            component, *remainder = components
+            if component == "**":
+                pending.append((directory, remainder))
+                remainder = components
+            start = f"{directory}/{_WILDCARD.split(component)[0]}"
+            match_name = re.compile(fnmatch.translate(component)).match
+            for child in self._scan_children(directory, start, start + _MAX_CHARACTER):
+                if isinstance(child, str):
+                    if match_name(child, len(directory) + 1):
+                        pending.append((child, remainder))
+                    yield None
+                else:
+                    yield child if not remainder and match_name(child.path, len(directory) + 1) else None
