@@ -78,8 +78,6 @@ class Job(Record, frozen=True):
     """In path order."""
     total_size: int
     submitted_at: float
-    worker_indexes: tuple[int, ...] | None = None
-    """The shares that a retry runs; None means all."""
 
 
 class JobPlan(Record, frozen=True):
@@ -96,6 +94,9 @@ class JobPlan(Record, frozen=True):
     """The source site of each file id that is not read at `site`."""
     source_rates: dict[str, float] = msgspec.field(default_factory=dict)
     """The job's total reserved rate from each source site, `site` included."""
+    attempt: int = 0
+    has_parity: bool = True
+    """False if the dataset fits the cache only without parity."""
 
 
 class NoticeKind(enum.StrEnum):
@@ -129,3 +130,18 @@ class JobStatus(Record, frozen=True):
     ended_at: float | None = None
     notices: tuple[Notice, ...] = ()
     failed_worker_indexes: tuple[int, ...] = ()
+    worker_indexes: tuple[int, ...] | None = None
+    """The shares that this attempt runs; None means all."""
+    retry_id: str = ""
+    """The `submission_id` of the latest retry."""
+
+
+class RecallCharge(Record, frozen=True):
+    """The bytes that a user had recalled in one part of a recall window."""
+
+    key: str
+    user: str
+    best_effort_site: str | None
+    """The destination of best-effort recalls; None for the recalls of jobs."""
+    size: int
+    expires_at: float
