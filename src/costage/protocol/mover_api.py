@@ -1,0 +1,42 @@
+"""The one exchange between a mover and the active broker: a report, answered with all of the mover's orders."""
+
+import msgspec
+
+from costage.model.records import ClusterMap, FileInfo, RecallCause, ReplicaLocation
+from costage.protocol.rpc_base import BrokerRequest
+
+
+class RecallOrder(msgspec.Struct, frozen=True):
+    file: FileInfo
+    destination: ReplicaLocation
+    requested_at: float
+    cause: RecallCause | None = None
+
+
+class RecallResult(msgspec.Struct, frozen=True):
+    file_id: int
+    destination: ReplicaLocation
+    error: str = ""
+    """Empty when `destination` is sealed and fsynced; otherwise why the file failed for good."""
+
+
+class MoverOrders(msgspec.Struct, frozen=True):
+    epoch: int
+    orders: list[RecallOrder]
+    """All of the mover's unfinished recalls, the most urgent cartridge first."""
+    cluster_map: ClusterMap
+
+
+class MoverReport(BrokerRequest[MoverOrders], frozen=True):
+    mover: str
+    mounted_cartridge: str | None = None
+    drive_error: str = ""
+    spooled_file_ids: tuple[int, ...] = ()
+    """Files with bytes in the spool. Another mover would read those bytes from tape again."""
+    returned_file_ids: tuple[int, ...] = ()
+    """Orders that the mover will not read, because its drive failed."""
+    results: tuple[RecallResult, ...] = ()
+    wait_seconds: float = 0.0
+    """Delay the reply for up to this long while there are no orders."""
+    sent_at: float = 0.0
+    """The mover's clock. It orders the mover's reports, so that a delayed one cannot return an order twice."""
