@@ -1,0 +1,98 @@
+"""The commands that the drive scheduler gives its shell, and the events with which the shell answers."""
+
+import msgspec
+
+from costage.model.records import FileInfo, RecallCause, ReplicaLocation
+
+
+class LedgerEntry(msgspec.Struct, frozen=True):
+    """What a mover remembers of its latest recall of a file."""
+
+    file: FileInfo
+    requested_at: float
+    """Identifies the order."""
+    read_at: float
+    failed_read_count: int = 0
+    is_delivered: bool = False
+    """The broker has confirmed a sealed replica."""
+
+
+class MountCartridge(msgspec.Struct, frozen=True):
+    """Answered by `CartridgeMounted`, `CartridgeBusy` or `DriveFailed`."""
+
+    cartridge: str
+
+
+class CheckDrive(msgspec.Struct, frozen=True):
+    """Release the cartridge, and check the drive and the spool. Answered by `DriveReady` or `DriveFailed`."""
+
+
+class ReadFile(msgspec.Struct, frozen=True):
+    """Save `entry`, read what the spool lacks of the file, and verify the whole file.
+
+    Answered by `ReadSucceeded`, by `ReadFailed`, which empties the spool file, or by `DriveFailed`, which keeps it.
+    """
+
+    entry: LedgerEntry
+    cause: RecallCause | None
+    """Why bytes are read again within the recall window."""
+
+
+class SendFile(msgspec.Struct, frozen=True):
+    """Write a verified spool file as a replica. Unless cancelled, answered by `SendSucceeded` or `SendFailed`."""
+
+    file: FileInfo
+    destination: ReplicaLocation
+
+
+class CancelSend(msgspec.Struct, frozen=True):
+    file: FileInfo
+
+
+class DeleteSpoolFile(msgspec.Struct, frozen=True):
+    """Save `entry`, then delete the spool file, before any later command uses it."""
+
+    entry: LedgerEntry
+
+
+Command = MountCartridge | CheckDrive | ReadFile | SendFile | CancelSend | DeleteSpoolFile
+
+
+class CartridgeMounted(msgspec.Struct, frozen=True):
+    cartridge: str
+
+
+class CartridgeBusy(msgspec.Struct, frozen=True):
+    cartridge: str
+
+
+class DriveReady(msgspec.Struct, frozen=True):
+    pass
+
+
+class DriveFailed(msgspec.Struct, frozen=True):
+    """The drive or the spool's disk is out of service."""
+
+    message: str
+
+
+class ReadSucceeded(msgspec.Struct, frozen=True):
+    file: FileInfo
+
+
+class ReadFailed(msgspec.Struct, frozen=True):
+    file: FileInfo
+    message: str
+
+
+class SendSucceeded(msgspec.Struct, frozen=True):
+    file: FileInfo
+
+
+class SendFailed(msgspec.Struct, frozen=True):
+    file: FileInfo
+    is_spool_damaged: bool = False
+
+
+DriveEvent = CartridgeMounted | CartridgeBusy | DriveReady | DriveFailed | ReadSucceeded | ReadFailed
+Event = DriveEvent | SendSucceeded | SendFailed

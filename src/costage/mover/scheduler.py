@@ -1,0 +1,303 @@
+"""The sans-I/O drive scheduler: orders, events and the time go in; commands and reports come out.
+
+A file is read into the spool, verified, and sent until a replica is sealed. Its spool file is deleted only after the
+broker has confirmed that, so no failure of a destination or of the broker causes a second tape read.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from costage.model.config import ClusterConfig, MoverConfig
+from costage.model.records import ClusterMap, RecallCause
+from costage.model.units import format_size
+from costage.mover import messages
+from costage.mover.messages import Command, LedgerEntry
+from costage.protocol.mover_api import MoverOrders, MoverReport, RecallOrder, RecallResult
+
+MAX_READ_COUNT = 3
+"""A file fails after this many failed reads."""
+MAX_SWEEP_COUNT = 2
+"""While other cartridges wait, a mounted cartridge gets this many passes in position order."""
+DRIVE_CHECK_INTERVAL = 1.0
+MOUNT_RETRY_INTERVAL = 0.2
+SEND_RETRY_INTERVAL = 0.5
+MAX_SENDS_PER_SITE = 16
+LARGE_FILE_SIZE = 8 * 2**20
+LARGE_FILE_WEIGHT = 4
+"""A large file counts as this many sends: it fills the writer's window, while small ones wait for round trips."""
+
+
+@dataclass
+class _SpoolFile:
+    is_complete: bool = False
+    is_verified: bool = False
+    sending: RecallOrder | None = None
+    send_time: float = -math.inf
+    """The earliest time of the next send."""
+
+
+class DriveScheduler:
+    """`spool_sizes` has the byte count of each existing spool file. All tables are keyed by content id."""
+
+    def __init__(
+        self,
+        config: ClusterConfig,
+        mover: MoverConfig,
+        epoch: int = 0,
+        ledger: Iterable[LedgerEntry] = (),
+        spool_sizes: Mapping[int, int] = {},
+    ) -> None:
+        self.epoch = epoch
+        """The highest broker epoch seen. The shell saves it before it executes any further command."""
+        self.cluster_map = ClusterMap({}, {})
+        self._config = config
+        self._mover = mover
+        self._ledger = {entry.file.content_id: entry for entry in sorted(ledger, key=lambda entry: entry.read_at)}
+        """In order of `read_at`."""
+        self._spool = {
+            content_id: _SpoolFile(is_complete=spool_sizes[content_id] >= entry.file.size)
+            for content_id, entry in self._ledger.items()
+            if content_id in spool_sizes
+        }
+        self._orders: dict[int, RecallOrder] = {}
+        self._results: dict[int, RecallResult] = {}
+        self._returned: dict[int, RecallOrder] = {}
+        """Orders that the broker may have given to another mover."""
+        self._sent_at = self._answered_at = -math.inf
+        """The `sent_at` of the latest report, and of the latest answered report."""
+        self._drive_command: Command | None = None
+        self._drive_error = ""
+        self._check_time = -math.inf
+        self._cartridge: str | None = None
+        self._holds_cartridge = False
+        self._head_position = self._sweep_count = 0
+        self._mount_retry_times: dict[str, float] = {}
+
+    @property
+    def has_orders(self) -> bool:
+        return bool(self._orders)
+
+    @property
+    def has_urgent_report(self) -> bool:
+        return bool(self._results or self._returned)
+
+    def build_report(self, now: float) -> MoverReport:
+        self._sent_at = max(now, math.nextafter(self._sent_at, math.inf))
+        return MoverReport(
+            mover=self._mover.name,
+            mounted_cartridge=self._cartridge,
+            drive_error=self._drive_error,
+            spooled_file_ids=tuple(self._ledger[content_id].file.file_id for content_id in self._spool),
+            returned_file_ids=tuple(order.file.file_id for order in self._returned.values()),
+            results=tuple(self._results.values()),
+            sent_at=self._sent_at,
+        )
+
+    def handle_orders(self, now: float, report: MoverReport, reply: MoverOrders) -> list[Command]:
+        """Handle the broker's `reply` to `report`. One from an older leader, or an overtaken one, is ignored."""
+        if reply.epoch < self.epoch or report.sent_at <= self._answered_at:
+            return []
+        self.epoch, self._answered_at, self.cluster_map = reply.epoch, report.sent_at, reply.cluster_map
+        self._orders = {order.file.content_id: order for order in reply.orders}
+        returned_ids, confirmed_results = set(report.returned_file_ids), set(report.results)
+        self._returned = {key: order for key, order in self._returned.items() if order.file.file_id not in returned_ids}
+        commands: list[Command] = []
+        for content_id, result in list(self._results.items()):
+            if result in confirmed_results:
+                del self._results[content_id]
+                if not result.error and content_id not in self._orders:
+                    commands.append(self._delete_spool_file(replace(self._ledger[content_id], is_delivered=True)))
+        for content_id, spool_file in self._spool.items():
+            order = self._orders.get(content_id)
+            if spool_file.sending and (order is None or order.destination != spool_file.sending.destination):
+                commands.append(messages.CancelSend(spool_file.sending.file))
+                spool_file.sending = None
+        return commands + self.handle_tick(now)
+
+    def handle_event(self, now: float, event: messages.Event) -> list[Command]:
+        commands: list[Command] = []
+        if isinstance(event, messages.DriveEvent):
+            self._drive_command = None
+        match event:
+            case messages.CartridgeMounted(cartridge):
+                if cartridge != self._cartridge:
+                    self._head_position = 0
+                self._cartridge, self._holds_cartridge, self._sweep_count = cartridge, True, 1
+            case messages.CartridgeBusy(cartridge):
+                self._mount_retry_times[cartridge] = now + MOUNT_RETRY_INTERVAL
+            case messages.DriveReady():
+                self._drive_error, self._check_time = "", now + DRIVE_CHECK_INTERVAL
+            case messages.DriveFailed(message):
+                self._drive_error, self._check_time = message, now + DRIVE_CHECK_INTERVAL
+                self._cartridge, self._holds_cartridge = None, False
+            case messages.ReadSucceeded(file):
+                self._spool[file.content_id] = _SpoolFile(is_complete=True, is_verified=True)
+                self._record_read(replace(self._ledger[file.content_id], read_at=now))
+            case messages.ReadFailed(file, message):
+                entry = self._ledger[file.content_id]
+                commands.append(self._delete_spool_file(replace(entry, failed_read_count=entry.failed_read_count + 1)))
+                if entry.failed_read_count + 1 >= MAX_READ_COUNT and file.content_id in self._orders:
+                    self._fail_order(self._orders[file.content_id], f"{MAX_READ_COUNT} tape reads failed: {message}")
+            case messages.SendSucceeded(file):
+                spool_file = self._spool[file.content_id]
+                assert spool_file.sending is not None
+                self._results[file.content_id] = RecallResult(file.file_id, spool_file.sending.destination)
+                spool_file.sending = None
+            case messages.SendFailed(file, is_spool_damaged):
+                is_intact = not is_spool_damaged
+                self._spool[file.content_id] = _SpoolFile(is_intact, is_intact, None, now + SEND_RETRY_INTERVAL)
+        return commands + self.handle_tick(now)
+
+    def handle_tick(self, now: float) -> list[Command]:
+        """Call this about every 0.1 s: retries and drive checks have no other timer."""
+        commands = self._start_sends(now)
+        if self._drive_error:
+            self._returned |= {order.file.content_id: order for order in self._list_unread() if self._needs_tape(order)}
+        if self._drive_command is None and (drive_commands := self._start_drive(now)):
+            self._drive_command = drive_commands[-1]
+            self._holds_cartridge &= isinstance(self._drive_command, messages.ReadFile)
+            commands += drive_commands
+        return commands
+
+    def list_refused_orders(self, now: float) -> list[RecallOrder]:
+        """Return the orders that wait for the end of a recall window, because they repeat a read without a cause."""
+        return [order for order in self._orders.values() if self._is_refused(now, order)]
+
+    def _is_refused(self, now: float, order: RecallOrder) -> bool:
+        entry = self._get_recent_entry(now, order)
+        return bool(entry and entry.is_delivered and not order.cause and order.file.content_id not in self._spool)
+
+    def _get_recent_entry(self, now: float, order: RecallOrder) -> LedgerEntry | None:
+        entry = self._ledger.get(order.file.content_id)
+        return entry if entry and entry.file.size and now < entry.read_at + self._config.recall_window else None
+
+    def _start_sends(self, now: float) -> list[Command]:
+        commands: list[Command] = []
+        loads: Counter[str] = Counter()
+        for spool_file in self._spool.values():
+            if spool_file.sending:
+                loads[spool_file.sending.destination.site] += _get_send_weight(spool_file.sending)
+        # Files that have not failed yet go first, so that retries cannot starve them.
+        for content_id, spool_file in sorted(self._spool.items(), key=lambda item: item[1].send_time):
+            order = self._orders.get(content_id)
+            if order is None or spool_file.sending or not spool_file.is_verified or content_id in self._results:
+                continue
+            if spool_file.send_time <= now and loads[order.destination.site] < MAX_SENDS_PER_SITE:
+                loads[order.destination.site] += _get_send_weight(order)
+                spool_file.sending = order
+                commands.append(messages.SendFile(order.file, order.destination))
+        return commands
+
+    def _list_unread(self) -> list[RecallOrder]:
+        return [
+            order
+            for content_id, order in self._orders.items()
+            if content_id not in self._results
+            and content_id not in self._returned
+            and not (content_id in self._spool and self._spool[content_id].is_verified)
+        ]
+
+    def _needs_tape(self, order: RecallOrder) -> bool:
+        spool_file = self._spool.get(order.file.content_id)
+        return order.file.size > 0 and not (spool_file and spool_file.is_complete)
+
+    def _start_drive(self, now: float) -> list[Command]:
+        """Return the commands for an idle drive. The last one occupies it."""
+        # The broker gives the orders of a mover that is silent for this long to another one.
+        has_lease = now < self._answered_at + self._config.server_lost_timeout
+        if has_lease and (order := self._choose_order(now, self._list_readable(now))):
+            if self._needs_tape(order) and not (self._holds_cartridge and _get_cartridge(order) == self._cartridge):
+                return [messages.MountCartridge(_get_cartridge(order))]
+            if (commands := self._reserve_spool_space(order)) is not None:
+                return [*commands, self._start_read(now, order)]
+        return [messages.CheckDrive()] if self._holds_cartridge or now >= self._check_time else []
+
+    def _list_readable(self, now: float) -> list[RecallOrder]:
+        """Return the orders that may be read now, and fail those that never may."""
+        orders = []
+        for order in self._list_unread():
+            entry = self._ledger.get(order.file.content_id)
+            if order.file.size > self._mover.spool_capacity:
+                size, capacity = format_size(order.file.size), format_size(self._mover.spool_capacity)
+                self._fail_order(order, f"its {size} exceed the spool_capacity of {self._mover.name}, {capacity}")
+            elif entry and entry.requested_at == order.requested_at and entry.failed_read_count >= MAX_READ_COUNT:
+                self._fail_order(order, f"{MAX_READ_COUNT} tape reads failed or did not match {order.file.checksum}")
+            elif not self._is_refused(now, order):
+                orders.append(order)
+        return orders
+
+    def _choose_order(self, now: float, orders: list[RecallOrder]) -> RecallOrder | None:
+        if self._drive_error and now < self._check_time:
+            return None
+        if order := next((order for order in orders if not self._needs_tape(order)), None):
+            return order
+        self._mount_retry_times = {name: time for name, time in self._mount_retry_times.items() if time > now}
+        orders = [order for order in orders if _get_cartridge(order) not in self._mount_retry_times]
+        mounted = [order for order in orders if _get_cartridge(order) == self._cartridge]
+        other = next((order for order in orders if _get_cartridge(order) != self._cartridge), None)
+        candidates = [order for order in mounted if order.file.position >= self._head_position]
+        if not candidates and (other is None or self._sweep_count < MAX_SWEEP_COUNT):
+            candidates = mounted
+        return min(candidates, key=lambda order: order.file.position) if candidates else other
+
+    def _reserve_spool_space(self, order: RecallOrder) -> list[Command] | None:
+        """Return the deletions of spool files without an order that make room for the file, or None if none do."""
+        sizes = {content_id: self._ledger[content_id].file.size for content_id in self._spool}
+        excess = sum((sizes | {order.file.content_id: order.file.size}).values()) - self._mover.spool_capacity
+        unordered_ids = [content_id for content_id in self._spool if content_id not in self._orders]
+        if order.file.content_id not in self._spool and excess > sum(map(sizes.__getitem__, unordered_ids)):
+            return None
+        commands: list[Command] = []
+        for content_id in unordered_ids:
+            if excess > 0:
+                excess -= sizes[content_id]
+                commands.append(self._delete_spool_file(self._ledger[content_id]))
+        return commands
+
+    def _start_read(self, now: float, order: RecallOrder) -> Command:
+        content_id = order.file.content_id
+        cause = order.cause
+        if cause is None and content_id not in self._spool and (recent := self._get_recent_entry(now, order)):
+            cause = RecallCause.READ_FAILED if recent.failed_read_count else RecallCause.COPIES_LOST
+        if self._needs_tape(order):
+            self._sweep_count += order.file.position < self._head_position
+            self._head_position = order.file.position
+        previous = self._ledger.get(content_id)
+        failed_count = previous.failed_read_count if previous and previous.requested_at == order.requested_at else 0
+        self._spool.setdefault(content_id, _SpoolFile())
+        self._record_read(LedgerEntry(order.file, order.requested_at, now, failed_count))
+        return messages.ReadFile(self._ledger[content_id], cause)
+
+    def _record_read(self, entry: LedgerEntry) -> None:
+        """Append `entry` to the ledger, and drop the entries that have left the recall window."""
+        self._ledger.pop(entry.file.content_id, None)
+        self._ledger[entry.file.content_id] = entry
+        expired_ids = []
+        for content_id, old_entry in self._ledger.items():
+            if old_entry.read_at + self._config.recall_window > entry.read_at:
+                break
+            if content_id not in self._spool and content_id not in self._orders and content_id not in self._results:
+                expired_ids.append(content_id)
+        for content_id in expired_ids:
+            del self._ledger[content_id]
+
+    def _delete_spool_file(self, entry: LedgerEntry) -> Command:
+        self._ledger[entry.file.content_id] = entry
+        self._spool.pop(entry.file.content_id, None)
+        return messages.DeleteSpoolFile(entry)
+
+    def _fail_order(self, order: RecallOrder, reason: str) -> None:
+        error = f"cannot recall {order.file.path}: {reason}"
+        self._results[order.file.content_id] = RecallResult(order.file.file_id, order.destination, error)
+
+
+def _get_cartridge(order: RecallOrder) -> str:
+    return order.file.cartridge or ""
+
+
+def _get_send_weight(order: RecallOrder) -> int:
+    return LARGE_FILE_WEIGHT if order.file.size > LARGE_FILE_SIZE else 1
