@@ -14,6 +14,7 @@ import msgspec
 
 from costage.model import errors
 from costage.model.errors import CostageError, ProtocolError
+from costage.model.identity import Identity
 
 PATH_PREFIX = "/v1/"
 CONTENT_TYPE = "application/msgpack"
@@ -38,6 +39,10 @@ class Request(msgspec.Struct, Generic[ReplyT], frozen=True):
 
 class BrokerRequest(Request[ReplyT], frozen=True):
     """A request that only the active broker answers; agents forward it."""
+
+
+class GetIdentity(Request[Identity], frozen=True):
+    """Every server answers this itself."""
 
 
 class _ErrorReply(msgspec.Struct):

@@ -59,6 +59,7 @@ class RpcServer:
         self.application = web.Application(client_max_size=rpc_base.MAX_MESSAGE_SIZE + 1)
         self.application.router.add_post(r"/{version:v\d+}/{name}", self._handle_http_request)
         self._context = create_server_context(security_directory)
+        request_types = [rpc_base.GetIdentity, *request_types]
         self._request_types = {rpc_base.PATH_PREFIX + kind.__name__: kind for kind in request_types}
         self._handle_request = handle_request
         self._runner = web.AppRunner(
@@ -85,7 +86,9 @@ class RpcServer:
             token = parse_bearer_header(http_request.headers.get("Authorization"))
             identity = self.verifier.verify_token(token)
             current_token.set(token)
-            reply = await self._handle_request(identity, await self._read_request(http_request, identity))
+            request = await self._read_request(http_request, identity)
+            is_builtin = isinstance(request, rpc_base.GetIdentity)
+            reply = identity if is_builtin else await self._handle_request(identity, request)
             return web.Response(body=msgspec.msgpack.encode(reply), content_type=rpc_base.CONTENT_TYPE)
         except errors.CostageError as error:
             return _build_error_response(error, 400)

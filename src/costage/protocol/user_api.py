@@ -2,7 +2,7 @@
 
 import msgspec
 
-from costage.model.records import Capability, ClusterMap, FileLocation, Output, ReplicaLocation
+from costage.model.records import Capability, ClusterMap, Dataset, FileLocation, Output, ReplicaLocation
 from costage.protocol.rpc_base import BrokerRequest, Request
 
 MAX_LOCATE_PATH_COUNT = 4096
@@ -49,6 +49,8 @@ class LocatedFile(msgspec.Struct, frozen=True):
     estimated_wait: float | None = None
     failure: str = ""
     """Why the file cannot be recalled; the client raises it as an IntegrityError."""
+    is_reserved: bool = False
+    """The file is in the dataset of the token's job."""
 
 
 class Locations(msgspec.Struct, frozen=True):
@@ -142,3 +144,7 @@ class RegisterDataset(BrokerRequest[None], frozen=True):
     name: str
     paths: tuple[str, ...]
     """Directories, files or globs; none removes the name."""
+
+
+class ListDatasets(BrokerRequest[list[Dataset]], frozen=True):
+    pass

@@ -1,0 +1,42 @@
+"""The reader of `--files-from` lists."""
+
+import click
+
+from costage.model.errors import UsageError
+from costage.model.paths import normalize_path
+
+MAX_FILE_LIST_SIZE = 15 * 2**20
+"""Leaves room for the rest of a submission within the control API's request limit."""
+
+
+def read_file_list(list_path: str) -> list[str]:
+    try:
+        with click.open_file(list_path, encoding="utf-8-sig") as file:
+            text = file.read(MAX_FILE_LIST_SIZE + 1)
+    except OSError as error:
+        raise UsageError(f"cannot read the file list {list_path}: {error.strerror}") from None
+    except UnicodeError:
+        raise UsageError(f"the file list {list_path} is not UTF-8 text: save it with the UTF-8 encoding") from None
+    if len(text) > MAX_FILE_LIST_SIZE:
+        raise UsageError(f"the file list {list_path} exceeds {MAX_FILE_LIST_SIZE} bytes: use directories or globs")
+    return parse_file_list(text, list_path)
+
+
+def parse_file_list(text: str, source: str) -> list[str]:
+    """Return the paths of a list with one path, glob or URL a line. Empty lines and `#` comments are skipped."""
+    paths = []
+    for line_number, line in enumerate(text.splitlines(), start=1):
+        # Spreadsheets pad rows with separators, and lists pasted from code have quotes and commas.
+        item = line.strip(" \t,;\N{NO-BREAK SPACE}\N{BYTE ORDER MARK}")
+        if len(item) > 1 and item[0] == item[-1] and item[0] in "\"'":
+            item = item[1:-1]
+        if not item or item.startswith("#"):
+            continue
+        try:
+            paths.append(normalize_path(item))
+        except UsageError as error:
+            # A title cannot be told from a relative path, and skipping a path would give a wrong result.
+            raise UsageError(f"{source}, line {line_number}: {error}; start titles and comments with '#'") from None
+    if not paths:
+        raise UsageError(f"the file list {source} is empty")
+    return paths

@@ -1,0 +1,147 @@
+"""Selecting, describing and following jobs."""
+
+import sys
+import time
+from collections.abc import Callable, Iterable, Sequence
+from typing import Any
+
+import click
+
+from costage.cli._output import format_count, format_time, print_fields, print_message, show_progress
+from costage.client.client import Client
+from costage.client.jobs import Job, describe_job
+from costage.model.errors import JobNotFoundError, QuotaExceededError
+from costage.model.jobs import JobKind, JobState
+from costage.model.units import format_duration, format_rate, format_size
+from costage.protocol.job_api import JobView, LogChunk
+
+MAX_LABELLED_JOB_COUNT = 10_000
+MAX_BUFFERED_LINE_LENGTH = 2**20
+PROGRESS_INTERVAL = 1.0
+
+
+def add_job_selection(function: Callable[..., Any]) -> Callable[..., Any]:
+    """Add the parameters `references` and `label`, for `select_jobs`."""
+    function = click.option("--label", help="Select your jobs with this label.")(function)
+    return click.argument("references", metavar="[JOB]...", nargs=-1)(function)
+
+
+def select_jobs(references: Sequence[str], label: str | None, label_states: Iterable[JobState] = JobState) -> list[Job]:
+    """Return the jobs that `references` name, or the jobs with `label` that are in one of `label_states`."""
+    if bool(references) == (label is not None):
+        raise click.UsageError("expected either job ids or names, or --label")
+    client = Client()
+    if references:
+        return [client.get_job(reference) for reference in references]
+    user = client.get_identity().user
+    jobs = client.list_jobs(user=user, label=label, include_finished=True, limit=MAX_LABELLED_JOB_COUNT)
+    if len(jobs) >= MAX_LABELLED_JOB_COUNT:
+        raise QuotaExceededError(f"the label {label!r} selects {MAX_LABELLED_JOB_COUNT} jobs or more: give job ids")
+    if not jobs:
+        raise JobNotFoundError(f"{user} has no job with the label {label!r}")
+    return sorted((job for job in jobs if job.last_status.state in label_states), key=lambda job: job.id)
+
+
+def format_resources(status: JobView) -> str:
+    if status.kind == JobKind.STAGE:
+        return ""
+    workers = format_count(status.worker_count, "worker")
+    return f"{workers} at {format_rate(status.rate)} each, for up to {format_duration(status.time_limit)}"
+
+
+def format_dataset_size(status: JobView) -> str:
+    return f"{format_count(status.file_count, 'file')}, {format_size(status.total_size)}"
+
+
+def format_estimated_start(status: JobView) -> str:
+    if status.state not in (JobState.QUEUED, JobState.ADMITTED):
+        return ""
+    if status.estimated_start is None:
+        return "unknown"
+    delay = round(status.estimated_start - time.time())
+    return f"{format_time(status.estimated_start)} ({f'in {format_duration(delay)}' if delay > 0 else 'now'})"
+
+
+def format_sources(status: JobView) -> str:
+    return ", ".join(f"{format_size(size)} from {site}" for site, size in status.source_sizes.items())
+
+
+def print_plan(status: JobView) -> None:
+    print_fields(
+        {
+            "dataset": f"{status.dataset} ({format_dataset_size(status)})",
+            "site": status.site,
+            "resources": format_resources(status),
+            "recall from tape": format_size(status.recall_size),
+            "reads": format_sources(status),
+            "reason": status.reason,
+            "estimated start": format_estimated_start(status),
+        }
+    )
+
+
+class JobReporter:
+    """Reports each new state, reason and notice of a job on standard error, once."""
+
+    def __init__(self, job: Job) -> None:
+        self._job = job
+        self._reported_key: tuple[object, ...] = ()
+        self._reported_notices: set[object] = set()
+
+    def wait_for_start(self) -> JobView:
+        return self._follow_until(lambda state: state == JobState.RUNNING, None)
+
+    def wait_for_end(self, timeout: float | None = None) -> JobView:
+        return self._follow_until(lambda state: state.is_final, timeout)
+
+    def report_status(self, status: JobView) -> None:
+        for notice in status.notices:
+            if notice not in self._reported_notices and notice.reason != status.reason:
+                print_message(f"job {status.id} notice ({notice.kind}): {notice.reason}")
+            self._reported_notices.add(notice)
+        key = (status.state, status.reason_code, status.attempt)
+        if key != self._reported_key:
+            self._reported_key = key
+            estimate = status.estimated_start and status.kind != JobKind.STAGE and format_estimated_start(status)
+            print_message(describe_job(status) + (f"; estimated start {estimate}" if estimate else ""))
+
+    def _follow_until(self, is_reached: Callable[[JobState], bool], timeout: float | None) -> JobView:
+        with show_progress() as update_progress:
+            for status in self._job.watch_status(timeout, PROGRESS_INTERVAL):
+                self.report_status(status)
+                if is_reached(status.state):
+                    break
+                update_progress(f"job {status.id} {status.state}, staged", status.staged_size, status.total_size)
+        return status
+
+
+def relay_logs(chunks: Iterable[LogChunk], *, prefix_lines: bool) -> None:
+    """Copy the workers' output to the same streams of this process, never mixing two workers in a line."""
+    streams = {"stdout": sys.stdout.buffer, "stderr": sys.stderr.buffer}
+    partial_lines: dict[tuple[str, int], bytes] = {}
+    unterminated_workers: dict[str, int] = {}
+
+    def write_lines(stream: str, worker_index: int, data: bytes) -> None:
+        if not data:
+            return
+        if prefix_lines:
+            data = b"".join(b"[%d] %b" % (worker_index, line) for line in data.splitlines(keepends=True))
+        if unterminated_workers.pop(stream, worker_index) != worker_index:
+            data = b"\n" + data
+        if not data.endswith(b"\n"):
+            unterminated_workers[stream] = worker_index
+        streams[stream].write(data)
+        streams[stream].flush()
+
+    try:
+        for chunk in chunks:
+            key = chunk.stream, chunk.process_index
+            data = partial_lines.pop(key, b"") + chunk.data
+            end = data.rfind(b"\n") + 1
+            if len(data) - end > MAX_BUFFERED_LINE_LENGTH:
+                end = len(data)
+            write_lines(*key, data[:end])
+            partial_lines[key] = data[end:]
+    finally:
+        for key, data in sorted(partial_lines.items()):
+            write_lines(*key, data)

@@ -1,0 +1,36 @@
+"""`costage get`"""
+
+import click
+
+from costage.cli._copies import run_copies
+from costage.cli._files import complete_path
+from costage.cli._output import print_message
+from costage.client.client import Client
+from costage.client.copying import download_file, plan_download, request_recalls
+from costage.model.units import parse_duration
+
+
+@click.command("get")
+@click.argument("path", shell_complete=complete_path)
+@click.argument("local", default=".", type=click.Path(readable=False))
+@click.option("-r", "-R", "--recursive", is_flag=True, help="Copy all files below a directory.")
+@click.option("-n", "--no-clobber", is_flag=True, help="Skip existing local files; resumes an interrupted copy.")
+@click.option("--timeout", metavar="DURATION", help="Fail if data is unavailable for this long. Default: wait.")
+def command(path: str, local: str, recursive: bool, no_clobber: bool, timeout: str | None) -> None:
+    """Copy PATH to the local disk, as cp does.
+
+    A local file appears, or is replaced, only when all of it has been verified.
+    """
+    timeout_seconds = None if timeout is None else parse_duration(timeout)
+    client = Client()
+    copies = plan_download(client, path, local, recursive=recursive)
+    copies = [copy for copy in copies if not (no_clobber and copy.local_path.exists())]
+    for copy in copies:
+        if not copy.entry.is_complete:
+            print_message(f"{copy.entry.path} is incomplete: its writer has not closed it")
+    if len(copies) > 1:
+        request_recalls(client, copies)
+    run_copies(
+        copies,
+        lambda copy, on_progress: download_file(client, copy.entry.path, copy.local_path, on_progress, timeout_seconds),
+    )

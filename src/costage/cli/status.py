@@ -1,0 +1,46 @@
+"""`costage status`"""
+
+import shlex
+
+import click
+
+from costage.cli._jobs import format_dataset_size, format_estimated_start, format_resources, format_sources
+from costage.cli._output import format_time, json_option, print_fields, print_json
+from costage.client.client import Client
+from costage.model.jobs import JobState
+from costage.model.units import format_size
+
+
+@click.command("status")
+@click.argument("job")
+@json_option
+def command(job: str, as_json: bool) -> None:
+    """Show a job. JOB is an id, or the name of one of your jobs."""
+    status = Client().get_job(job).last_status
+    if as_json:
+        print_json(status)
+        return
+    print_fields(
+        {
+            "id": status.id,
+            "name": status.name,
+            "label": status.label,
+            "user": status.user,
+            "state": status.state,
+            "reason": status.reason,
+            "dataset": f"{status.dataset} ({format_dataset_size(status)})",
+            "staged": None if status.state.is_final else format_size(status.staged_size),
+            "command": shlex.join(status.command),
+            "site": status.site,
+            "resources": format_resources(status),
+            "reads": format_sources(status),
+            "submitted": format_time(status.submitted_at),
+            "estimated start": format_estimated_start(status),
+            "start deadline": format_time(status.start_deadline) if status.state == JobState.ADMITTED else None,
+            "started": format_time(status.started_at),
+            "ended": format_time(status.ended_at),
+            "retries": status.attempt or None,
+            "failed workers": ", ".join(map(str, status.failed_worker_indexes)),
+        }
+        | {f"notice {number}": f"{notice.kind}: {notice.reason}" for number, notice in enumerate(status.notices, 1)}
+    )

@@ -1,0 +1,145 @@
+"""The Python API. The data path is imported on first use, so that metadata commands start quickly."""
+
+import os
+from collections.abc import Iterable, Iterator, Sequence
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, Literal, Unpack, overload
+
+from costage.client.job_spec import (
+    DatasetArgument,
+    JobOptions,
+    PathArgument,
+    ReserveOptions,
+    StageOptions,
+    build_job_spec,
+    normalize_dataset,
+)
+from costage.client.jobs import Job, Reservation, generate_request_id
+from costage.client.session import Session
+from costage.model.errors import UsageError
+from costage.model.identity import Identity
+from costage.model.jobs import ANY_SITE, JobKind, JobSpec, JobState
+from costage.model.paths import normalize_path
+from costage.model.records import Dataset
+from costage.protocol import job_api, user_api
+from costage.protocol.rpc_base import GetIdentity
+from costage.protocol.user_api import Entry
+
+if TYPE_CHECKING:
+    from costage.client.reading import InputFile
+
+
+def _normalize_argument(path: PathArgument) -> str:
+    return normalize_path(os.fspath(path))
+
+
+class Client:
+    """Files and jobs of one cluster, as one user. Thread-safe, fork-safe and picklable.
+
+    `config` defaults to $COSTAGE_CONFIG, `site` (where this process runs) to $COSTAGE_SITE, and `token` to WLCG
+    bearer token discovery.
+    """
+
+    def __init__(self, config: str | Path | None = None, site: str | None = None, token: str | None = None) -> None:
+        self.session = Session(config, site, token)
+
+    def get_identity(self) -> Identity:
+        return self.session.call(GetIdentity())
+
+    @overload
+    def open(self, path: PathArgument, mode: Literal["rb"] = "rb", *, timeout: float | None = None) -> "InputFile": ...
+
+    @overload
+    def open(self, path: PathArgument, mode: str, *, timeout: float | None = None) -> Any: ...
+
+    def open(self, path: PathArgument, mode: str = "rb", *, timeout: float | None = None) -> Any:
+        """Open a seekable binary file. `timeout` limits each wait, in seconds; the default is to wait for the data."""
+        if mode == "rb":
+            from costage.client.reading import open_input
+
+            return open_input(self.session, _normalize_argument(path), timeout=timeout)
+        if "b" not in mode:
+            raise UsageError(f"invalid mode {mode!r}: costage files are binary, so use a mode such as 'rb' or 'wb'")
+        from costage.client.output import open_output
+
+        return open_output(self.session, _normalize_argument(path), mode, timeout=timeout)
+
+    def stat(self, path: PathArgument) -> Entry:
+        return self.session.call(user_api.StatPath(_normalize_argument(path)))
+
+    def list_directory(self, path: PathArgument, *, recursive: bool = False) -> Iterator[Entry]:
+        """Yield a directory's entries in path order; `recursive` yields all files below it, and no directories."""
+        start_after = ""
+        while True:
+            listing = self.session.call(user_api.ListDirectory(_normalize_argument(path), recursive, start_after))
+            yield from listing.entries
+            if not listing.has_more:
+                return
+            start_after = listing.entries[-1].path
+
+    def remove_output(self, path: PathArgument) -> None:
+        self.session.call(user_api.RemoveOutput(_normalize_argument(path), generate_request_id()))
+
+    def rename_output(self, path: PathArgument, new_path: PathArgument, *, overwrite: bool = False) -> None:
+        paths = _normalize_argument(path), _normalize_argument(new_path)
+        self.session.call(user_api.RenameOutput(*paths, overwrite, generate_request_id()))
+
+    def register_dataset(self, name: str, dataset: DatasetArgument) -> None:
+        self.session.call(user_api.RegisterDataset(name, normalize_dataset(dataset)))
+
+    def remove_dataset(self, name: str) -> None:
+        self.session.call(user_api.RegisterDataset(name, ()))
+
+    def list_datasets(self) -> list[Dataset]:
+        return self.session.call(user_api.ListDatasets())
+
+    def submit(
+        self,
+        dataset: DatasetArgument,
+        command: Sequence[PathArgument],
+        *,
+        dry_run: bool = False,
+        **options: Unpack[JobOptions],
+    ) -> Job:
+        """Submit a job. The options are those of `costage submit`; after `dry_run`, `last_status` holds the plan."""
+        return Job(
+            self.session, self._submit_spec(build_job_spec(JobKind.COMPUTE, dataset, command, **options), dry_run)
+        )
+
+    def stage(self, dataset: DatasetArgument, *, dry_run: bool = False, **options: Unpack[StageOptions]) -> Job:
+        """Submit a job that completes when the dataset is in a site's cache."""
+        return Job(self.session, self._submit_spec(build_job_spec(JobKind.STAGE, dataset, **options), dry_run))
+
+    def reserve(
+        self, dataset: DatasetArgument, *, timeout: float | None = None, **options: Unpack[ReserveOptions]
+    ) -> Reservation:
+        """Reserve cache and bandwidth for workers that already run. Waits up to `timeout` seconds for staging."""
+        return Reservation(
+            self.session, self._submit_spec(build_job_spec(JobKind.RESERVE, dataset, **options)), timeout
+        )
+
+    def get_job(self, job: int | str) -> Job:
+        """Return the job with an id, or the caller's job with a name."""
+        return Job(self.session, self.session.call(job_api.GetJob(str(job))))
+
+    def list_jobs(
+        self,
+        *,
+        user: str | None = None,
+        label: str | None = None,
+        states: Iterable[str] = (),
+        include_finished: bool = False,
+        limit: int = 1000,
+    ) -> list[Job]:
+        request = job_api.ListJobs(user, label, tuple(map(JobState, states)), include_finished, limit)
+        return [Job(self.session, status) for status in self.session.call(request)]
+
+    def _submit_spec(self, spec: JobSpec, dry_run: bool = False) -> job_api.JobView:
+        if spec.site is not None and spec.site != ANY_SITE:
+            self.session.config.get_site(spec.site)
+        return self.session.call(job_api.SubmitJob(spec, generate_request_id(), self.session.site, dry_run))
+
+
+def open(path: PathArgument, mode: str = "rb", *, timeout: float | None = None, **storage_options: str) -> Any:
+    """Open a seekable binary file. `storage_options` are the arguments of `Client`."""
+    return Client(**storage_options).open(path, mode, timeout=timeout)

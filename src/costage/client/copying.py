@@ -1,0 +1,118 @@
+"""Copying files and directory trees between the cluster and the local disk."""
+
+import os
+import posixpath
+import stat
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import BinaryIO, NamedTuple
+
+from costage.client.client import Client
+from costage.model.errors import PathExistsError, PathIsDirectoryError, PathNotFoundError, UsageError
+from costage.model.paths import normalize_path
+from costage.protocol.user_api import MAX_LOCATE_PATH_COUNT, Entry, LocateFiles
+
+COPY_BUFFER_SIZE = 4 * 2**20
+
+
+class Copy(NamedTuple):
+    entry: Entry
+    local_path: Path
+
+
+def plan_download(client: Client, path: str, destination: str, *, recursive: bool) -> list[Copy]:
+    """Map `path` to local files as `cp` does: into `destination` if that is a directory, else onto it."""
+    entry = client.stat(path)
+    if entry.is_directory and not recursive:
+        raise PathIsDirectoryError(f"{entry.path} is a directory: use --recursive to copy its files")
+    target = Path(destination)
+    if target.is_dir() or (destination.endswith("/") and not entry.is_directory):
+        target /= posixpath.basename(entry.path)
+    if not entry.is_directory:
+        return [Copy(entry, target)]
+    return [
+        Copy(child, target / Path(normalize_path(child.path)).relative_to(entry.path))
+        for child in client.list_directory(entry.path, recursive=True)
+    ]
+
+
+def request_recalls(client: Client, copies: list[Copy]) -> None:
+    """Request all cold files at once, so that each cartridge is mounted once."""
+    paths = [copy.entry.path for copy in copies if not copy.entry.sites]
+    for start in range(0, len(paths), MAX_LOCATE_PATH_COUNT):
+        batch = paths[start : start + MAX_LOCATE_PATH_COUNT]
+        client.session.call(LocateFiles(batch, client.session.site, should_stage=True))
+
+
+def download_file(
+    client: Client, path: str, local_path: Path, on_progress: Callable[[int], None], timeout: float | None = None
+) -> None:
+    """Copy one file. `local_path` changes only after every byte has been verified and written."""
+
+    def copy_content(target: BinaryIO) -> None:
+        while data := source.read(COPY_BUFFER_SIZE):
+            target.write(data)
+            on_progress(len(data))
+        target.flush()
+
+    with client.open(path, timeout=timeout) as source:
+        if local_path.exists() and not local_path.is_file():
+            # A rename would replace a pipe, or a device such as /dev/null.
+            with local_path.open("wb") as target:
+                copy_content(target)
+            return
+        # Waits for a recall before the temporary file exists, so that Ctrl-C during the wait leaves none.
+        source.read_ranges([(0, min(source.size, 1))])
+        local_path = local_path.resolve()
+        local_path.parent.mkdir(parents=True, exist_ok=True)
+        temporary_path = local_path.with_name(f".costage-{os.urandom(8).hex()}.part")
+        try:
+            with temporary_path.open("xb") as target:
+                if local_path.exists():
+                    os.fchmod(target.fileno(), stat.S_IMODE(local_path.stat().st_mode) & 0o777)
+                copy_content(target)
+                # The user may remove the output next, which leaves this file as the only copy.
+                os.fsync(target.fileno())
+            temporary_path.replace(local_path)
+        finally:
+            temporary_path.unlink(missing_ok=True)
+
+
+def plan_upload(client: Client, source: Path, destination: str, *, recursive: bool, overwrite: bool) -> list[Copy]:
+    """Map local files to outputs as `cp` does, and raise for any name that is in use."""
+    is_directory = stat.S_ISDIR(source.stat().st_mode)
+    if is_directory and not recursive:
+        raise PathIsDirectoryError(f"{source} is a directory: use --recursive to copy its files")
+    target = normalize_path(destination)
+    client.get_identity().require_write(target, modify=overwrite)
+    existing_paths = _list_file_paths(client, target)
+    is_user_directory = target.count("/") == 2
+    if is_user_directory or existing_paths - {target} or (destination.endswith("/") and not is_directory):
+        target = normalize_path(f"{target}/{os.path.basename(os.path.abspath(source))}")
+    copies = [
+        Copy(Entry(normalize_path(f"{target}/{path.relative_to(source)}"), size=path.stat().st_size), path)
+        for path in (_walk_files(source) if is_directory else [source])
+    ]
+    if not copies:
+        raise UsageError(f"the directory {source} has no files")
+    for copy in copies:
+        if copy.entry.path in existing_paths and not overwrite:
+            raise PathExistsError(f"{copy.entry.path} already exists: use --overwrite to replace it")
+    return copies
+
+
+def _list_file_paths(client: Client, path: str) -> set[str]:
+    try:
+        return {entry.path for entry in client.list_directory(path, recursive=True)}
+    except PathNotFoundError:
+        return set()
+
+
+def _walk_files(directory: Path) -> Iterator[Path]:
+    for path in sorted(directory.iterdir()):
+        if path.is_file():
+            yield path
+        elif path.is_dir() and not path.is_symlink():
+            yield from _walk_files(path)
+        else:
+            raise UsageError(f"cannot save {path}: it is not a regular file, a link to one, or a real directory")

@@ -1,0 +1,163 @@
+"""Conversion of a user's arguments into a JobSpec, with the checks that must pass before any recall."""
+
+import os
+import shutil
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from typing import TypedDict, TypeVar, Unpack
+
+import msgspec
+
+from costage.model.errors import UsageError
+from costage.model.jobs import JobKind, JobSpec, RevokePolicy
+from costage.model.paths import URL_PREFIX, normalize_path
+from costage.model.shares import needs_mount
+from costage.model.units import parse_duration, parse_rate, parse_size
+
+PathArgument = str | os.PathLike[str]
+DatasetArgument = PathArgument | Iterable[PathArgument]
+
+# Workers get a job token, and the user's own must not be stored in the control state.
+_SECRET_VARIABLES = ("BEARER_TOKEN", "BEARER_TOKEN_FILE")
+
+_NumberT = TypeVar("_NumberT", int, float)
+
+
+class StageOptions(TypedDict, total=False):
+    site: str | None
+    name: str | None
+    label: str | None
+
+
+class ReserveOptions(StageOptions, total=False):
+    workers: int | None
+    rate: str | None
+    time: str | None
+    on_revoke: str | None
+
+
+class JobOptions(ReserveOptions, total=False):
+    output: str | Sequence[str] | None
+    output_size: str | None
+    processes: int | None
+    cpus: int | None
+    memory: str | None
+    directory: PathArgument | None
+    environment: Mapping[str, str] | None
+
+
+_OPTION_TYPES = {JobKind.STAGE: StageOptions, JobKind.RESERVE: ReserveOptions, JobKind.COMPUTE: JobOptions}
+
+
+def normalize_dataset(dataset: DatasetArgument) -> tuple[str, ...]:
+    """Return the distinct paths, globs and dataset names of `dataset`."""
+    items = [os.fspath(item) for item in ([dataset] if isinstance(dataset, str | os.PathLike) else dataset)]
+    normalized = dict.fromkeys(normalize_path(item) if "/" in item else item for item in items)
+    if not normalized or "" in normalized:
+        raise UsageError(f"the dataset is empty: expected a path, a {URL_PREFIX} URL, a glob or a dataset name")
+    return tuple(normalized)
+
+
+def build_job_spec(
+    kind: JobKind, dataset: DatasetArgument, command: Sequence[PathArgument] = (), **options: Unpack[JobOptions]
+) -> JobSpec:
+    known_options = _OPTION_TYPES[kind].__annotations__
+    for option in options.keys() - known_options:
+        raise UsageError(f"unknown option {option!r}: the options are {', '.join(known_options)}")
+    policy = options.get("on_revoke") or RevokePolicy.STOP
+    if policy not in list(RevokePolicy):
+        raise UsageError(f"invalid on_revoke {policy!r}: expected one of {', '.join(RevokePolicy)}")
+    output = options.get("output") or ()
+    spec = JobSpec(
+        dataset=normalize_dataset(dataset),
+        kind=kind,
+        site=options.get("site"),
+        name=options.get("name"),
+        label=options.get("label"),
+        worker_count=_check_count("workers", options.get("workers")),
+        process_count=_check_count("processes", options.get("processes")),
+        cpu_count=_check_count("cpus", options.get("cpus")),
+        rate=_parse_optional(parse_rate, options.get("rate")),
+        time_limit=_parse_optional(parse_duration, options.get("time")),
+        output_size=_parse_optional(parse_size, options.get("output_size")),
+        memory_size=_parse_optional(parse_size, options.get("memory")),
+        output_globs=tuple(map(_check_output_glob, [output] if isinstance(output, str) else output)),
+        on_revoke=RevokePolicy(policy),
+    )
+    if kind != JobKind.COMPUTE:
+        return spec
+    environment = _copy_environment(options.get("environment"))
+    directory = _resolve_directory(options.get("directory") or ".")
+    return msgspec.structs.replace(
+        spec,
+        command=_check_command(command, directory, environment),
+        working_directory=directory,
+        environment=environment,
+    )
+
+
+def _parse_optional(parse: Callable[[str], _NumberT], text: str | None) -> _NumberT | None:
+    return None if text is None else parse(text)
+
+
+def _check_count(option: str, count: int | None) -> int | None:
+    if count is None:
+        return None
+    if not hasattr(count, "__index__") or not 0 < count < 2**31:
+        raise UsageError(f"invalid {option} {count!r}: expected an integer from 1 to {2**31 - 1}")
+    return int(count)
+
+
+def _check_output_glob(pattern: str) -> str:
+    if not pattern or os.path.isabs(pattern) or ".." in pattern.split("/"):
+        raise UsageError(f"invalid output {pattern!r}: expected a glob inside the worker's directory, such as '*.root'")
+    return pattern
+
+
+def _copy_environment(environment: Mapping[str, str] | None) -> dict[str, str]:
+    source = os.environ if environment is None else environment
+    for name, value in source.items():
+        try:
+            (name + value).encode()
+        except (UnicodeError, TypeError):
+            raise UsageError(f"the environment variable {name!r} is not UTF-8 text: unset it") from None
+    return {name: value for name, value in source.items() if name not in _SECRET_VARIABLES}
+
+
+def _resolve_directory(directory: PathArgument) -> str:
+    try:
+        absolute_path = os.path.abspath(directory)
+    except FileNotFoundError:
+        raise UsageError("the current directory no longer exists") from None
+    if not os.path.isdir(absolute_path):
+        raise UsageError(f"the working directory {absolute_path} does not exist")
+    return absolute_path
+
+
+def _check_command(command: Sequence[PathArgument], directory: str, environment: dict[str, str]) -> tuple[str, ...]:
+    if isinstance(command, str) or not command:
+        raise UsageError(f"invalid command {command!r}: expected a list of arguments, such as ['python', 'run.py']")
+    arguments = tuple(map(str, command))
+    executable = arguments[0].replace("{index}", "0")
+    if "/" in executable:
+        path = os.path.join(directory, executable)
+        if not os.path.isfile(path):
+            raise UsageError(f"the executable {executable} does not exist (the working directory is {directory})")
+        if not os.access(path, os.X_OK):
+            raise UsageError(f"{executable} is not executable: run chmod +x on it, or name its interpreter first")
+    else:
+        search_path = os.pathsep.join(os.path.join(directory, entry) for entry in os.get_exec_path(environment))
+        if shutil.which(executable, path=search_path) is None:
+            hint = f": did you mean ./{executable}?" if os.path.isfile(os.path.join(directory, executable)) else ""
+            raise UsageError(f"the executable {executable!r} is not in PATH{hint}")
+    if needs_mount(arguments):
+        _check_mount()
+    return arguments
+
+
+def _check_mount() -> None:
+    import importlib.util
+
+    if importlib.util.find_spec("pyfuse3") is None:
+        raise UsageError(
+            "{files}, {file} and {file_list} need the mount: install costage[mount], or read $COSTAGE_FILE_LIST"
+        )

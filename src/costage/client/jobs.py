@@ -1,0 +1,151 @@
+"""Handles of submitted jobs and of reservations."""
+
+import math
+import os
+import time
+from collections.abc import Generator, Iterator
+from types import TracebackType
+from typing import Self
+
+from costage.client.session import DEFAULT_CALL_TIMEOUT, Session
+from costage.model.errors import CostageTimeoutError, JobRefusedError, ReservationRevokedError, UnavailableError
+from costage.model.jobs import ANY_SITE, JobState
+from costage.protocol.job_api import CancelJob, GetJob, JobView, LogChunk, ReadLogs, ReleaseReservation, RetryJob
+from costage.protocol.worker_api import IssueJobToken
+
+STATUS_POLL_TIMEOUT = 5.0
+LOG_POLL_TIMEOUT = 2.0
+LOG_CALL_TIMEOUT = 10.0
+
+
+def generate_request_id() -> str:
+    """Return the random value by which the broker recognizes a resent request."""
+    return os.urandom(16).hex()
+
+
+def describe_job(status: JobView) -> str:
+    return f"job {status.id} {status.state}" + (f": {status.reason}" if status.reason else "")
+
+
+class Job:
+    """A job in the cluster. `last_status` is the status that this handle received most recently."""
+
+    def __init__(self, session: Session, status: JobView) -> None:
+        self._session = session
+        self.id = status.id
+        self.last_status = status
+
+    def __repr__(self) -> str:
+        return f"<costage {describe_job(self.last_status)}>"
+
+    def get_status(self) -> JobView:
+        return self._update_status(GetJob(str(self.id)))
+
+    def cancel(self) -> JobView:
+        return self._update_status(CancelJob(str(self.id)))
+
+    def retry(self) -> "Job":
+        """Run the shares that did not complete again."""
+        return Job(self._session, self._session.call(RetryJob(str(self.id), generate_request_id())))
+
+    def wait(self, timeout: float | None = None) -> JobView:
+        """Return the job's final status, whether or not it completed."""
+        return next(status for status in self.watch_status(timeout) if status.state.is_final)
+
+    def watch_status(self, timeout: float | None = None, interval: float = STATUS_POLL_TIMEOUT) -> Iterator[JobView]:
+        """Yield the status now, at each change of state and every `interval` seconds, until it is final.
+
+        Outlasts any outage of the cluster; only `timeout` ends it early, with CostageTimeoutError.
+        """
+        deadline = time.monotonic() + (math.inf if timeout is None else timeout)
+        known_state = None
+        while True:
+            remaining_time = max(deadline - time.monotonic(), 0.0)
+            request = GetJob(str(self.id), min(interval, remaining_time) if known_state else 0.0, known_state)
+            try:
+                status = self._update_status(request, min(DEFAULT_CALL_TIMEOUT, remaining_time + 1))
+            except UnavailableError as error:
+                description = str(error)
+            else:
+                yield status
+                if status.state.is_final:
+                    return
+                known_state, description = status.state, describe_job(status)
+            if time.monotonic() >= deadline:
+                raise CostageTimeoutError(f"timeout after {timeout:.3g} s: {description}")
+
+    def read_logs(self, *, follow: bool = False) -> Iterator[LogChunk]:
+        """Yield the workers' output so far, or with `follow` until the job ends."""
+        offsets: dict[str, int] = {}
+        if not follow:
+            yield from self._read_site_logs(self.get_status(), offsets, 0.0)
+            return
+        for status in self.watch_status(interval=0.25):
+            if not status.state.is_final:
+                try:
+                    yield from self._read_site_logs(status, offsets, LOG_POLL_TIMEOUT)
+                except UnavailableError:
+                    continue
+        # The workers of a cancelled or revoked job may write until their grace period ends.
+        deadline = time.monotonic() + self._session.config.grace_period + LOG_POLL_TIMEOUT
+        is_finished = False
+        while not is_finished and time.monotonic() < deadline:
+            is_finished = yield from self._read_site_logs(status, offsets, LOG_POLL_TIMEOUT)
+
+    def _read_site_logs(
+        self, status: JobView, offsets: dict[str, int], wait_seconds: float
+    ) -> Generator[LogChunk, None, bool]:
+        """Yield chunks until none arrives for `wait_seconds`, and return whether the logs are finished."""
+        if (status.started_at is None and not status.attempt) or status.site == ANY_SITE:
+            return True
+        while True:
+            request = ReadLogs(self.id, offsets, wait_seconds)
+            logs = self._session.call(request, site=status.site, timeout=LOG_CALL_TIMEOUT)
+            for chunk in logs.chunks:
+                offsets[chunk.log_name] = chunk.end_offset
+                yield chunk
+            if logs.is_finished or not logs.chunks:
+                return logs.is_finished
+
+    def _update_status(
+        self, request: GetJob | CancelJob | ReleaseReservation, timeout: float = DEFAULT_CALL_TIMEOUT
+    ) -> JobView:
+        status = self.last_status = self._session.call(request, timeout=timeout)
+        return status
+
+
+class Reservation(Job):
+    """Cache space and bandwidth for workers that already run. Reads made with `storage_options` count against it."""
+
+    def __init__(self, session: Session, status: JobView, timeout: float | None) -> None:
+        """Wait until the dataset is staged and the reservation starts."""
+        super().__init__(session, status)
+        try:
+            status = next(
+                status
+                for status in self.watch_status(timeout)
+                if status.state not in (JobState.QUEUED, JobState.ADMITTED)
+            )
+            if status.state != JobState.RUNNING:
+                error_type = ReservationRevokedError if status.state == JobState.REVOKED else JobRefusedError
+                raise error_type(describe_job(status))
+            token = session.call(IssueJobToken(self.id))
+        except BaseException:
+            if not self.last_status.state.is_final:
+                self.cancel()
+            raise
+        self.storage_options = {"config": str(session.config_path), "site": status.site, "token": token}
+
+    def release(self) -> JobView:
+        return self._update_status(ReleaseReservation(str(self.id)))
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(
+        self, error_type: type[BaseException] | None, error: BaseException | None, traceback: TracebackType | None
+    ) -> None:
+        status = self.release()
+        # The workers' framework may have skipped the files that it could not read.
+        if error is None and status.state != JobState.COMPLETED:
+            raise ReservationRevokedError(describe_job(status))
