@@ -1,0 +1,126 @@
+"""The objects that the read planner tracks, and their verification. Sans-I/O."""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from costage.model.errors import CostageError
+from costage.model.tags import (
+    TAG_SIZE,
+    Buffer,
+    Extent,
+    TaggedBlock,
+    count_pages,
+    find_corrupt_extents,
+    reconstruct_block,
+    reconstruct_pages,
+    verify_block,
+)
+from costage.transfer.connection import ServerEndpoint
+from costage.transfer.sources import ServerEstimate, SourceFile
+
+PageRuns = tuple[tuple[int, int], ...]
+"""The ascending `(offset, length)` of disjoint runs of pages within one block."""
+WHOLE_BLOCK: PageRuns = ()
+PartKey = tuple[int, PageRuns]
+"""A block number and the pages of it."""
+
+
+@dataclass(slots=True, eq=False)
+class Read:
+    """Parts of one file that can serve as operands of each other's reconstruction.
+
+    The callbacks must not call the planner.
+    """
+
+    file: SourceFile
+    on_part: Callable[["Part"], None]
+    """Receives each requested part once it is verified."""
+    on_error: Callable[[CostageError], None]
+    """Receives an error that no retry can resolve."""
+    parts: dict[PartKey, "Part"] = field(default_factory=dict)
+    window: range = range(0)
+    """The whole blocks that the owner has memory for. It will request them all, so fetching one early wastes nothing."""
+
+
+@dataclass(slots=True, eq=False)
+class Part:
+    """A whole block, or some of its pages."""
+
+    read: Read
+    block_number: int
+    runs: PageRuns
+    length: int
+    data: Buffer = b""
+    """Empty until the part is verified. Parity pages are verified only through the reconstruction that uses them."""
+    tags: bytes = b""
+    is_requested: bool = False
+    """Whether the owner waits for it; otherwise it is only an operand."""
+    needed_at: float = math.inf
+    review_at: float = math.inf
+    """When the planner next looks for a faster route."""
+    fetches: list["Fetch"] = field(default_factory=list)
+    reconstructions: dict[tuple[str, int], list["Part"]] = field(default_factory=dict)
+    """The operands of each reconstruction in progress, parity last, by parity server name and generation."""
+    dependents: list["Part"] = field(default_factory=list)
+    """The parts that have this one as an operand."""
+    hedge_server: str | None = None
+    """Names the route of a hedge that was charged to the budget."""
+
+    @property
+    def is_needed(self) -> bool:
+        return not self.data and (self.is_requested or bool(self.dependents))
+
+    def list_extents(self) -> list[Extent]:
+        return [(self.block_number, offset, length) for offset, length in self.runs]
+
+    def verify_reply(self, data: memoryview, tags: bytes) -> bool:
+        content_id = self.read.file.content_id
+        if not self.runs:
+            return verify_block(content_id, TaggedBlock(self.block_number, data, tags))
+        return not find_corrupt_extents(content_id, self.list_extents(), data, tags)
+
+    def reconstruct_data(self, operands: list["Part"]) -> tuple[Buffer, bytes]:
+        """Return the verified data and, for a whole block, its original tags. Raises IntegrityError."""
+        content_id = self.read.file.content_id
+        if not self.runs:
+            blocks = [TaggedBlock(operand.block_number, operand.data, operand.tags) for operand in operands]
+            return reconstruct_block(content_id, self.block_number, self.length, blocks)[1:]
+        data = bytearray()
+        for extent in self.list_extents():
+            # An operand has a prefix of this part's runs, so a run has the same position in each of them.
+            start, end = len(data), len(data) + extent[2]
+            tag_slice = slice(count_pages(start) * TAG_SIZE, count_pages(end) * TAG_SIZE)
+            pages = [(operand.data[start:end], operand.tags[tag_slice]) for operand in operands]
+            data += reconstruct_pages(content_id, extent, pages)
+        return data, b""
+
+
+@dataclass(slots=True, eq=False)
+class Fetch:
+    """One request to a server: a single whole block, or the pages of several blocks."""
+
+    file: SourceFile
+    server: ServerEndpoint
+    generation: int
+    estimate: ServerEstimate
+    sent_at: float
+    preceding_bytes: int
+    """The bytes that this client had pending at the server before the request."""
+    parts: list[Part] = field(default_factory=list)
+    length: int = 0
+    extent_count: int = 0
+    expected_at: float = 0.0
+    is_probe: bool = False
+    """A probe only measures the server; its data is discarded."""
+
+    def predict_remaining_time(self, now: float) -> float:
+        return max(self.expected_at - now, 2 * (now - self.expected_at))
+
+
+def clip_runs(runs: PageRuns, block_length: int) -> PageRuns:
+    return tuple((offset, min(length, block_length - offset)) for offset, length in runs if offset < block_length)
+
+
+def get_part_length(runs: PageRuns, block_length: int) -> int:
+    return sum([length for _, length in runs]) if runs else block_length

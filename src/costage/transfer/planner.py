@@ -1,0 +1,352 @@
+"""The read planner: a sans-I/O state machine that obtains verified parts from the fastest sources.
+
+Its owner feeds it requests, replies and ticks, and after each one executes `take_commands()`. A part has no deadline:
+while no route exists, the planner probes failed servers and asks for a new location, until the owner closes the read.
+"""
+
+import math
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, field
+
+from costage.model.errors import AccessDeniedError, AuthenticationError, CostageError, IntegrityError
+from costage.model.layout import BLOCK_SIZE, PAGE_SIZE
+from costage.model.tags import TAG_SIZE, Buffer, count_pages
+from costage.protocol.block import MAX_EXTENT_COUNT, MAX_READ_SIZE, BlockMissingError, DiskError
+from costage.transfer.connection import ServerEndpoint
+from costage.transfer.parts import Fetch, PageRuns, Part, PartKey, Read, get_part_length
+from costage.transfer.routes import STEERING_MARGIN, Route, RouteFinder, Step
+from costage.transfer.sources import BlockFailure, SourceFile
+
+MIN_HEDGE_DELAY = 0.03
+HEDGE_BURST = 8.0
+HEDGE_CREDIT_PER_PART = 0.02
+"""Bounds the fraction of parts with a hedge that loses. A hedge that wins is refunded."""
+_FAILOVER_DELAY = 2.0
+"""A route with this much predicted time left counts as failed, so replacing it needs no hedge credit."""
+_BLOCKED_REVIEW_INTERVAL = 0.1
+_MISSING_RETRY_DELAY = 0.5
+_CORRUPT_RETRY_DELAY = 2.0
+
+
+@dataclass(frozen=True)
+class ReadPolicy:
+    """Benchmarks turn these off to measure each mechanism; see `journal/steering-and-hedging.md`."""
+
+    steering: bool = True
+    hedging: bool = True
+
+
+@dataclass(slots=True)
+class Commands:
+    """Execute the fields in this order."""
+
+    fetches: list[Fetch] = field(default_factory=list)
+    cancellations: list[Fetch] = field(default_factory=list)
+    corruption_reports: list[tuple[SourceFile, ServerEndpoint, int, int]] = field(default_factory=list)
+    """The file, server, generation and block number."""
+
+
+class ReadPlanner:
+    def __init__(self, round_trips: Mapping[str, float], policy: ReadPolicy) -> None:
+        self.policy = policy
+        self.routes = RouteFinder(round_trips)
+        self.next_tick_at = math.inf
+        self._pending: dict[Part, None] = {}
+        """The requested parts without data, as an ordered set."""
+        self._commands = Commands()
+        self._open_fetches: dict[tuple[Read, str, int], Fetch] = {}
+        """The page fetches in `_commands`, which can take more parts."""
+        self._hedge_credit = HEDGE_BURST
+
+    def take_commands(self) -> Commands:
+        commands, self._commands = self._commands, Commands()
+        self._open_fetches.clear()
+        return commands
+
+    def request_parts(self, now: float, read: Read, requests: Iterable[tuple[PartKey, float]]) -> None:
+        """Obtain each part by the time paired with it. Repeating a request can move that time forward."""
+        for (block_number, runs), needed_at in requests:
+            part = self._get_part(read, block_number, runs)
+            if part.data:
+                read.on_part(part)
+                continue
+            part.needed_at = needed_at
+            if not part.is_requested:
+                part.is_requested = True
+                self._pending[part] = None
+                self._hedge_credit = min(self._hedge_credit + HEDGE_CREDIT_PER_PART, HEDGE_BURST)
+            self._plan_part(now, part)
+
+    def set_window(self, read: Read, window: range) -> None:
+        """Set `read.window`, and release the parts of all other blocks."""
+        read.window = window
+        for part in [part for part in read.parts.values() if part.block_number not in window]:
+            self._withdraw_part(part)
+            if not part.dependents:
+                read.parts.pop((part.block_number, part.runs), None)
+
+    def close_read(self, read: Read) -> None:
+        self.set_window(read, range(0))
+
+    def handle_reply(
+        self, now: float, fetch: Fetch, data: memoryview, tags: bytes, queue_delay: float, service_rate: float
+    ) -> None:
+        self._measure_reply(now, fetch, queue_delay, service_rate)
+        data_end = tags_end = 0
+        corrupt_parts = []
+        for part in self._detach_fetch(fetch):
+            data_start, tags_start = data_end, tags_end
+            data_end += part.length
+            tags_end += count_pages(part.length) * TAG_SIZE if part.runs else len(tags)
+            if not part.is_needed:
+                continue
+            part_data, part_tags = data[data_start:data_end], tags[tags_start:tags_end]
+            if part.verify_reply(part_data, part_tags):
+                self._complete_part(now, part, part_data, part_tags, fetch.server.name)
+            else:
+                self._record_corruption(now, fetch.file, fetch.server.name, fetch.generation, part.block_number)
+                corrupt_parts.append(part)
+        self._replan_parts(now, corrupt_parts)
+
+    def handle_failure(self, now: float, fetch: Fetch, error: CostageError) -> None:
+        parts = self._detach_fetch(fetch)
+        fetch.file.request_refresh()
+        if isinstance(error, AccessDeniedError):
+            fetch.estimate.record_reply(now)
+            parts[0].read.on_error(error)
+            self.close_read(parts[0].read)
+        elif isinstance(error, BlockMissingError | DiskError | IntegrityError | AuthenticationError):
+            fetch.estimate.record_reply(now)
+            self._handle_block_failure(now, fetch, parts, error)
+        else:
+            fetch.estimate.record_failure(now, error)
+        self._replan_parts(now, parts)
+
+    def handle_tick(self, now: float) -> None:
+        for part in [part for part in self._pending if part.review_at <= now]:
+            self._plan_part(now, part)
+        self.next_tick_at = min((part.review_at for part in self._pending), default=math.inf)
+
+    def handle_relocation(self, now: float, file: SourceFile) -> None:
+        """Call after replacing the replicas of `file` with different ones."""
+        file.block_failures.clear()
+        self._replan_parts(now, [part for part in self._pending if part.read.file is file])
+
+    def describe_delay(self, now: float, file: SourceFile) -> str:
+        """Return why the first pending part of `file` has not arrived."""
+        part = next((part for part in self._pending if part.read.file is file), None)
+        causes: dict[str, None] = {}
+        for route in self.routes.list_routes(now, part) if part else []:
+            for step in route.steps:
+                name, estimate = step.server_name, self.routes.estimates.get(step.server_name)
+                if estimate is not None and estimate.error is not None:
+                    causes[str(estimate.error)] = None
+                elif failure := file.block_failures.get((name, step.block_number)):
+                    causes[str(failure.error)] = None
+                elif step.duration == math.inf:
+                    causes[f"block server {name} is unreachable"] = None
+                elif step.is_started and step.duration:
+                    causes[f"block server {name} has not answered a read of block {step.block_number}"] = None
+        return "; ".join(list(causes)[:6]) or ("no replica is readable" if part else "no request is pending")
+
+    def _plan_part(self, now: float, part: Part) -> None:
+        """Start a route if `part` has none, or hedge a late one."""
+        if not part.is_requested:
+            return
+        replicas = part.read.file.replicas
+        slack = (part.needed_at - now) / 2
+        if replicas and not part.fetches and not part.reconstructions:
+            step = self.routes.build_step(now, part, replicas[0], part.block_number, part.runs, None)
+            if step.duration < (max(STEERING_MARGIN, slack) if self.policy.steering else math.inf):
+                self._fetch_part(now, part, step)
+                self._schedule_review(part, now + max(MIN_HEDGE_DELAY, 2 * step.duration, slack))
+                return
+        duration = self._select_route(now, part)
+        if duration == math.inf:
+            part.read.file.request_refresh()
+            self._schedule_review(part, now + _BLOCKED_REVIEW_INTERVAL)
+        else:
+            self._schedule_review(part, now + max(MIN_HEDGE_DELAY, duration / 2, slack / 2))
+
+    def _select_route(self, now: float, part: Part) -> float:
+        """Start the cheapest route if it beats those in progress, and return the predicted time until `part` arrives."""
+        routes = self.routes.list_routes(now, part)
+        self._probe_failed_servers(now, part, routes)
+        remaining_time = math.inf
+        for route in routes:
+            if route.is_started and part.is_requested:
+                # Other parts may have started all of its steps.
+                self._start_route(now, part, route)
+                remaining_time = min(remaining_time, route.duration)
+        best = min((route for route in routes if not route.is_started), key=lambda route: route.cost, default=None)
+        if best is None or best.cost >= remaining_time or not part.is_requested:
+            return remaining_time
+        if remaining_time < math.inf and not self._authorize_hedge(now, part, best, remaining_time):
+            return remaining_time
+        self._start_route(now, part, best)
+        preferred_step = routes[0].steps[0]
+        if preferred_step.duration < math.inf and self.routes.estimates[preferred_step.server_name].is_probe_due(now):
+            self._send_probe(now, part.read, preferred_step)
+        return best.duration
+
+    def _authorize_hedge(self, now: float, part: Part, route: Route, remaining_time: float) -> bool:
+        if not self.policy.hedging or remaining_time < max(MIN_HEDGE_DELAY, (part.needed_at - now) / 2):
+            return False
+        if remaining_time < _FAILOVER_DELAY:
+            if self._hedge_credit < 1:
+                return False
+            self._hedge_credit -= 1
+            part.hedge_server = route.steps[-1].server_name
+        return True
+
+    def _schedule_review(self, part: Part, review_at: float) -> None:
+        part.review_at = review_at
+        self.next_tick_at = min(self.next_tick_at, review_at)
+
+    def _replan_parts(self, now: float, parts: list[Part]) -> None:
+        for part in parts:
+            for affected_part in [part, *part.dependents]:
+                self._plan_part(now, affected_part)
+
+    def _get_part(self, read: Read, block_number: int, runs: PageRuns) -> Part:
+        if (part := read.parts.get((block_number, runs))) is None:
+            length = get_part_length(runs, min(BLOCK_SIZE, read.file.size - block_number * BLOCK_SIZE))
+            part = read.parts[block_number, runs] = Part(read, block_number, runs, length)
+        return part
+
+    def _start_route(self, now: float, part: Part, route: Route) -> None:
+        """Fetch the steps of `route` that are not started."""
+        *sibling_steps, last = route.steps
+        operands = [part]
+        if route.is_reconstruction:
+            operands = part.reconstructions.setdefault((last.server_name, last.generation), [])
+            if not operands:
+                operands += [self._get_part(part.read, step.block_number, step.runs) for step in sibling_steps]
+                operands.append(Part(part.read, last.block_number, last.runs, last.length))
+                for operand in operands:
+                    operand.dependents.append(part)
+        for operand, step in zip(operands, route.steps, strict=True):
+            if not step.is_started:
+                self._fetch_part(now, operand, step)
+
+    def _fetch_part(self, now: float, part: Part, step: Step) -> Fetch:
+        key = (part.read, step.server_name, step.generation)
+        fetch = self._open_fetches.get(key) if part.runs else None
+        if (
+            fetch is None
+            or fetch.length + part.length > MAX_READ_SIZE
+            or fetch.extent_count + len(part.runs) > MAX_EXTENT_COUNT
+        ):
+            server = part.read.file.servers[step.server_name]
+            estimate = self.routes.get_estimate(server)
+            fetch = Fetch(part.read.file, server, step.generation, estimate, now, estimate.pending_bytes)
+            self._commands.fetches.append(fetch)
+            if part.runs:
+                self._open_fetches[key] = fetch
+        fetch.parts.append(part)
+        fetch.length += part.length
+        fetch.extent_count += len(part.runs)
+        fetch.expected_at = now + step.duration
+        fetch.estimate.record_request(now, part.length)
+        part.fetches.append(fetch)
+        return fetch
+
+    def _probe_failed_servers(self, now: float, part: Part, routes: list[Route]) -> None:
+        for step in [step for route in routes if route.duration == math.inf for step in route.steps]:
+            estimate = self.routes.estimates.get(step.server_name)
+            if (
+                estimate
+                and estimate.error
+                and estimate.is_probe_due(now)
+                and step.server_name in part.read.file.servers
+            ):
+                offset, length = step.runs[0] if step.runs else (0, step.length)
+                length = min(length, PAGE_SIZE)
+                self._send_probe(now, part.read, step._replace(runs=((offset, length),), length=length))
+
+    def _send_probe(self, now: float, read: Read, step: Step) -> None:
+        self._fetch_part(now, Part(read, step.block_number, step.runs, step.length), step).is_probe = True
+
+    def _measure_reply(self, now: float, fetch: Fetch, queue_delay: float, service_rate: float) -> None:
+        estimate = fetch.estimate
+        estimate.record_reply(now)
+        if service_rate > 0:
+            estimate.rate = service_rate
+        delay = now - fetch.sent_at - (fetch.preceding_bytes + fetch.length) / estimate.rate
+        smoothed_delay = delay if fetch.is_probe else (estimate.delay + delay) / 2
+        estimate.record_delay(now, max(smoothed_delay, estimate.round_trip + queue_delay))
+
+    def _detach_fetch(self, fetch: Fetch) -> list[Part]:
+        parts, fetch.parts = fetch.parts, []
+        fetch.estimate.pending_bytes -= fetch.length
+        for part in parts:
+            part.fetches.remove(fetch)
+        return parts
+
+    def _handle_block_failure(self, now: float, fetch: Fetch, parts: list[Part], error: CostageError) -> None:
+        name = fetch.server.name
+        for part in parts:
+            if len(parts) == 1 or isinstance(error, AuthenticationError) or name not in fetch.file.servers:
+                failure = BlockFailure(now + _MISSING_RETRY_DELAY, error)
+                fetch.file.record_block_failure(name, part.block_number, failure)
+            elif part.is_needed:
+                # The error does not say which block it concerns, so each part gets a request of its own.
+                duration = fetch.estimate.predict_duration(now, part.length)
+                step = Step(part.block_number, part.runs, part.length, name, fetch.generation, duration, False)
+                self._fetch_part(now, part, step)
+                self._open_fetches.clear()
+
+    def _record_corruption(self, now: float, file: SourceFile, name: str, generation: int, block_number: int) -> None:
+        error = IntegrityError(f"block server {name}: block {block_number} does not match its checksum")
+        file.record_block_failure(name, block_number, BlockFailure(now + _CORRUPT_RETRY_DELAY, error))
+        if (server := file.servers.get(name)) is not None:
+            self._commands.corruption_reports.append((file, server, generation, block_number))
+
+    def _complete_part(self, now: float, part: Part, data: Buffer, tags: bytes, server_name: str) -> None:
+        part.data, part.tags = data, tags
+        if part.hedge_server == server_name:
+            self._hedge_credit += 1
+        if part.is_requested:
+            part.read.on_part(part)
+        for fetch in part.fetches:
+            # The reply that would have measured this slower server is about to be cancelled.
+            fetch.estimate.record_delay(now, max(fetch.estimate.delay, 2 * (now - fetch.expected_at)))
+        self._withdraw_part(part)
+        for dependent in list(part.dependents):
+            self._finish_reconstruction(now, dependent)
+
+    def _finish_reconstruction(self, now: float, part: Part) -> None:
+        for key, operands in part.reconstructions.items():
+            if all(operand.data for operand in operands):
+                try:
+                    data, tags = part.reconstruct_data(operands)
+                except IntegrityError:
+                    # The data operands are verified, so the parity is wrong.
+                    self._record_corruption(now, part.read.file, *key, operands[-1].block_number)
+                    self._release_operands(part, part.reconstructions.pop(key))
+                    self._finish_reconstruction(now, part)
+                    self._plan_part(now, part)
+                else:
+                    self._complete_part(now, part, data, tags, key[0])
+                return
+
+    def _withdraw_part(self, part: Part) -> None:
+        """End the owner's request for `part`, and all work that served only that request."""
+        part.is_requested = False
+        self._pending.pop(part, None)
+        while part.reconstructions:
+            self._release_operands(part, part.reconstructions.popitem()[1])
+        self._cancel_unneeded_fetches(part)
+
+    def _release_operands(self, part: Part, operands: list[Part]) -> None:
+        for operand in operands:
+            operand.dependents.remove(part)
+            self._cancel_unneeded_fetches(operand)
+            if not (operand.is_requested or operand.dependents or operand.block_number in part.read.window):
+                part.read.parts.pop((operand.block_number, operand.runs), None)
+
+    def _cancel_unneeded_fetches(self, part: Part) -> None:
+        for fetch in list(part.fetches):
+            if not any(other.is_needed for other in fetch.parts):
+                self._detach_fetch(fetch)
+                self._commands.cancellations.append(fetch)

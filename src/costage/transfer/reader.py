@@ -1,0 +1,123 @@
+"""Runs the read planner on an event loop and a connection pool."""
+
+import asyncio
+import math
+import time
+from collections.abc import AsyncGenerator, Iterable, Mapping, Sequence
+
+from costage.model.errors import CostageError, UnavailableError
+from costage.model.layout import MAX_DATA_COUNT
+from costage.model.tags import TaggedBlock
+from costage.protocol.block import PieceKey
+from costage.transfer.connection import PendingRequest
+from costage.transfer.parts import WHOLE_BLOCK, Fetch, Part, PartKey, Read
+from costage.transfer.planner import ReadPlanner, ReadPolicy
+from costage.transfer.pool import ConnectionPool
+from costage.transfer.sources import SourceFile
+
+
+class BlockReader:
+    """Keep one for each pool, since it learns the speed of the servers. Create and use it on the pool's event loop.
+
+    `round_trips` has the round trip to each other site. Times are those of `time.monotonic`.
+    """
+
+    def __init__(self, pool: ConnectionPool, round_trips: Mapping[str, float] | None = None) -> None:
+        self.pool = pool
+        self.planner = ReadPlanner(round_trips or {}, ReadPolicy())
+        self._loop = asyncio.get_running_loop()
+        self._requests: dict[Fetch, PendingRequest] = {}
+        self._timer: asyncio.TimerHandle | None = None
+        self._timer_at = math.inf
+
+    def request_parts(self, read: Read, window: range, requests: Iterable[tuple[PartKey, float]]) -> None:
+        """Release the blocks of `read` outside `window`, and obtain each part by the time paired with it."""
+        self.planner.set_window(read, window)
+        self.planner.request_parts(time.monotonic(), read, requests)
+        self._execute_commands()
+
+    def close_read(self, read: Read) -> None:
+        self.planner.close_read(read)
+        self._execute_commands()
+
+    def handle_relocation(self, file: SourceFile) -> None:
+        self.planner.handle_relocation(time.monotonic(), file)
+        self._execute_commands()
+
+    async def iterate_blocks(
+        self, file: SourceFile, block_numbers: Sequence[int], *, window: int = 16, timeout: float = 30.0
+    ) -> AsyncGenerator[TaggedBlock, None]:
+        """Yield the data blocks with the ascending `block_numbers`, verified and with their original tags.
+
+        At most `window` blocks are requested ahead. Raises UnavailableError if one takes longer than `timeout`.
+        """
+        outcomes: asyncio.Queue[Part | CostageError] = asyncio.Queue()
+        read = Read(file, outcomes.put_nowait, outcomes.put_nowait)
+        blocks: dict[int, TaggedBlock] = {}
+        requested_count = 0
+        try:
+            for index, number in enumerate(block_numbers):
+                new_numbers = block_numbers[requested_count : index + window]
+                requested_count += len(new_numbers)
+                # The preceding blocks of the stripe stay available as operands.
+                retained = range(number - MAX_DATA_COUNT + 1, block_numbers[requested_count - 1] + 1)
+                self.request_parts(read, retained, [((new_number, WHOLE_BLOCK), 0.0) for new_number in new_numbers])
+                async with asyncio.timeout(timeout):
+                    while number not in blocks:
+                        if isinstance(part := await outcomes.get(), CostageError):
+                            raise part
+                        blocks[part.block_number] = TaggedBlock(part.block_number, part.data, part.tags)
+                yield blocks.pop(number)
+        except TimeoutError:
+            causes = self.planner.describe_delay(time.monotonic(), file)
+            raise UnavailableError(f"no block of content {file.content_id:016x} in {timeout:g} s: {causes}") from None
+        finally:
+            self.close_read(read)
+
+    def _execute_commands(self) -> None:
+        commands = self.planner.take_commands()
+        for fetch in commands.fetches:
+            # A fetch has no parts if it was cancelled in the same step.
+            if fetch.parts:
+                self._requests[fetch] = self._send_fetch(fetch)
+        for fetch in commands.cancellations:
+            if request := self._requests.pop(fetch, None):
+                request.cancel()
+        for file, server, generation, block_number in commands.corruption_reports:
+            key = PieceKey(file.content_id, generation)
+            self.pool.get_connection(server).report_corruption(key, file.grant, block_number)
+        if self.planner.next_tick_at < self._timer_at:
+            self._start_timer(self.planner.next_tick_at)
+
+    def _send_fetch(self, fetch: Fetch) -> PendingRequest:
+        connection = self.pool.get_connection(fetch.server)
+        key = PieceKey(fetch.file.content_id, fetch.generation)
+        buffer = memoryview(bytearray(fetch.length))
+        if not fetch.extent_count:
+            number = fetch.parts[0].block_number
+            return connection.read_block(key, fetch.file.grant, number, buffer, self._handle_reply, fetch)
+        extents = [extent for part in fetch.parts for extent in part.list_extents()]
+        return connection.read_pages(key, fetch.file.grant, extents, buffer, self._handle_reply, fetch)
+
+    def _handle_reply(self, request: PendingRequest) -> None:
+        fetch, connection, now = request.context, request.connection, time.monotonic()
+        del self._requests[fetch]
+        if request.error is None:
+            self.planner.handle_reply(
+                now, fetch, request.buffer, request.metadata, connection.queue_delay, connection.service_rate
+            )
+        else:
+            self.planner.handle_failure(now, fetch, request.error)
+        self._execute_commands()
+
+    def _start_timer(self, expires_at: float) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+        self._timer_at = expires_at
+        # The loop's timers have a resolution of 1 ms, and must not fire early.
+        self._timer = self._loop.call_later(expires_at - time.monotonic() + 0.001, self._handle_timer)
+
+    def _handle_timer(self) -> None:
+        self._timer_at = math.inf
+        self.planner.handle_tick(time.monotonic())
+        self._execute_commands()
