@@ -179,14 +179,14 @@ class DriveScheduler:
         commands: list[Command] = []
         loads: Counter[str] = Counter()
         for spool_file in self._spool.values():
-            if spool_file.sending:
+            if spool_file.sending and spool_file.sending.destination:
                 loads[spool_file.sending.destination.site] += _get_send_weight(spool_file.sending)
         # Files that have not failed yet go first, so that retries cannot starve them.
         for content_id, spool_file in sorted(self._spool.items(), key=lambda item: item[1].send_time):
             order = self._orders.get(content_id)
             if order is None or spool_file.sending or not spool_file.is_verified or content_id in self._results:
                 continue
-            if spool_file.send_time <= now and loads[order.destination.site] < MAX_SENDS_PER_SITE:
+            if order.destination and spool_file.send_time <= now and loads[order.destination.site] < MAX_SENDS_PER_SITE:
                 loads[order.destination.site] += _get_send_weight(order)
                 spool_file.sending = order
                 commands.append(messages.SendFile(order.file, order.destination))

@@ -8,14 +8,15 @@ from costage.protocol.rpc_base import BrokerRequest
 
 class RecallOrder(msgspec.Struct, frozen=True):
     file: FileInfo
-    destination: ReplicaLocation
+    destination: ReplicaLocation | None
+    """None while no site has space for the file: it stays in the spool."""
     requested_at: float
     cause: RecallCause | None = None
 
 
 class RecallResult(msgspec.Struct, frozen=True):
     file_id: int
-    destination: ReplicaLocation
+    destination: ReplicaLocation | None
     error: str = ""
     """Empty when `destination` is sealed and fsynced; otherwise why the file failed for good."""
 
