@@ -1,11 +1,18 @@
 """Catalog segments: immutable files that hold what is too large for etcd, and the records that refer to them."""
 
 import enum
+import re
 
 import msgspec
 
+from costage.model.checksums import DIGEST_SIZES
+from costage.model.errors import UsageError
 from costage.model.jobs import Job, JobStatus
+from costage.model.paths import OUTPUT_ROOT, is_output_path, normalize_path
 from costage.model.records import Output, Record
+
+MAX_FILE_SIZE = 2**50
+CANONICAL_CHECKSUM = re.compile("|".join(f"{name}:[0-9a-f]{{{2 * size}}}" for name, size in DIGEST_SIZES.items()))
 
 
 class ArchiveFile(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -19,6 +26,17 @@ class ArchiveFile(msgspec.Struct, frozen=True, array_like=True, gc=False):
     position: int = 0
 
 
+def validate_archive_file(file: ArchiveFile) -> None:
+    if file.path != normalize_path(file.path):
+        raise UsageError(f"invalid path {file.path!r}: expected the spelling {normalize_path(file.path)!r}")
+    if file.path == "/" or is_output_path(file.path):
+        raise UsageError(f"invalid path {file.path!r}: an archive file needs a name outside {OUTPUT_ROOT}")
+    if not (0 <= file.size <= MAX_FILE_SIZE and 0 <= file.position < 2**63):
+        raise UsageError(f"{file.path}: size {file.size} or position {file.position} is out of range")
+    if not CANONICAL_CHECKSUM.fullmatch(file.checksum):
+        raise UsageError(f"{file.path}: invalid checksum {file.checksum!r}: expected a form such as adler32:024d0127")
+
+
 class Segment(msgspec.Struct, frozen=True, omit_defaults=True):
     """The content of a segment file."""
 
@@ -30,6 +48,8 @@ class Segment(msgspec.Struct, frozen=True, omit_defaults=True):
     outputs: tuple[Output, ...] = ()
     removed_output_paths: tuple[str, ...] = ()
     jobs: tuple[tuple[Job, JobStatus], ...] = ()
+    nonce: bytes = b""
+    """Gives two segments with the same content different ids."""
 
 
 class SegmentKind(enum.StrEnum):

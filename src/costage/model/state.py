@@ -6,7 +6,7 @@ from typing import Any
 import msgspec
 
 from costage.model.file_table import FileTable
-from costage.model.jobs import Job, JobPlan, JobStatus
+from costage.model.jobs import Job, JobPlan, JobStatus, RecallCharge
 from costage.model.layout import Layout
 from costage.model.records import (
     PROVISIONAL_GENERATION_BASE,
@@ -38,6 +38,7 @@ Change = (
     | Output
     | OutputTombstone
     | Recall
+    | RecallCharge
     | RecallCompletion
     | Receipt
     | Removal
@@ -52,7 +53,16 @@ Observer = Callable[[Change | None, Change | None], None]
 """Receives the old and the new record after each change; None means absent. It must not apply changes."""
 
 
-COUNTER_NAMES = ("sequence", "epoch", "time", "next_file_id", "next_job_id", "next_layout_id", "next_generation")
+COUNTER_NAMES = (
+    "sequence",
+    "epoch",
+    "time",
+    "next_file_id",
+    "next_job_id",
+    "next_layout_id",
+    "next_generation",
+    "next_segment_index",
+)
 
 
 def get_record_key(record: msgspec.Struct) -> Any:
@@ -78,12 +88,14 @@ class ClusterState:
         self.next_job_id = 1
         self.next_layout_id = 1
         self.next_generation = 1
+        self.next_segment_index = 0
         self.files = FileTable()
         self.segments: dict[str, CatalogSegment] = {}
         self.datasets: dict[str, Dataset] = {}
         self.servers: dict[str, Server] = {}
         self.layouts: dict[int, Layout] = {}
         self.recalls: dict[int, Recall] = {}
+        self.recall_charges: dict[str, RecallCharge] = {}
         self.file_failures: dict[int, FileFailure] = {}
         self.uploads: dict[int, Upload] = {}
         self.receipts: dict[int, Receipt] = {}
@@ -101,6 +113,7 @@ class ClusterState:
             "Server": self.servers,
             "Layout": self.layouts,
             "Recall": self.recalls,
+            "RecallCharge": self.recall_charges,
             "FileFailure": self.file_failures,
             "Upload": self.uploads,
             "Receipt": self.receipts,
@@ -168,6 +181,7 @@ class ClusterState:
                 self.next_layout_id = max(self.next_layout_id, change.layout_id + 1)
             case CatalogSegment():
                 self.next_file_id = max(self.next_file_id, change.first_file_id + change.file_count)
+                self.next_segment_index = max(self.next_segment_index, change.index + 1)
             case Upload() | Output():
                 self.next_file_id = max(self.next_file_id, change.file_id + 1)
 

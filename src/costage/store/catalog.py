@@ -1,6 +1,7 @@
 """The SQLite index of the catalog segments: archive files, old output names and finished jobs."""
 
 import itertools
+import logging
 import sqlite3
 import threading
 from collections.abc import Iterable, Sequence
@@ -9,6 +10,7 @@ from typing import Any
 
 import msgspec
 
+from costage.model.errors import IntegrityError
 from costage.model.jobs import Job, JobState, JobStatus
 from costage.model.records import FileInfo, Output
 from costage.model.segments import CatalogSegment, Segment, SegmentKind
@@ -53,6 +55,11 @@ def open_database(path: Path | None, schema: str) -> sqlite3.Connection:
     return connection
 
 
+def remove_database(path: Path) -> None:
+    for suffix in ("-wal", "-shm", ""):
+        Path(f"{path}{suffix}").unlink(missing_ok=True)
+
+
 def _encode_list(values: Iterable[int | str]) -> str:
     return msgspec.json.encode(list(values)).decode()
 
@@ -68,10 +75,6 @@ class Catalog:
             for segment_id, record in self._query("SELECT * FROM segments")
         }
         """The loaded segments. Each change replaces the dictionary, so its identity versions the catalog."""
-
-    def close(self) -> None:
-        while self._connections:
-            self._connections.popitem()[1].close()
 
     def _connect(self) -> sqlite3.Connection:
         thread_id = threading.get_ident()
@@ -188,3 +191,14 @@ class Catalog:
         given = {condition: value for condition, value in filters.items() if value is not None}
         condition = " AND ".join(given) or "TRUE"
         return self._select_jobs(f"{condition} ORDER BY job_id DESC LIMIT ?", *given.values(), max(limit, 0))
+
+
+def open_catalog(directory: Path) -> Catalog:
+    """Open the catalog in `directory`. A corrupt one is discarded, to be rebuilt from the segments."""
+    path = directory / f"catalog-v{SCHEMA_VERSION}.sqlite"
+    try:
+        return Catalog(path)
+    except (sqlite3.DatabaseError, IntegrityError) as error:
+        logging.getLogger(__name__).error("discarding the catalog %s: %s", path, error)
+        remove_database(path)
+        return Catalog(path)

@@ -1,10 +1,6 @@
 """A client for the JSON gateway of etcd 3.4."""
 
-import asyncio
 import contextlib
-import itertools
-import ssl
-import time
 from collections.abc import AsyncGenerator, AsyncIterator, Sequence
 from typing import Any, Self, TypeVar
 
@@ -12,21 +8,22 @@ import aiohttp
 import msgspec
 
 from costage.model.config import ClusterConfig
-from costage.model.errors import UnavailableError
+from costage.model.errors import CostageError, UnavailableError
+from costage.protocol.tls import create_client_context
+from costage.store.hedging import Failover
 
 DEFAULT_TIMEOUT = 5.0
+MAX_REQUEST_SIZE = 64 * 2**20
 _HEDGE_DELAY = 0.5
 _SCAN_HEDGE_DELAY = 2.0
 _MIN_UPLOAD_RATE = 1e6
-_RETRY_DELAY = 0.05
-_ENDPOINT_RESET_INTERVAL = 10.0
 _GRPC_OUT_OF_RANGE = 11
 
 Reply = TypeVar("Reply")
 Operation = dict[str, Any]
 
 
-class CompactedError(UnavailableError):
+class CompactedError(CostageError):
     """The requested revision is outside the history that etcd holds."""
 
 
@@ -56,20 +53,24 @@ class TransactionReply(msgspec.Struct, frozen=True):
     succeeded: bool = False
     responses: tuple[OperationReply, ...] = ()
 
+    def list_entries(self) -> list[KeyValue]:
+        return [entry for response in self.responses for entry in response.response_range.kvs]
+
 
 class StatusReply(msgspec.Struct, frozen=True, rename="camel"):
     header: Header
     leader: str = ""
     db_size: int = 0
+    raft_index: int = 0
+    is_learner: bool = False
 
 
-class Event(msgspec.Struct, frozen=True):
+class _Event(msgspec.Struct, frozen=True):
     kv: KeyValue
-    type: str = "PUT"
 
 
 class _WatchReply(msgspec.Struct, frozen=True):
-    events: tuple[Event, ...] = ()
+    events: tuple[_Event, ...] = ()
     canceled: bool = False
     compact_revision: int = 0
 
@@ -114,19 +115,12 @@ def get_round_trip(config: ClusterConfig, first_site: str, second_site: str) -> 
     return 0.0 if first_site == second_site else link.round_trip + 1e-6 if link else 1.0
 
 
-def list_endpoints(config: ClusterConfig, site: str) -> list[str]:
-    """Return the members' client addresses, nearest to `site` first."""
-    members = sorted(config.etcd, key=lambda member: get_round_trip(config, site, member.site))
-    return [member.address for member in members]
-
-
 class EtcdClient:
     """Sends each request to the first endpoint that works. Requests are repeated, so they must be idempotent."""
 
-    def __init__(self, endpoints: Sequence[str], context: ssl.SSLContext) -> None:
-        self.endpoints = tuple(endpoints)
-        self._preferred_index = 0
-        self._preferred_until = 0.0
+    def __init__(self, endpoints: Sequence[str], security_directory: str) -> None:
+        self._failover = Failover(endpoints)
+        context = create_client_context(security_directory, with_certificate=True)
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=context),
             timeout=aiohttp.ClientTimeout(),
@@ -162,14 +156,6 @@ class EtcdClient:
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
             raise UnavailableError(f"etcd at {endpoint} failed {method}: {type(error).__name__} {error}") from None
 
-    def _get_first_index(self) -> int:
-        return self._preferred_index if time.monotonic() < self._preferred_until else 0
-
-    def _prefer_endpoint(self, index: int) -> None:
-        if index != self._get_first_index():
-            self._preferred_index = index
-            self._preferred_until = time.monotonic() + _ENDPOINT_RESET_INTERVAL
-
     async def call(
         self,
         method: str,
@@ -183,34 +169,11 @@ class EtcdClient:
         Another attempt starts every `hedge_delay`, because a paused member never answers, and a proposal that is lost
         in an election is reported only after 7 s.
         """
-        deadline = time.monotonic() + timeout
-        attempts: dict[asyncio.Task[Reply], int] = {}
-        last_error = UnavailableError("no member replied")
-        try:
-            for attempt_index in itertools.count(self._get_first_index()):
-                if (remaining := deadline - time.monotonic()) <= 0:
-                    break
-                index = attempt_index % len(self.endpoints)
-                attempt = self.call_endpoint(self.endpoints[index], method, request, reply_type, remaining)
-                attempts[asyncio.create_task(attempt)] = index
-                finished, _ = await asyncio.wait(attempts, timeout=hedge_delay, return_when=asyncio.FIRST_COMPLETED)
-                for task in finished:
-                    index = attempts.pop(task)
-                    try:
-                        reply = task.result()
-                    except CompactedError:
-                        raise
-                    except UnavailableError as error:
-                        last_error = error
-                        await asyncio.sleep(_RETRY_DELAY)
-                    else:
-                        self._prefer_endpoint(index)
-                        return reply
-            raise UnavailableError(f"etcd did not complete {method} within {timeout:.3g} s: {last_error}")
-        finally:
-            for task in attempts:
-                task.cancel()
-            await asyncio.gather(*attempts, return_exceptions=True)
+
+        async def call_member(endpoint: str, remaining: float) -> Reply:
+            return await self.call_endpoint(endpoint, method, request, reply_type, remaining)
+
+        return await self._failover.call(f"etcd {method}", call_member, timeout, hedge_delay)
 
     async def get(self, key: bytes, timeout: float = DEFAULT_TIMEOUT) -> RangeReply:
         return await self.call("kv/range", {"key": key}, RangeReply, timeout)
@@ -241,14 +204,19 @@ class EtcdClient:
         with contextlib.suppress(CompactedError):
             await self.call("kv/compaction", {"revision": revision}, dict)
 
-    async def watch(self, prefix: bytes, start_revision: int, idle_timeout: float) -> AsyncGenerator[Sequence[Event]]:
-        """Yield whole revisions of events until the member fails, or sends nothing for `idle_timeout` seconds.
+    async def watch(self, prefix: bytes, start_revision: int, idle_timeout: float) -> AsyncGenerator[list[KeyValue]]:
+        """Yield the puts of whole revisions until the member fails, or sends nothing for `idle_timeout` seconds.
 
         Always ends with an `UnavailableError`; the next request then goes to another member.
         """
-        index = self._get_first_index()
-        endpoint = self.endpoints[index]
-        request = {"key": prefix, "range_end": get_prefix_end(prefix), "start_revision": start_revision}
+        index = self._failover.get_preferred_index()
+        endpoint = self._failover.addresses[index]
+        request = {
+            "key": prefix,
+            "range_end": get_prefix_end(prefix),
+            "start_revision": start_revision,
+            "filters": ["NODELETE"],
+        }
         timeout = aiohttp.ClientTimeout(connect=idle_timeout, sock_read=idle_timeout)
         try:
             async with self._post(endpoint, "watch", {"create_request": request}, timeout) as response:
@@ -259,11 +227,10 @@ class EtcdClient:
                     if reply is None or reply.canceled:
                         break
                     if reply.events:
-                        yield reply.events
+                        yield [event.kv for event in reply.events]
             raise UnavailableError(f"etcd at {endpoint} ended the watch")
-        except UnavailableError as error:
-            if not isinstance(error, CompactedError):
-                self._prefer_endpoint((index + 1) % len(self.endpoints))
+        except UnavailableError:
+            self._failover.prefer_index(index + 1)
             raise
 
 
@@ -276,3 +243,9 @@ async def _read_lines(stream: aiohttp.StreamReader) -> AsyncIterator[bytes]:
             yield b"".join([*fragments, line_end])
             fragments.clear()
         fragments.append(remainder)
+
+
+def connect_etcd(config: ClusterConfig, site: str) -> EtcdClient:
+    """Return a client that prefers the members nearest to `site`."""
+    members = sorted(config.etcd, key=lambda member: get_round_trip(config, site, member.site))
+    return EtcdClient([member.address for member in members], config.security_directory)

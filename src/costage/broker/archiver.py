@@ -1,0 +1,84 @@
+"""Moves finished jobs and output names from the state into catalog segments, which bounds etcd and memory."""
+
+import asyncio
+import itertools
+import logging
+from collections.abc import Iterator
+
+from costage.broker.core_runner import CoreRunner
+from costage.model.errors import UnavailableError
+from costage.model.segments import Archival, Segment, SegmentKind
+from costage.model.state import ClusterState
+
+JOBS_PER_SEGMENT = 500
+OUTPUTS_PER_SEGMENT = 10_000
+JOB_ARCHIVAL_DELAY = 3600.0
+"""A finished job stays in the state for at least this long, which outlasts every retry of its submission."""
+JOB_HISTORY_RETENTION = 400 * 86400.0
+_CHECK_INTERVAL = 2.0
+
+_logger = logging.getLogger(__name__)
+
+
+def select_jobs(state: ClusterState) -> Segment | None:
+    finished_jobs = (
+        (state.jobs[job_id], status)
+        for job_id, status in state.job_statuses.items()
+        if status.state.is_final
+        and job_id not in state.job_plans
+        and state.time - (status.ended_at or 0.0) >= JOB_ARCHIVAL_DELAY
+    )
+    jobs = tuple(itertools.islice(finished_jobs, JOBS_PER_SEGMENT))
+    return Segment(jobs=jobs) if len(jobs) == JOBS_PER_SEGMENT else None
+
+
+def select_outputs(state: ClusterState) -> Segment | None:
+    if len(state.outputs) + len(state.output_tombstones) < OUTPUTS_PER_SEGMENT:
+        return None
+    paths = sorted(set(itertools.islice(itertools.chain(state.output_tombstones, state.outputs), OUTPUTS_PER_SEGMENT)))
+    return Segment(
+        outputs=tuple(state.outputs[path] for path in paths if path in state.outputs),
+        removed_output_paths=tuple(path for path in paths if path not in state.outputs),
+    )
+
+
+def iterate_archivals(state: ClusterState, segment: Segment) -> Iterator[Archival]:
+    """Yield a change for each record of the committed `segment` that has not changed since it was selected."""
+    for job, status in segment.jobs:
+        if (state.jobs.get(job.job_id), state.job_statuses.get(job.job_id)) == (job, status):
+            yield Archival("JobStatus", job.job_id)
+            yield Archival("Job", job.job_id)
+    outputs = dict.fromkeys(segment.removed_output_paths) | {output.path: output for output in segment.outputs}
+    for path, output in outputs.items():
+        if state.outputs.get(path) == output:
+            if path in state.output_tombstones:
+                yield Archival("OutputTombstone", path)
+            if output is not None:
+                yield Archival("Output", path)
+
+
+def list_expired_segments(state: ClusterState) -> list[Archival]:
+    return [
+        Archival("CatalogSegment", record.segment_id)
+        for record in state.segments.values()
+        if record.kind is SegmentKind.JOBS and state.time - record.created_at > JOB_HISTORY_RETENTION
+    ]
+
+
+async def _archive_segment(runner: CoreRunner, kind: SegmentKind, segment: Segment) -> None:
+    follower = runner.follower
+    runner.add_segment(await follower.segments.save_segment(segment), kind)
+    await follower.wait_until(lambda: kind not in follower.namespace.get_stale_kinds())
+    runner.apply_changes(iterate_archivals(follower.state, segment))
+    runner.apply_changes(list_expired_segments(follower.state))
+
+
+async def run_archiver(runner: CoreRunner) -> None:
+    while True:
+        await asyncio.sleep(_CHECK_INTERVAL)
+        try:
+            for kind, select in ((SegmentKind.JOBS, select_jobs), (SegmentKind.OUTPUTS, select_outputs)):
+                if segment := select(runner.follower.state):
+                    await _archive_segment(runner, kind, segment)
+        except UnavailableError as error:
+            _logger.warning("cannot archive old records: %s", error)

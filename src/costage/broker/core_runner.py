@@ -1,0 +1,149 @@
+"""Runs a `BrokerCore`: ticks it, commits its changes in groups, and releases each reply after its commit."""
+
+import asyncio
+import contextlib
+import logging
+import time
+import weakref
+from collections.abc import Awaitable, Callable, Iterable
+from typing import Any
+
+from costage.broker.core import BrokerCore
+from costage.model.errors import CostageError, NotLeaderError, UnavailableError
+from costage.model.identity import Identity
+from costage.model.jobs import JobStatus
+from costage.model.segments import CatalogSegment, SegmentKind
+from costage.model.state import Change
+from costage.protocol.job_api import GetJob
+from costage.protocol.mover_api import MoverReport
+from costage.protocol.rpc_base import BrokerRequest
+from costage.store.follower import StateFollower
+from costage.store.log_writer import LogWriter
+
+TICK_INTERVAL = 0.1
+IDLE_COMMIT_INTERVAL = 10.0
+"""An empty delta this often advances the followers' `state.time`."""
+MAX_POLL_TIMEOUT = 60.0
+
+_logger = logging.getLogger(__name__)
+
+
+class CoreRunner:
+    def __init__(
+        self, core: BrokerCore, follower: StateFollower, writer: LogWriter, get_time: Callable[[], float]
+    ) -> None:
+        self.core = core
+        self.follower = follower
+        self.get_time = get_time
+        self._writer = writer
+        self._has_changes = asyncio.Event()
+        self._commit_event = asyncio.Event()
+        # A burst of commits wakes only the long polls of the jobs that changed.
+        self._job_events = weakref.WeakValueDictionary[int, asyncio.Event]()
+        self._started_count = self._committed_count = 0
+        self._failure: Exception | None = None
+        self._is_stopping = self._is_stopped = False
+
+    @property
+    def has_uncommitted_changes(self) -> bool:
+        return bool(self.core.context.changes) or self._started_count > self._committed_count
+
+    def require_leadership(self) -> None:
+        if self._is_stopping or not self._writer.has_lease():
+            raise NotLeaderError("the broker is no longer active, or has lost contact with etcd")
+
+    def apply_changes(self, changes: Iterable[Change]) -> None:
+        self.require_leadership()
+        for change in changes:
+            self.core.context.apply(change)
+        self._has_changes.set()
+
+    def add_segment(self, segment_id: str, kind: SegmentKind, file_count: int = 0) -> None:
+        state = self.follower.state
+        index = state.next_segment_index
+        self.apply_changes([CatalogSegment(segment_id, state.next_file_id, file_count, index, kind, self.get_time())])
+
+    async def wait_for_commit(self) -> None:
+        """Return once every change applied so far is committed."""
+        required_count = self._started_count + bool(self.core.context.changes)
+        while self._committed_count < required_count:
+            if self._is_stopped:
+                raise NotLeaderError("the broker lost its leadership before it could confirm the commit")
+            await self._commit_event.wait()
+
+    async def handle_request(self, identity: Identity, request: BrokerRequest[Any]) -> Any:
+        deadline = time.monotonic() + min(request.get_poll_timeout(), MAX_POLL_TIMEOUT)
+        while True:
+            self.require_leadership()
+            try:
+                reply = self._call_core(identity, request)
+            except CostageError:
+                # An error such as PathExistsError may rest on an uncommitted change too.
+                await self.wait_for_commit()
+                raise
+            if not (time.monotonic() < deadline and (event := self._find_poll_event(request, reply))):
+                await self.wait_for_commit()
+                return reply
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(deadline - time.monotonic()):
+                    await event.wait()
+
+    def _find_poll_event(self, request: BrokerRequest[Any], reply: Any) -> asyncio.Event | None:
+        """Return the event after which to handle a long poll again, or None if `reply` is what it waits for."""
+        match request:
+            case GetJob() if reply.state == request.known_state:
+                return self._job_events.setdefault(reply.id, asyncio.Event())
+            case MoverReport() if not reply.orders:
+                return self._commit_event
+        return None
+
+    def _call_core(self, identity: Identity, request: BrokerRequest[Any]) -> Any:
+        change_count = len(self.core.context.changes)
+        try:
+            return self.core.handle_request(self.get_time(), identity, request)
+        except Exception as error:
+            if not isinstance(error, CostageError) and len(self.core.context.changes) > change_count:
+                # Half of a request's changes must not commit.
+                self._failure, self._is_stopping = error, True
+            raise
+        finally:
+            if self.core.context.changes:
+                self._has_changes.set()
+
+    def request_stop(self) -> None:
+        """Refuse further requests; `run` returns once the changes so far are committed."""
+        self._is_stopping = True
+        self._has_changes.set()
+
+    async def run(self, commit_changes: Callable[[list[Change], float], Awaitable[None]]) -> None:
+        try:
+            while not self._is_stopping or self.core.context.changes:
+                if self._failure:
+                    raise self._failure
+                self._has_changes.clear()
+                self._tick_core()
+                now = self.get_time()
+                if (changes := self.core.take_changes()) or now - self.follower.state.time > IDLE_COMMIT_INTERVAL:
+                    self._started_count += 1
+                    await commit_changes(changes, now)
+                    self._committed_count += 1
+                    self._notify_waiters(change.job_id for change in changes if isinstance(change, JobStatus))
+                    continue
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(TICK_INTERVAL):
+                        await self._has_changes.wait()
+        finally:
+            self._is_stopping = self._is_stopped = True
+            self._notify_waiters(list(self._job_events))
+
+    def _tick_core(self) -> None:
+        try:
+            self.require_leadership()
+            self.core.handle_tick(self.get_time())
+        except UnavailableError as error:
+            _logger.debug("skipping a tick: %s", error)
+
+    def _notify_waiters(self, job_ids: Iterable[int]) -> None:
+        for event in filter(None, [self._commit_event, *map(self._job_events.get, job_ids)]):
+            event.set()
+            event.clear()

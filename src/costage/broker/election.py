@@ -1,0 +1,106 @@
+"""Decides when a standby should become the active broker."""
+
+import asyncio
+import contextlib
+import logging
+import time
+
+from costage.model.config import ClusterConfig, ProcessConfig
+from costage.model.errors import UnavailableError
+from costage.protocol.store_api import PeerStatus
+from costage.store.codec import encode_value
+from costage.store.etcd import EtcdClient, StatusReply, build_put
+from costage.store.follower import StateFollower
+from costage.store.log import CHALLENGER_KEY, Leader
+from costage.store.log_writer import TAKEOVER_TIMEOUT
+
+CHALLENGE_DELAY = 2.0
+"""How long a standby must reach more agents than the leader before the leader resigns."""
+STARTUP_PEER_TIMEOUT = 5.0
+_RANK_DELAY = 0.1
+_PEER_POLL_INTERVAL = 0.5
+_POLL_INTERVAL = 0.05
+_ETCD_LEADER_CHECK_INTERVAL = 3.0
+_MAX_ETCD_LAG = 100
+
+_logger = logging.getLogger(__name__)
+
+
+class Election:
+    def __init__(self, config: ClusterConfig, broker: ProcessConfig, follower: StateFollower, etcd: EtcdClient) -> None:
+        self._config = config
+        self._broker = broker
+        self._follower = follower
+        self._etcd = etcd
+        self._started_at = time.monotonic()
+        self._peer_statuses: dict[ProcessConfig, PeerStatus | None] = {}
+
+    async def monitor_peer(self, peer: ProcessConfig) -> None:
+        while True:
+            self._peer_statuses[peer] = await self._follower.peers.get_status(peer)
+            await asyncio.sleep(_PEER_POLL_INTERVAL)
+
+    def count_reachable_agents(self) -> int:
+        return sum(self._peer_statuses.get(agent) is not None for agent in self._config.agents)
+
+    def find_peer_ahead(self) -> ProcessConfig | None:
+        """Return the peer with the latest position, if that is later than this broker's."""
+        latest_peer, latest_position = None, self._follower.logged.position
+        for peer, status in self._peer_statuses.items():
+            if status and latest_position.precedes(status.position):
+                latest_peer, latest_position = peer, status.position
+        return latest_peer
+
+    def get_highest_epoch(self) -> int:
+        positions = [status.position for status in self._peer_statuses.values() if status]
+        return max(position.epoch for position in [self._follower.logged.position, *positions])
+
+    def _is_ready(self) -> bool:
+        follower = self._follower
+        # Only the agents can tell a broker that has just started whether etcd has lost data.
+        has_heard_agents = 2 * self.count_reachable_agents() > len(self._config.agents) or (
+            follower.status.head.sequence > 0 and time.monotonic() - self._started_at > STARTUP_PEER_TIMEOUT
+        )
+        has_state = follower.is_current or (follower.is_etcd_reachable and follower.is_etcd_behind)
+        return has_heard_agents and has_state and not follower.namespace.get_stale_kinds()
+
+    def _get_takeover_delay(self) -> float:
+        leader = self._follower.status.leader
+        holder = leader.broker or leader.successor
+        # An earlier process of the same name has ended, because this one holds its address.
+        if holder == self._broker.name:
+            return 0.0
+        return (TAKEOVER_TIMEOUT if holder else 0.0) + _RANK_DELAY * self._config.brokers.index(self._broker)
+
+    async def wait_for_turn(self) -> None:
+        follower = self._follower
+        challenge_at = time.monotonic() + CHALLENGE_DELAY
+        while not (self._is_ready() and time.monotonic() - follower.leader_seen_at >= self._get_takeover_delay()):
+            if not self._is_ready() or self.count_reachable_agents() <= follower.status.leader_agent_count:
+                challenge_at = time.monotonic() + CHALLENGE_DELAY
+            elif time.monotonic() >= challenge_at:
+                challenge_at = time.monotonic() + CHALLENGE_DELAY
+                challenge = encode_value(Leader(follower.status.leader.epoch, self._broker.name))
+                with contextlib.suppress(UnavailableError):
+                    await self._etcd.transact([], [build_put(CHALLENGER_KEY, challenge)], timeout=0.5)
+            await asyncio.sleep(_POLL_INTERVAL)
+
+    async def keep_etcd_leader_local(self) -> None:
+        """With the etcd leader at the broker's site, a commit takes one round trip between sites instead of two."""
+        members = sorted(self._config.etcd, key=lambda member: member.site != self._broker.site)
+        while members[0].site == self._broker.site:
+            for member in members[1:]:
+                with contextlib.suppress(UnavailableError):
+                    await self._move_etcd_leader(member.address, members[0].address)
+            await asyncio.sleep(_ETCD_LEADER_CHECK_INTERVAL)
+
+    async def _move_etcd_leader(self, source_address: str, target_address: str) -> None:
+        target = await self._etcd.call_endpoint(target_address, "maintenance/status", {}, StatusReply, timeout=1)
+        if target.is_learner or target.leader == target.header.member_id:
+            return
+        source = await self._etcd.call_endpoint(source_address, "maintenance/status", {}, StatusReply, timeout=1)
+        # etcd drops every proposal until the target has caught up.
+        if source.leader == source.header.member_id and source.raft_index - target.raft_index < _MAX_ETCD_LAG:
+            _logger.info("moving the etcd leader from %s to %s", source_address, target_address)
+            request = {"targetID": target.header.member_id}
+            await self._etcd.call_endpoint(source_address, "maintenance/transfer-leadership", request, dict)

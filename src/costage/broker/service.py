@@ -1,0 +1,92 @@
+"""The broker process: a standby that follows the log, and the active broker whenever it wins the election."""
+
+import asyncio
+import logging
+from pathlib import Path
+from typing import Any
+
+from costage.broker.election import Election
+from costage.broker.registrar import commit_segments, stage_segment
+from costage.broker.term import Term
+from costage.model.config import ClusterConfig, ProcessConfig, load_config
+from costage.model.errors import NotLeaderError, UnavailableError, UsageError
+from costage.model.identity import Identity
+from costage.protocol.rpc_base import BrokerRequest
+from costage.protocol.rpc_server import RpcServer
+from costage.protocol.store_api import CommitSegments, StageSegment
+from costage.store.etcd import EtcdClient, connect_etcd
+from costage.store.follower import StateFollower
+from costage.store.log_writer import LogWriter
+
+_FAILURE_DELAY = 1.0
+
+_logger = logging.getLogger(__name__)
+
+
+class BrokerService:
+    def __init__(self, config: ClusterConfig, broker: ProcessConfig, follower: StateFollower, etcd: EtcdClient) -> None:
+        self._config = config
+        self._broker = broker
+        self._follower = follower
+        self._etcd = etcd
+        self._election = Election(config, broker, follower, etcd)
+        self._term: Term | None = None
+
+    async def handle_request(self, identity: Identity, request: Any) -> Any:
+        if handler := self._follower.handlers.get(type(request)):
+            return await handler(identity, request)
+        if self._term is None or (runner := self._term.runner) is None:
+            raise NotLeaderError(f"{self._broker.name} is a standby")
+        match request:
+            case StageSegment():
+                return await stage_segment(runner, identity, request)
+            case CommitSegments():
+                return await commit_segments(runner, identity, request)
+        return await runner.handle_request(identity, request)
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            for peer in self._follower.peers.peers:
+                tasks.create_task(self._election.monitor_peer(peer))
+            while True:
+                await self._election.wait_for_turn()
+                await self._run_term()
+
+    async def _run_term(self) -> None:
+        follower = self._follower
+        min_epoch = self._election.get_highest_epoch() + 1
+        writer = LogWriter(self._etcd, follower.logged, follower.status, self._broker.name, min_epoch)
+        term = self._term = Term(self._config, follower, self._election, writer)
+        await follower.stop_following()
+        delay = 0.0
+        try:
+            await writer.claim_leadership()
+            # In its own task, because a failed task group cancels the task that runs it.
+            await asyncio.create_task(term.run())
+        except* UnavailableError as group:
+            _logger.warning("returning to standby: %s", group.exceptions)
+        except* Exception:
+            _logger.exception("returning to standby, without the uncommitted changes, after an internal error")
+            follower.logged.detach_from_log()
+            delay = _FAILURE_DELAY
+        finally:
+            self._term = None
+            await writer.resign(term.successor)
+        follower.resume_following()
+        await asyncio.sleep(delay)
+
+
+async def run_service(config_path: Path, name: str) -> None:
+    config = load_config(config_path)
+    broker = next((broker for broker in config.brokers if broker.name == name), None)
+    if broker is None:
+        raise UsageError(f"{config_path} has no broker named {name!r}")
+    async with StateFollower(config, broker) as follower, connect_etcd(config, broker.site) as etcd:
+        service = BrokerService(config, broker, follower, etcd)
+        request_types = [*follower.handlers, *BrokerRequest.__subclasses__()]
+        server = RpcServer(config.security_directory, request_types, service.handle_request)
+        try:
+            await server.start(broker.address)
+            await service.run()
+        finally:
+            await server.close()

@@ -1,0 +1,105 @@
+"""One term of the active broker, from its election until it resigns or is fenced."""
+
+import asyncio
+import logging
+import time
+from functools import partial
+from pathlib import Path
+
+from costage.broker.archiver import run_archiver
+from costage.broker.core import BrokerCore
+from costage.broker.core_runner import CoreRunner
+from costage.broker.election import Election
+from costage.model.config import ClusterConfig
+from costage.model.state import Change
+from costage.protocol.tls import CAPABILITY_KEY_FILE
+from costage.store.follower import StateFollower
+from costage.store.log import HEARTBEAT_INTERVAL
+from costage.store.log_writer import LogWriter
+
+_logger = logging.getLogger(__name__)
+
+
+class Term:
+    def __init__(self, config: ClusterConfig, follower: StateFollower, election: Election, writer: LogWriter) -> None:
+        self._config = config
+        self._follower = follower
+        self._election = election
+        self._writer = writer
+        self._content_key = Path(config.security_directory, CAPABILITY_KEY_FILE).read_bytes()
+        self._tasks = asyncio.TaskGroup()
+        self._checkpoint_task: asyncio.Task[None] | None = None
+        self._lease_event = asyncio.Event()
+        self.runner: CoreRunner | None = None
+        self.successor: str | None = None
+
+    def _get_time(self) -> float:
+        """Return Unix time that never steps, and never precedes the previous leader's."""
+        return self._clock_offset + time.monotonic()
+
+    async def run(self) -> None:
+        """Return when a standby has asked for the leadership and every change is committed."""
+        async with self._tasks:
+            background_tasks = [self._tasks.create_task(self._send_heartbeats())]
+            await self._recover_lost_deltas()
+            self._clock_offset = max(time.time(), self._follower.state.time) - time.monotonic()
+            await self._commit_changes([], self._get_time())
+            background_tasks.append(self._tasks.create_task(self._election.keep_etcd_leader_local()))
+            while self.successor is None:
+                await self._run_core()
+            for task in filter(None, [*background_tasks, self._checkpoint_task]):
+                task.cancel()
+
+    async def _recover_lost_deltas(self) -> None:
+        if peer := self._election.find_peer_ahead():
+            await self._follower.load_from_peer(peer)
+        if self._follower.is_etcd_behind:
+            _logger.error(
+                "etcd ends at delta %d, but delta %d was committed: rewriting the control state",
+                self._writer.head.sequence,
+                self._follower.logged.position.sequence,
+            )
+            await self._writer.rewrite_state()
+
+    async def _send_heartbeats(self) -> None:
+        while True:
+            expired_at = self._writer.lease_deadline
+            challenger = await self._writer.renew_lease(self._election.count_reachable_agents())
+            self.successor = self.successor or challenger
+            # Without a lease the broker refuses reports. A new core restarts the timeouts that ran meanwhile.
+            if self.runner and (self.successor or time.monotonic() > expired_at + HEARTBEAT_INTERVAL):
+                self.runner.request_stop()
+            self._lease_event.set()
+            self._lease_event.clear()
+            await asyncio.sleep(HEARTBEAT_INTERVAL if self._writer.has_lease() else 0)
+
+    async def _run_core(self) -> None:
+        follower, state = self._follower, self._follower.state
+        while not self._writer.has_lease():
+            await self._lease_event.wait()
+        observers = list(state.observers)
+        # Building the indexes of a large state takes seconds, during which the heartbeats must continue.
+        build_core = partial(BrokerCore, self._config, state, follower.namespace, self._content_key, self._get_time())
+        construction = asyncio.ensure_future(asyncio.to_thread(build_core))
+        try:
+            self.runner = CoreRunner(await asyncio.shield(construction), follower, self._writer, self._get_time)
+            _logger.info("active in epoch %d at delta %d", self._writer.epoch, state.sequence)
+            async with asyncio.TaskGroup() as tasks:
+                archiver = tasks.create_task(run_archiver(self.runner))
+                await self.runner.run(self._commit_changes)
+                archiver.cancel()
+        finally:
+            if self.runner and self.runner.has_uncommitted_changes:
+                follower.logged.detach_from_log()
+            self.runner = None
+            await asyncio.wait([construction])
+            state.observers[:] = observers
+
+    async def _commit_changes(self, changes: list[Change], now: float) -> None:
+        is_idle = self._checkpoint_task is None or self._checkpoint_task.done()
+        # At this moment the state has no uncommitted change other than `changes`.
+        checkpoint = is_idle and self._follower.logged.is_checkpoint_due() and self._writer.prepare_checkpoint()
+        await self._writer.commit_changes(changes, now)
+        self._follower.handle_commit()
+        if checkpoint:
+            self._checkpoint_task = self._tasks.create_task(self._writer.write_checkpoint(*checkpoint))

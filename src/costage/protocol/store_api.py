@@ -1,0 +1,77 @@
+"""Requests that copy the control state and the catalog between brokers and agents."""
+
+import msgspec
+
+from costage.model.segments import ArchiveFile
+from costage.protocol.rpc_base import BrokerRequest, Request
+
+MAX_SEGMENT_FILE_COUNT = 20_000
+
+
+class Position(msgspec.Struct, frozen=True):
+    """Identifies a delta together with the history before it."""
+
+    epoch: int = 0
+    sequence: int = 0
+    digest: bytes = b""
+
+    def precedes(self, other: "Position") -> bool:
+        return (self.epoch, self.sequence) < (other.epoch, other.sequence)
+
+
+class PeerStatus(msgspec.Struct, frozen=True):
+    position: Position
+    is_current: bool
+    missing_segment_count: int
+
+
+class GetPeerStatus(Request[PeerStatus], frozen=True):
+    pass
+
+
+class SnapshotPart(msgspec.Struct, frozen=True):
+    checkpoint: bytes
+    pages: dict[str, bytes]
+    next_index: int | None
+
+
+class ReadSnapshot(Request[SnapshotPart], frozen=True):
+    """Read the peer's copy of the control state. Index 0 takes a new snapshot."""
+
+    start_index: int
+
+
+class ReadSegment(Request[bytes], frozen=True):
+    segment_id: str
+
+
+class WriteSegment(Request[None], frozen=True):
+    """Returns once the segment is fsynced."""
+
+    data: bytes
+
+
+class StagedSegment(msgspec.Struct, frozen=True):
+    """A segment that is on disk at two sites, but not yet part of the catalog."""
+
+    segment_id: str
+    file_count: int
+    moved_file_count: int
+    first_path: str
+    last_path: str
+    catalog_version: tuple[int, int]
+    """Identifies the leader and the catalog that the files were checked against."""
+    staged_at: float
+
+
+class StageSegment(BrokerRequest[StagedSegment | None], frozen=True):
+    """The reply is None if the catalog already has all the files."""
+
+    files: tuple[ArchiveFile, ...]
+    """In path order."""
+
+
+class CommitSegments(BrokerRequest[None], frozen=True):
+    """Add all the segments to the catalog, or none. Raises ConflictError if they must be staged again."""
+
+    segments: tuple[StagedSegment, ...]

@@ -1,0 +1,98 @@
+"""A copy of the checkpoint and the delta log on the local disk."""
+
+import asyncio
+import contextlib
+import logging
+import sqlite3
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from costage.model.errors import CostageError
+from costage.store.catalog import open_database, remove_database
+from costage.store.codec import decode_value, encode_value
+from costage.store.log import Checkpoint, Image, LoggedState, load_image
+from costage.store.pages import Snapshot
+
+_SCHEMA = """
+CREATE TABLE IF NOT EXISTS pages (name TEXT PRIMARY KEY, data BLOB);
+CREATE TABLE IF NOT EXISTS entries (sequence INTEGER PRIMARY KEY, data BLOB);
+"""
+_CHECKPOINT_NAME = "checkpoint"
+_RETRY_INTERVAL = 10.0
+
+_logger = logging.getLogger(__name__)
+
+
+class DiskLog:
+    """Writes in order in its own thread. A full or failed disk leaves an older copy, and does not stop the caller."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._executor = ThreadPoolExecutor(1, "disk-log")
+        self._connection: sqlite3.Connection | None = None
+        self._failed_at: float | None = None
+
+    def _connect(self) -> sqlite3.Connection:
+        self._connection = self._connection or open_database(self._path, _SCHEMA)
+        return self._connection
+
+    def close(self) -> None:
+        self._executor.shutdown()
+        if self._connection:
+            self._connection.close()
+
+    async def load(self) -> LoggedState:
+        return await asyncio.wrap_future(self._executor.submit(self._load))
+
+    def _load(self) -> LoggedState:
+        try:
+            with contextlib.closing(open_database(self._path, _SCHEMA)) as connection:
+                pages = dict(connection.execute("SELECT * FROM pages"))
+                entries = [data for (data,) in connection.execute("SELECT data FROM entries ORDER BY sequence")]
+            checkpoint = decode_value(pages.pop(_CHECKPOINT_NAME, b""), Checkpoint) if pages else Checkpoint()
+            return load_image(Image(checkpoint, pages, entries))
+        except (sqlite3.Error, CostageError) as error:
+            _logger.error("discarding the control state in %s: %s", self._path, error)
+            remove_database(self._path)
+            return LoggedState()
+
+    def append_entry(self, logged: LoggedState, data: bytes) -> None:
+        """Save the entry that was just applied to `logged`."""
+        if self._failed_at is not None and time.monotonic() - self._failed_at > _RETRY_INTERVAL:
+            self._failed_at = time.monotonic()
+            self.save_checkpoint(logged, is_full=True)
+        elif logged.is_checkpoint_due():
+            self.save_checkpoint(logged, is_full=False)
+        else:
+            row = (logged.position.sequence, data)
+            self._executor.submit(self._write, lambda: self._connect().execute("INSERT INTO entries VALUES (?,?)", row))
+
+    def save_checkpoint(self, logged: LoggedState, *, is_full: bool) -> None:
+        checkpoint, snapshot = logged.take_snapshot(is_full=is_full)
+        logged.finish_checkpoint(checkpoint)
+        self._executor.submit(self._write, lambda: self._write_pages(checkpoint, snapshot, is_full), is_full)
+
+    def _write_pages(self, checkpoint: Checkpoint, snapshot: Snapshot, is_full: bool) -> None:
+        connection = self._connect()
+        connection.execute("DELETE FROM entries")
+        if is_full:
+            connection.execute("DELETE FROM pages")
+        connection.execute("REPLACE INTO pages VALUES (?,?)", (_CHECKPOINT_NAME, encode_value(checkpoint)))
+        index: int | None = 0
+        while index is not None:
+            pages, index = snapshot.encode_pages(index, max_count=1024, max_size=2**24)
+            connection.executemany("DELETE FROM pages WHERE name = ?", ((name,) for name in pages))
+            connection.executemany("INSERT INTO pages VALUES (?,?)", (page for page in pages.items() if page[1]))
+
+    def _write(self, write: Callable[[], object], is_full: bool = False) -> None:
+        # After a failure the copy lacks an entry, so only a full checkpoint may follow.
+        if self._failed_at is None or is_full:
+            try:
+                with self._connect():
+                    write()
+                self._failed_at = None
+            except sqlite3.Error as error:
+                _logger.error("cannot save the control state in %s: %s", self._path, error)
+                self._failed_at = time.monotonic()

@@ -1,0 +1,261 @@
+"""Keeps a standby's or an agent's copy of the control state and of the catalog up to date."""
+
+import asyncio
+import contextlib
+import logging
+import math
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Self
+
+from costage.model.config import ClusterConfig, ProcessConfig
+from costage.model.errors import UnavailableError
+from costage.model.identity import Identity
+from costage.protocol import store_api
+from costage.protocol.rpc_server import RequestHandler
+from costage.protocol.store_api import PeerStatus, Position, SnapshotPart
+from costage.store import log
+from costage.store.catalog import open_catalog
+from costage.store.codec import decode_value, encode_value
+from costage.store.disk_log import DiskLog
+from costage.store.durable import create_directory
+from costage.store.etcd import CompactedError, KeyValue, connect_etcd
+from costage.store.log import LogGapError, LoggedState, LogStatus
+from costage.store.namespace import Namespace
+from costage.store.pages import Snapshot
+from costage.store.peers import PeerClient, connect_peers
+from costage.store.segment_store import SegmentStore
+
+STALENESS_TIMEOUT = 3.0
+_WATCH_IDLE_TIMEOUT = 3 * log.HEARTBEAT_INTERVAL
+_ETCD_TIMEOUT = 2.0
+_POLL_INTERVAL = 0.1
+
+_logger = logging.getLogger(__name__)
+
+
+class StateFollower:
+    """An asynchronous context manager that returns once the state is loaded, and then follows the log.
+
+    `state`, `catalog` and `namespace` then stay the same objects: a reload reaches observers as ordinary changes.
+    """
+
+    def __init__(self, config: ClusterConfig, process: ProcessConfig) -> None:
+        self._config = config
+        self._process = process
+        self.listeners: list[Callable[[], None]] = []
+        """Called after each batch of deltas, and when the catalog has caught up with the state."""
+        self.handlers: dict[type, RequestHandler] = {
+            store_api.GetPeerStatus: self._get_status,
+            store_api.ReadSnapshot: self._read_snapshot,
+            store_api.ReadSegment: self._read_segment,
+            store_api.WriteSegment: self._write_segment,
+        }
+        self.status = LogStatus()
+        self.has_caught_up = asyncio.Event()
+        """Set once the state has matched etcd, rather than only the local disk or a peer."""
+        self.leader_seen_at = time.monotonic()
+        """When `status` last showed a new heartbeat or a new leader."""
+        self._confirmed_at = -math.inf
+        self._is_changed = asyncio.Event()
+        self._next_head_read: asyncio.Task[Position | None] | None = None
+        self._served_snapshot: tuple[bytes, Snapshot] | None = None
+        self._disk: DiskLog | None = None
+
+    async def __aenter__(self) -> Self:
+        config, process, directory = self._config, self._process, Path(self._process.data_directory, "store")
+        async with contextlib.AsyncExitStack() as stack:
+            self.peers = await stack.enter_async_context(connect_peers(config, process))
+            create_directory(directory)
+            # The state includes each job's environment.
+            directory.chmod(0o700)
+            self.segments = SegmentStore(directory / "segments", process.site, self.peers)
+            self.catalog = open_catalog(directory)
+            self._etcd = await stack.enter_async_context(connect_etcd(config, process.site))
+            if process in config.agents:
+                self._disk = stack.enter_context(contextlib.closing(DiskLog(directory / "state-v1.sqlite")))
+            self.logged = await self._disk.load() if self._disk else LoggedState()
+            await self._load_initial_state()
+            self.state = self.logged.state
+            self.namespace = Namespace(self.catalog, self.state)
+            self._tasks = await stack.enter_async_context(asyncio.TaskGroup())
+            maintenance = self.segments.maintain_catalog(self.catalog, self.state, self._notify_listeners)
+            stack.callback(self._tasks.create_task(maintenance).cancel)
+            self.resume_following()
+            stack.callback(lambda: self._follow_task.cancel())
+            self._stack = stack.pop_all()
+        return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        await self._stack.aclose()
+
+    @property
+    def leader(self) -> str | None:
+        return self.status.leader.broker
+
+    @property
+    def is_etcd_behind(self) -> bool:
+        """Whether etcd has lost deltas that this process has applied."""
+        return self.status.head.precedes(self.logged.position)
+
+    @property
+    def is_etcd_reachable(self) -> bool:
+        return time.monotonic() - self._confirmed_at < STALENESS_TIMEOUT
+
+    @property
+    def is_current(self) -> bool:
+        return self.is_etcd_reachable and self.status.head == self.logged.position
+
+    async def stop_following(self) -> None:
+        """Leave the state to the caller, which has become the log's writer."""
+        self._follow_task.cancel()
+        await asyncio.wait([self._follow_task])
+        self._confirmed_at = -math.inf
+
+    def resume_following(self) -> None:
+        self._follow_task = self._tasks.create_task(self._follow_log())
+
+    async def synchronize(self, timeout: float) -> None:
+        """Return once the state and the catalog have everything that was committed before the call."""
+        # Callers share a read only until it is sent, because an earlier read may miss their commit.
+        self._next_head_read = self._next_head_read or asyncio.create_task(self._read_head())
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout):
+                if head := await asyncio.shield(self._next_head_read):
+                    await self.wait_until(lambda: not self.logged.position.precedes(head))
+                    await self.wait_until(lambda: not self.namespace.get_stale_kinds())
+                    return
+        raise UnavailableError(f"{self._process.name} cannot confirm within {timeout:g} s that its state is current")
+
+    async def _read_head(self) -> Position | None:
+        self._next_head_read = None
+        try:
+            reply = await self._etcd.get(log.HEAD_KEY, 2 * _ETCD_TIMEOUT)
+        except UnavailableError:
+            return None
+        head: Position = decode_value(reply.kvs[0].value, Position) if reply.kvs else Position()
+        return head
+
+    async def wait_until(self, condition: Callable[[], bool]) -> None:
+        while not condition():
+            await self._is_changed.wait()
+
+    def handle_commit(self) -> None:
+        if self.namespace.get_stale_kinds():
+            self.segments.request_update()
+        self._notify_listeners()
+
+    def _notify_listeners(self) -> None:
+        self._is_changed.set()
+        self._is_changed.clear()
+        for listener in self.listeners:
+            listener()
+
+    async def _load_initial_state(self) -> None:
+        agents = PeerClient(self.peers.client, [peer for peer in self.peers.peers if peer in self._config.agents])
+        while True:
+            try:
+                return await self._catch_up()
+            except (UnavailableError, CompactedError) as error:
+                _logger.warning("cannot load the control state from etcd: %s", error)
+            # The local disk may be old or empty. Brokers are no source, because they hold uncommitted changes.
+            for peer, status in (await agents.collect_statuses()).items():
+                if self.logged.position.precedes(status.position):
+                    with contextlib.suppress(UnavailableError):
+                        await self.load_from_peer(peer)
+            if self.logged.position.sequence:
+                return
+
+    async def load_from_peer(self, peer: ProcessConfig) -> None:
+        _logger.info("loading the control state from %s", peer.name)
+        await self._replace_state(await self.peers.fetch_image(peer))
+
+    async def _replace_state(self, image: log.Image) -> None:
+        loaded = await asyncio.to_thread(log.load_image, image)
+        if self.logged.state.observers:
+            self.logged.replace_with(loaded)
+        else:
+            self.logged = loaded
+        if self._disk:
+            self._disk.save_checkpoint(self.logged, is_full=True)
+
+    def _apply_entry(self, data: bytes) -> None:
+        self.logged.apply_entry(data)
+        if self._disk:
+            self._disk.append_entry(self.logged, data)
+
+    async def _catch_up(self) -> None:
+        status = await log.read_log_status(self._etcd, _ETCD_TIMEOUT)
+        read_at = time.monotonic()
+        if self.logged.position.precedes(status.head):
+            with contextlib.suppress(LogGapError):
+                for data in await log.read_entries(self._etcd, status, self.logged.position.sequence):
+                    self._apply_entry(data)
+                    await asyncio.sleep(0)
+        if status.head != self.logged.position and not status.head.precedes(self.logged.position):
+            _logger.info("loading the control state at delta %d from etcd", status.head.sequence)
+            await self._replace_state(await log.read_image(self._etcd, status))
+        if (status.leader, status.heartbeat_revision) != (self.status.leader, self.status.heartbeat_revision):
+            self.leader_seen_at = read_at
+        self.status, self._confirmed_at = status, read_at
+        if not self.is_etcd_behind:
+            self.has_caught_up.set()
+
+    async def _follow_log(self) -> None:
+        while True:
+            try:
+                await self._catch_up()
+                self.handle_commit()
+                if self.is_etcd_behind:
+                    await asyncio.sleep(_POLL_INTERVAL)
+                else:
+                    await self._watch_log()
+            except (UnavailableError, CompactedError) as error:
+                _logger.info("following the log again: %s", error)
+
+    async def _watch_log(self) -> None:
+        watch = self._etcd.watch(log.LOG_PREFIX, self.status.revision + 1, _WATCH_IDLE_TIMEOUT)
+        async with contextlib.aclosing(watch):
+            async for puts in watch:
+                position = self.logged.position
+                for put in puts:
+                    self._apply_put(put)
+                if self.status.head != self.logged.position:
+                    raise LogGapError(f"the state was rewritten at delta {self.status.head.sequence}")
+                self._confirmed_at = time.monotonic()
+                if self.logged.position != position:
+                    self.handle_commit()
+
+    def _apply_put(self, put: KeyValue) -> None:
+        self.status.apply_put(put)
+        if put.key.startswith(log.DELTA_PREFIX):
+            self._apply_entry(put.value)
+        elif put.key in (log.LEADER_KEY, log.HEARTBEAT_KEY):
+            self.leader_seen_at = time.monotonic()
+        elif put.key == log.CHECKPOINT_KEY and not self._disk:
+            self.logged.finish_checkpoint(self.status.checkpoint)
+
+    async def _get_status(self, identity: Identity, request: store_api.GetPeerStatus) -> PeerStatus:
+        identity.require_admin()
+        missing_count = len(self.state.segments.keys() - self.catalog.segments.keys())
+        return PeerStatus(self.logged.position, self.is_current, missing_count)
+
+    async def _read_snapshot(self, identity: Identity, request: store_api.ReadSnapshot) -> SnapshotPart:
+        identity.require_admin()
+        if request.start_index == 0 or self._served_snapshot is None:
+            checkpoint, snapshot = self.logged.take_snapshot(is_full=True)
+            self._served_snapshot = encode_value(checkpoint), snapshot
+        encoded_checkpoint, snapshot = self._served_snapshot
+        pages, next_index = await asyncio.to_thread(snapshot.encode_pages, request.start_index, 4096, 4 * 2**20)
+        if next_index is None:
+            self._served_snapshot = None
+        return SnapshotPart(encoded_checkpoint, pages, next_index)
+
+    async def _read_segment(self, identity: Identity, request: store_api.ReadSegment) -> bytes:
+        identity.require_admin()
+        return await asyncio.to_thread(self.segments.read_segment, request.segment_id)
+
+    async def _write_segment(self, identity: Identity, request: store_api.WriteSegment) -> None:
+        identity.require_admin()
+        await asyncio.to_thread(self.segments.write_segment, request.data)

@@ -1,0 +1,196 @@
+"""The format of the delta log in etcd, and the state that results from replaying it."""
+
+import os
+from typing import Any
+
+import msgspec
+import xxhash
+
+from costage.model.errors import IntegrityError, UnavailableError
+from costage.model.state import COUNTER_NAMES, ClusterState, Delta
+from costage.protocol.store_api import Position
+from costage.store.codec import decode_value
+from costage.store.etcd import EtcdClient, KeyValue, build_get, get_prefix_end
+from costage.store.pages import PageKey, Snapshot, find_changed_pages, load_page
+
+LOG_PREFIX = b"/costage/log/"
+"""Followers watch the keys with this prefix."""
+LEADER_KEY = LOG_PREFIX + b"leader"
+HEARTBEAT_KEY = LOG_PREFIX + b"heartbeat"
+HEAD_KEY = LOG_PREFIX + b"head"
+CHECKPOINT_KEY = LOG_PREFIX + b"checkpoint"
+DELTA_PREFIX = LOG_PREFIX + b"delta/"
+PAGE_PREFIX = b"/costage/page/"
+CHALLENGER_KEY = b"/costage/challenger"
+
+HEARTBEAT_INTERVAL = 0.4
+CHECKPOINT_DELTA_COUNT = 2000
+CHECKPOINT_CHANGE_COUNT = 200_000
+CHECKPOINT_LOG_SIZE = 32 * 2**20
+
+
+class LogGapError(UnavailableError):
+    """An entry does not follow the position of the state."""
+
+
+class Leader(msgspec.Struct, frozen=True):
+    epoch: int = 0
+    broker: str | None = None
+    """None after a resignation."""
+    successor: str | None = None
+
+
+class Entry(msgspec.Struct, frozen=True):
+    previous_digest: bytes
+    delta: Delta
+
+
+class Checkpoint(msgspec.Struct, frozen=True):
+    """Every page contains the deltas up to `position`; a page may contain later ones too."""
+
+    position: Position = Position()
+    counters: dict[str, int | float] = msgspec.field(default_factory=dict)
+    page_generation: int = 0
+    """Changes when the whole state is rewritten, so that the old pages stay valid until the new ones are complete."""
+
+
+class Image(msgspec.Struct, frozen=True):
+    """The whole state in its stored form, whether from etcd, an agent's disk, a peer or a backup."""
+
+    checkpoint: Checkpoint
+    pages: dict[str, bytes]
+    entries: list[bytes]
+
+
+class LogStatus(msgspec.Struct):
+    """The values of the log's single keys as of `revision`."""
+
+    revision: int = 0
+    leader: Leader = Leader()
+    leader_revision: int = 0
+    heartbeat_revision: int = 0
+    leader_agent_count: int = 0
+    """How many agents the leader reaches."""
+    head: Position = Position()
+    head_revision: int = 0
+    checkpoint: Checkpoint = msgspec.field(default_factory=Checkpoint)
+    checkpoint_revision: int = 0
+
+    def apply_put(self, put: KeyValue) -> None:
+        self.revision = max(self.revision, put.mod_revision)
+        if put.key == LEADER_KEY:
+            self.leader, self.leader_revision = decode_value(put.value, Leader), put.mod_revision
+        elif put.key == HEARTBEAT_KEY:
+            self.leader_agent_count, self.heartbeat_revision = decode_value(put.value, int), put.mod_revision
+        elif put.key == HEAD_KEY:
+            self.head, self.head_revision = decode_value(put.value, Position), put.mod_revision
+        elif put.key == CHECKPOINT_KEY:
+            self.checkpoint, self.checkpoint_revision = decode_value(put.value, Checkpoint), put.mod_revision
+
+
+def get_delta_key(sequence: int) -> bytes:
+    return DELTA_PREFIX + b"%020d" % sequence
+
+
+def get_page_prefix(page_generation: int) -> bytes:
+    return PAGE_PREFIX + b"%020d/" % page_generation
+
+
+def compute_position(delta: Delta, data: bytes) -> Position:
+    return Position(delta.epoch, delta.sequence, xxhash.xxh3_128_digest(data))
+
+
+class LoggedState:
+    """A `ClusterState` with its position in the log, and the pages that changed after the latest checkpoint."""
+
+    def __init__(self) -> None:
+        self.state = ClusterState()
+        self.position = Position()
+        self._page_sequences: dict[PageKey, int] = {}
+        self._delta_count = self._change_count = self._log_size = 0
+
+    def apply_entry(self, data: bytes) -> None:
+        entry: Entry = decode_value(data, Entry)
+        if entry.previous_digest != self.position.digest:
+            raise LogGapError(f"delta {entry.delta.sequence} does not follow delta {self.position.sequence}")
+        self.state.apply_delta(entry.delta)
+        self.advance_position(entry.delta, data)
+
+    def advance_position(self, delta: Delta, data: bytes) -> None:
+        """Move past a delta whose changes the state already has."""
+        self.state.sequence, self.state.epoch, self.state.time = delta.sequence, delta.epoch, delta.time
+        self.position = compute_position(delta, data)
+        self._page_sequences |= dict.fromkeys(find_changed_pages(delta.changes), delta.sequence)
+        self._delta_count += 1
+        self._change_count += len(delta.changes)
+        self._log_size += len(data)
+
+    def detach_from_log(self) -> None:
+        """Mark the state as containing uncommitted changes. No entry follows it, so a follower reloads it."""
+        self.position = msgspec.structs.replace(self.position, digest=os.urandom(16))
+
+    def replace_with(self, other: "LoggedState") -> None:
+        self.state.replace_with(other.state)
+        vars(self).update(vars(other), state=self.state)
+
+    def is_checkpoint_due(self) -> bool:
+        return (
+            self._delta_count >= CHECKPOINT_DELTA_COUNT
+            or self._change_count >= CHECKPOINT_CHANGE_COUNT
+            or self._log_size >= CHECKPOINT_LOG_SIZE
+        )
+
+    def take_snapshot(self, *, is_full: bool, page_generation: int = 0) -> tuple[Checkpoint, Snapshot]:
+        """Copy all pages, or those changed since the latest `finish_checkpoint`."""
+        if not is_full:
+            self._delta_count = self._change_count = self._log_size = 0
+        counters: dict[str, Any] = {name: getattr(self.state, name) for name in COUNTER_NAMES}
+        snapshot = Snapshot(self.state, None if is_full else self._page_sequences)
+        return Checkpoint(self.position, counters, page_generation), snapshot
+
+    def finish_checkpoint(self, checkpoint: Checkpoint) -> None:
+        self._page_sequences = {
+            key: sequence for key, sequence in self._page_sequences.items() if sequence > checkpoint.position.sequence
+        }
+
+
+def load_image(image: Image) -> LoggedState:
+    logged = LoggedState()
+    logged.position = image.checkpoint.position
+    for name, value in image.checkpoint.counters.items():
+        setattr(logged.state, name, value)
+    for name, data in image.pages.items():
+        if data:
+            load_page(logged.state, name, data)
+    # Pages arrive in no useful order, but jobs and layouts are expected in the order of their creation.
+    for table in logged.state.tables.values():
+        records = {key: table[key] for key in sorted(table)}
+        table.clear()
+        table.update(records)
+    try:
+        for data in image.entries:
+            logged.apply_entry(data)
+    except LogGapError as error:
+        raise IntegrityError(f"corrupt control state: {error}") from None
+    return logged
+
+
+async def read_log_status(etcd: EtcdClient, timeout: float) -> LogStatus:
+    reads = [build_get(key) for key in (LEADER_KEY, HEARTBEAT_KEY, HEAD_KEY, CHECKPOINT_KEY)]
+    reply = await etcd.transact([], reads, timeout=timeout)
+    status = LogStatus(reply.header.revision)
+    for put in reply.list_entries():
+        status.apply_put(put)
+    return status
+
+
+async def read_entries(etcd: EtcdClient, status: LogStatus, after_sequence: int) -> list[bytes]:
+    batches = etcd.scan(get_delta_key(after_sequence + 1), get_prefix_end(DELTA_PREFIX), status.revision, 256)
+    return [entry.value async for batch in batches for entry in batch]
+
+
+async def read_image(etcd: EtcdClient, status: LogStatus) -> Image:
+    prefix = get_page_prefix(status.checkpoint.page_generation)
+    batches = etcd.scan(prefix, get_prefix_end(prefix), status.revision, 256)
+    pages = {page.key.removeprefix(prefix).decode(): page.value async for batch in batches for page in batch}
+    return Image(status.checkpoint, pages, await read_entries(etcd, status, status.checkpoint.position.sequence))

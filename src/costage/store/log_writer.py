@@ -1,0 +1,183 @@
+"""The leader's side of the delta log: election, heartbeats, commits and checkpoints, each fenced by the epoch."""
+
+import asyncio
+import contextlib
+import logging
+import os
+import time
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from costage.model.errors import NotLeaderError, UnavailableError
+from costage.model.state import Change, Delta
+from costage.protocol.store_api import Position
+from costage.store import log
+from costage.store.codec import decode_value, encode_value
+from costage.store.etcd import (
+    EtcdClient,
+    Operation,
+    TransactionReply,
+    build_delete,
+    build_get,
+    build_put,
+    compare_revision,
+    compare_value,
+)
+from costage.store.log import Checkpoint, Leader, LoggedState, LogStatus
+from costage.store.pages import Snapshot
+
+LEASE_DURATION = 2.2
+"""How long after sending a successful heartbeat the leader may answer from memory."""
+TAKEOVER_TIMEOUT = 2.5
+"""How long a standby must see no heartbeat. It exceeds the lease by more than any difference of clock rates."""
+
+_MAX_PAGE_COUNT = 120  # etcd allows 128 operations in a transaction.
+_MAX_PAGE_BATCH_SIZE = 512 * 2**10
+
+_logger = logging.getLogger(__name__)
+
+
+class LogWriter:
+    """One term of leadership. Every method raises NotLeaderError once the term has ended, and waits out an outage."""
+
+    def __init__(self, etcd: EtcdClient, logged: LoggedState, status: LogStatus, broker: str, min_epoch: int) -> None:
+        self._etcd = etcd
+        self._logged = logged
+        # The clock keeps epochs increasing even if etcd and every reachable peer have lost the latest one.
+        self.epoch = max(status.leader.epoch + 1, min_epoch, int(time.time()))
+        self._leader_value = encode_value(Leader(self.epoch, broker))
+        self._fence = compare_value(log.LEADER_KEY, self._leader_value)
+        self._election_conditions = [
+            compare_revision(log.LEADER_KEY, status.leader_revision),
+            compare_revision(log.HEARTBEAT_KEY, status.heartbeat_revision),
+            compare_revision(log.HEAD_KEY, status.head_revision),
+        ]
+        self.head = status.head
+        """The latest position known to be committed."""
+        self._checkpoint = status.checkpoint
+        self._checkpoint_revision = status.checkpoint_revision
+        self.lease_deadline = 0.0
+
+    def has_lease(self) -> bool:
+        return time.monotonic() < self.lease_deadline
+
+    async def _transact(
+        self, conditions: Sequence[Operation], success: Sequence[Operation], failure: Sequence[Operation] = ()
+    ) -> TransactionReply:
+        while True:
+            try:
+                return await self._etcd.transact(conditions, success, failure)
+            except UnavailableError as error:
+                _logger.warning("retrying a transaction: %s", error)
+
+    async def _put_once(
+        self, key: bytes, value: bytes, conditions: Sequence[Operation], operations: Sequence[Operation]
+    ) -> int:
+        """Put `key` together with `operations`, and return the revision.
+
+        After a timeout the repeated transaction fails its conditions, and the key tells whether the first one won.
+        """
+        reply = await self._transact(conditions, [*operations, build_put(key, value)], [build_get(key)])
+        if reply.succeeded:
+            return reply.header.revision
+        for entry in reply.list_entries():
+            if entry.value == value:
+                return entry.mod_revision
+        raise self._end_term(f"etcd refused its write of {key.decode()}")
+
+    def _end_term(self, cause: str) -> NotLeaderError:
+        self.lease_deadline = 0.0
+        return NotLeaderError(f"the broker is not the leader of epoch {self.epoch}: {cause}")
+
+    async def claim_leadership(self) -> None:
+        """Succeeds only if neither a heartbeat nor a delta was committed after the constructor's `status`."""
+        put_head = build_put(log.HEAD_KEY, encode_value(self.head))
+        await self._put_once(log.LEADER_KEY, self._leader_value, self._election_conditions, [put_head])
+
+    async def renew_lease(self, agent_count: int) -> str | None:
+        """Send one heartbeat, and return the standby that asks for the leadership, if any."""
+        sent_at, known_head = time.monotonic(), self.head
+        reads = [build_get(log.HEAD_KEY), build_get(log.CHALLENGER_KEY)]
+        operations = [build_put(log.HEARTBEAT_KEY, encode_value(agent_count)), *reads]
+        try:
+            reply = await self._etcd.transact([self._fence], operations, timeout=LEASE_DURATION)
+        except UnavailableError as error:
+            _logger.warning("heartbeat failed: %s", error)
+            return None
+        if not reply.succeeded:
+            raise self._end_term("etcd refused its heartbeat")
+        values = {entry.key: entry.value for entry in reply.list_entries()}
+        if decode_value(values[log.HEAD_KEY], Position).precedes(known_head):
+            raise self._end_term(f"etcd has lost delta {known_head.sequence}")
+        self.lease_deadline = sent_at + LEASE_DURATION
+        if log.CHALLENGER_KEY not in values:
+            return None
+        challenger: Leader = decode_value(values[log.CHALLENGER_KEY], Leader)
+        return challenger.broker if challenger.epoch == self.epoch else None
+
+    async def resign(self, successor: str | None) -> None:
+        """Spare the standbys their timeout. No heartbeat may be in progress."""
+        self.lease_deadline = 0.0
+        put_leader = build_put(log.LEADER_KEY, encode_value(Leader(self.epoch, None, successor)))
+        with contextlib.suppress(UnavailableError):
+            await self._etcd.transact([self._fence], [put_leader], timeout=0.5)
+
+    async def commit_changes(self, changes: list[Change], now: float) -> None:
+        """Append the changes that were applied to the state since the previous commit, as one delta."""
+        delta = Delta(self.head.sequence + 1, self.epoch, now, changes)
+        data = encode_value(log.Entry(self.head.digest, delta))
+        position = log.compute_position(delta, data)
+        conditions = [self._fence, compare_value(log.HEAD_KEY, encode_value(self.head))]
+        put_delta = build_put(log.get_delta_key(position.sequence), data)
+        await self._put_once(log.HEAD_KEY, encode_value(position), conditions, [put_delta])
+        self.head = position
+        self._logged.advance_position(delta, data)
+
+    def prepare_checkpoint(self) -> tuple[Checkpoint, Snapshot]:
+        return self._logged.take_snapshot(is_full=False, page_generation=self._checkpoint.page_generation)
+
+    async def write_checkpoint(self, checkpoint: Checkpoint, snapshot: Snapshot) -> None:
+        """Store a snapshot whose changes are all committed, then trim the log and compact etcd.
+
+        Both stop at the previous checkpoint, so that a follower that is slightly behind need not reload.
+        """
+        previous_revision = self._checkpoint_revision
+        trim = build_delete(log.DELTA_PREFIX, log.get_delta_key(self._checkpoint.position.sequence + 1))
+        await self._write_pages(checkpoint, snapshot, [trim])
+        if previous_revision:
+            with contextlib.suppress(UnavailableError):
+                await self._etcd.compact(previous_revision)
+
+    async def rewrite_state(self) -> None:
+        """Atomically replace the content of etcd with the state in memory. Every follower then reloads."""
+        state = self._logged.state
+        state.epoch, state.sequence = self.epoch, max(state.sequence, self.head.sequence) + 1
+        position = Position(state.epoch, state.sequence, os.urandom(16))
+        checkpoint, snapshot = self._logged.take_snapshot(is_full=True, page_generation=self.epoch)
+        operations = [
+            build_delete(log.DELTA_PREFIX, log.get_delta_key(position.sequence)),
+            build_delete(log.PAGE_PREFIX, log.get_page_prefix(self.epoch)),
+            build_put(log.HEAD_KEY, encode_value(position)),
+        ]
+        await self._write_pages(replace(checkpoint, position=position), snapshot, operations)
+        self.head = self._logged.position = position
+
+    async def _write_pages(self, checkpoint: Checkpoint, snapshot: Snapshot, operations: Sequence[Operation]) -> None:
+        # The second condition stops a delayed duplicate from overwriting a page of a later checkpoint.
+        conditions = [self._fence, compare_revision(log.CHECKPOINT_KEY, self._checkpoint_revision)]
+        prefix = log.get_page_prefix(checkpoint.page_generation)
+        index: int | None = 0
+        while index is not None:
+            pages, index = await asyncio.to_thread(snapshot.encode_pages, index, _MAX_PAGE_COUNT, _MAX_PAGE_BATCH_SIZE)
+            writes = [
+                build_put(prefix + name.encode(), data) if data else build_delete(prefix + name.encode())
+                for name, data in pages.items()
+            ]
+            if writes and not (await self._transact(conditions, writes)).succeeded:
+                raise self._end_term("etcd refused its checkpoint")
+        self._checkpoint_revision = await self._put_once(
+            log.CHECKPOINT_KEY, encode_value(checkpoint), conditions, operations
+        )
+        self._checkpoint = checkpoint
+        self._logged.finish_checkpoint(checkpoint)

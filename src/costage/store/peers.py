@@ -1,0 +1,66 @@
+"""Calls to the brokers and agents, each of which holds a copy of the control state and of every segment."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator, Sequence
+
+from costage.model.config import ClusterConfig, ProcessConfig
+from costage.model.errors import CostageError, UnavailableError
+from costage.protocol.rpc_async import AsyncRpcClient
+from costage.protocol.rpc_base import ReplyT, Request
+from costage.protocol.store_api import GetPeerStatus, PeerStatus, ReadSnapshot
+from costage.protocol.tokens import TokenIssuer
+from costage.store.codec import decode_value
+from costage.store.etcd import get_round_trip
+from costage.store.hedging import Failover
+from costage.store.log import Checkpoint, Image
+
+STATUS_TIMEOUT = 1.5
+TRANSFER_TIMEOUT = 30.0
+
+
+class PeerClient:
+    def __init__(self, client: AsyncRpcClient, peers: Sequence[ProcessConfig]) -> None:
+        self.client = client
+        self.peers = peers
+        self._failover = Failover([peer.address for peer in peers])
+
+    async def call_any(self, request: Request[ReplyT], timeout: float) -> ReplyT:
+        async def call_peer(address: str, remaining: float) -> ReplyT:
+            return await self.client.call(address, request, timeout=remaining)
+
+        return await self._failover.call(type(request).__name__, call_peer, timeout, hedge_delay=1.0)
+
+    async def get_status(self, peer: ProcessConfig) -> PeerStatus | None:
+        try:
+            return await self.client.call(peer.address, GetPeerStatus(), timeout=STATUS_TIMEOUT)
+        except CostageError:
+            return None
+
+    async def collect_statuses(self) -> dict[ProcessConfig, PeerStatus]:
+        """Return the status of each peer that answers."""
+        statuses = await asyncio.gather(*map(self.get_status, self.peers))
+        return {peer: status for peer, status in zip(self.peers, statuses, strict=True) if status}
+
+    async def fetch_image(self, peer: ProcessConfig) -> Image:
+        part = first_part = await self.client.call(peer.address, ReadSnapshot(0), timeout=TRANSFER_TIMEOUT)
+        while part.next_index is not None:
+            part = await self.client.call(peer.address, ReadSnapshot(part.next_index), timeout=TRANSFER_TIMEOUT)
+            if part.checkpoint != first_part.checkpoint:
+                raise UnavailableError(f"{peer.name} replaced its snapshot during the transfer")
+            first_part.pages.update(part.pages)
+        return Image(decode_value(first_part.checkpoint, Checkpoint), first_part.pages, [])
+
+
+@contextlib.asynccontextmanager
+async def connect_peers(config: ClusterConfig, process: ProcessConfig | None = None) -> AsyncIterator[PeerClient]:
+    """Connect to the brokers and agents other than `process`, nearest first. An operator's command passes None."""
+    peers = [peer for peer in (*config.agents, *config.brokers) if peer != process]
+    if process:
+        peers.sort(key=lambda peer: get_round_trip(config, process.site, peer.site))
+    issuer, name = TokenIssuer(config.security_directory), process.name if process else "admin"
+    client = AsyncRpcClient(config.security_directory, lambda: issuer.get_service_token(name))
+    try:
+        yield PeerClient(client, peers)
+    finally:
+        await client.close()

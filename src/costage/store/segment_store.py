@@ -1,0 +1,134 @@
+"""The segment files of one broker or agent, and the task that keeps its catalog in step with the state."""
+
+import asyncio
+import contextlib
+import hashlib
+import logging
+import os
+import re
+import sqlite3
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from costage.model.errors import IntegrityError, UnavailableError, UsageError
+from costage.model.segments import Segment
+from costage.model.state import ClusterState
+from costage.protocol.store_api import ReadSegment, WriteSegment
+from costage.store.catalog import Catalog
+from costage.store.codec import decode_value, encode_value
+from costage.store.durable import create_directory, write_file
+from costage.store.peers import TRANSFER_TIMEOUT, PeerClient
+
+STAGING_TIMEOUT = 86400.0
+"""A segment must be committed within this time after it is saved."""
+UNREFERENCED_FILE_RETENTION = 7 * STAGING_TIMEOUT
+_REPLICATION_TIMEOUT = 8.0
+_CHECK_INTERVAL = 60.0
+_RETRY_INTERVAL = 1.0
+
+_logger = logging.getLogger(__name__)
+
+
+def compute_segment_id(data: bytes) -> str:
+    return hashlib.sha256(data).hexdigest()
+
+
+async def fetch_segment(peers: PeerClient, segment_id: str) -> bytes:
+    data = await peers.call_any(ReadSegment(segment_id), TRANSFER_TIMEOUT)
+    if compute_segment_id(data) != segment_id:
+        raise IntegrityError(f"a peer sent corrupt data for segment {segment_id}")
+    return data
+
+
+class SegmentStore:
+    def __init__(self, directory: Path, site: str, peers: PeerClient) -> None:
+        self._directory = directory
+        self._peers = peers
+        self._remote_peers = PeerClient(peers.client, [peer for peer in peers.peers if peer.site != site])
+        self._is_changed = asyncio.Event()
+        self._scrubbed_id = ""
+        create_directory(directory)
+
+    def write_segment(self, data: bytes) -> str:
+        segment_id = compute_segment_id(data)
+        try:
+            write_file(self._directory / segment_id, data)
+        except OSError as error:
+            raise UnavailableError(f"cannot save a catalog segment in {self._directory}: {error}") from None
+        return segment_id
+
+    def read_segment(self, segment_id: str) -> bytes:
+        if not re.fullmatch("[0-9a-f]{64}", segment_id):
+            raise UsageError(f"invalid segment id {segment_id[:80]!r}: expected 64 hexadecimal digits")
+        try:
+            data = (self._directory / segment_id).read_bytes()
+        except OSError as error:
+            raise UnavailableError(f"cannot read a catalog segment: {error}") from None
+        if compute_segment_id(data) != segment_id:
+            raise UnavailableError(f"{self._directory / segment_id} is corrupt")
+        return data
+
+    async def save_segment(self, segment: Segment) -> str:
+        """Return the segment's id once it is fsynced here and at another site."""
+        data = await asyncio.to_thread(encode_value, replace(segment, nonce=os.urandom(16)))
+        await self._remote_peers.call_any(WriteSegment(data), _REPLICATION_TIMEOUT)
+        return await asyncio.to_thread(self.write_segment, data)
+
+    async def _ensure_segment(self, segment_id: str) -> bytes:
+        with contextlib.suppress(UnavailableError):
+            return await asyncio.to_thread(self.read_segment, segment_id)
+        data = await fetch_segment(self._peers, segment_id)
+        await asyncio.to_thread(self.write_segment, data)
+        return data
+
+    def request_update(self) -> None:
+        self._is_changed.set()
+
+    async def maintain_catalog(self, catalog: Catalog, state: ClusterState, notify: Callable[[], None]) -> None:
+        """Load each committed segment, and call `notify` when the catalog matches the state."""
+        while True:
+            self._is_changed.clear()
+            try:
+                await self._update_catalog(catalog, state)
+                notify()
+                await self._check_files(set(state.segments))
+            except (UnavailableError, IntegrityError, OSError, sqlite3.OperationalError) as error:
+                _logger.warning("cannot update the catalog: %s", error)
+                await asyncio.sleep(_RETRY_INTERVAL)
+                continue
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(_CHECK_INTERVAL):
+                    await self._is_changed.wait()
+
+    async def _update_catalog(self, catalog: Catalog, state: ClusterState) -> None:
+        # The leader's state also has records that may never commit; its time advances only at a commit.
+        committed = (record for record in state.segments.values() if record.created_at <= state.time)
+        records = sorted(committed, key=lambda record: record.index)
+        obsolete_records = set(catalog.segments.values()).difference(records)
+        for record in obsolete_records:
+            # The retention of the file starts now.
+            (self._directory / record.segment_id).touch()
+        for record in obsolete_records:
+            if record.segment_id in catalog.segments:
+                await asyncio.to_thread(catalog.unload_segment, record)
+        for record in records:
+            if record.segment_id not in catalog.segments:
+                segment = await asyncio.to_thread(decode_value, await self._ensure_segment(record.segment_id), Segment)
+                await asyncio.to_thread(catalog.load_segment, record, segment)
+
+    async def _check_files(self, segment_ids: set[str]) -> None:
+        """Fetch the missing files, verify one other, and remove those that no record can refer to any more."""
+        paths = {path.name: path for path in await asyncio.to_thread(list, self._directory.iterdir())}
+        self._scrubbed_id = min(
+            (segment_id for segment_id in segment_ids if segment_id > self._scrubbed_id),
+            default=min(segment_ids, default=""),
+        )
+        for segment_id in segment_ids - (paths.keys() - {self._scrubbed_id}):
+            await self._ensure_segment(segment_id)
+        for name in paths.keys() - segment_ids:
+            with contextlib.suppress(FileNotFoundError):
+                if time.time() - paths[name].stat().st_mtime > UNREFERENCED_FILE_RETENTION:
+                    paths[name].unlink()
