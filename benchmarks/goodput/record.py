@@ -1,0 +1,56 @@
+"""The raw events of one run, from any runner. Times are Unix seconds, or a simulator's clock."""
+
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from benchmarks.goodput.worker import WorkerResult
+from benchmarks.goodput.workload import Workload
+
+
+class JobResult(msgspec.Struct):
+    name: str
+    submit_time: float
+    end_time: float
+    """When the submitter learned the final state."""
+    state: str
+    reason: str = ""
+    job_id: int = 0
+    first_estimated_start: float | None = None
+    admitted_estimated_start: float | None = None
+    """The first estimate of the start that the submitter received, and the first one after admission."""
+    admit_time: float | None = None
+    are_outputs_saved: bool = False
+    workers: list[WorkerResult] = []
+
+
+class Sample(msgspec.Struct, frozen=True):
+    time: float
+    received_sizes: dict[str, int]
+    """By site, the bytes that the link shapers have delivered to it so far."""
+    cache_sizes: dict[str, int]
+    """By site, the bytes on its cache disks."""
+    cpu_fraction: float = 0.0
+    """The machine's processor use since the previous sample."""
+
+
+class RunRecord(msgspec.Struct, frozen=True):
+    system: str
+    workload: Workload
+    start_time: float
+    jobs: list[JobResult]
+    """In the order of `workload.jobs`."""
+    tape_events: list[dict[str, Any]]
+    """As `TapeLibrary.read_log` returns them."""
+    samples: list[Sample] = []
+    version: int = 1
+
+
+def save_record(record: RunRecord, path: Path) -> None:
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.write_bytes(msgspec.json.encode(record))
+
+
+def load_record(path: Path) -> RunRecord:
+    return msgspec.json.decode(path.read_bytes(), type=RunRecord)

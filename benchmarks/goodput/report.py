@@ -1,0 +1,144 @@
+"""The figures of a run, computed from its raw events alone."""
+
+import math
+from collections import Counter
+from collections.abc import Sequence
+
+import msgspec
+
+from benchmarks.goodput.bound import Bound, compute_bound
+from benchmarks.goodput.record import JobResult, RunRecord
+from costage.model.units import format_size
+from costage.testbed.tape_log import TapeSummary, summarize_tape_log
+
+MAX_WAIT_FRACTION = 0.05
+
+
+class Report(msgspec.Struct, frozen=True):
+    system: str
+    bound: Bound
+    makespan: float
+    goodput: float
+    """On-rate goodput, in bytes per second."""
+    job_count: int
+    on_rate_count: int
+    state_counts: dict[str, int]
+    tape: TapeSummary
+    drive_use: float
+    """The time spent mounting, seeking and streaming, over all drives' time until the last read."""
+    streaming_use: float
+    turnarounds: list[float]
+    wait_fractions: list[float]
+    """The slowest worker's, for each job that ran."""
+    first_estimate_errors: list[float]
+    admitted_estimate_errors: list[float]
+    violations: list[str]
+    """Wrong data, missing outputs and repeated recalls. Any of them invalidates the run."""
+
+    @property
+    def jobs_per_hour(self) -> float:
+        return self.state_counts.get("completed", 0) * 3600 / self.makespan
+
+    @property
+    def bound_fraction(self) -> float:
+        return self.goodput / self.bound.goodput
+
+
+def get_percentile(values: Sequence[float], percent: float) -> float:
+    """Return the nearest-rank percentile, or NaN without values."""
+    return sorted(values)[math.ceil(len(values) * percent / 100) - 1] if values else math.nan
+
+
+def get_wait_fraction(job: JobResult) -> float:
+    return max((worker.wait_fraction for worker in job.workers), default=math.inf)
+
+
+def is_on_rate(job: JobResult) -> bool:
+    return job.state == "completed" and job.are_outputs_saved and get_wait_fraction(job) <= MAX_WAIT_FRACTION
+
+
+def _list_violations(record: RunRecord, tape: TapeSummary) -> list[str]:
+    violations = []
+    for job, result in zip(record.workload.jobs, record.jobs, strict=True):
+        expected_size = record.workload.get_requested_size(job)
+        verified_size = sum(worker.verified_size for worker in result.workers)
+        errors = [worker.error for worker in result.workers if worker.error]
+        if any(worker.wrong_range_count for worker in result.workers):
+            violations.append(f"{job.name} read wrong data")
+        elif result.state == "completed" and verified_size != expected_size:
+            violations.append(f"{job.name} completed after reading {verified_size} of {expected_size} bytes")
+        elif result.state == "completed" and not result.are_outputs_saved:
+            violations.append(f"{job.name} completed, but its outputs are missing or wrong")
+        elif result.state not in ("completed", "revoked"):
+            violations.append(f"{job.name} is {result.state}: {'; '.join([result.reason, *errors[:1]])}")
+    # A drive failure interrupts one read, which another drive then repeats.
+    failed_read_count = sum(fault.kind == "drive_failure" for fault in record.workload.faults)
+    if tape.repeated_paths or len(tape.restarted_paths) > failed_read_count:
+        paths = tape.repeated_paths + tape.restarted_paths
+        violations.append(f"{len(paths)} recalls repeated a read within the recall window, such as that of {paths[0]}")
+    return violations
+
+
+def build_report(record: RunRecord) -> Report:
+    workload, topology = record.workload, record.workload.topology
+    makespan = max(result.end_time for result in record.jobs) - record.start_time
+    on_rate_jobs = [job for job, result in zip(workload.jobs, record.jobs, strict=True) if is_on_rate(result)]
+    tape = summarize_tape_log(record.tape_events, topology.recall_window)
+    tape_end_time = max((event["time"] for event in record.tape_events), default=math.inf)
+    drive_time = topology.tape.drives * (tape_end_time - record.start_time)
+    starts = [(job, min(worker.start_time for worker in job.workers)) for job in record.jobs if job.workers]
+    return Report(
+        system=record.system,
+        bound=compute_bound(workload),
+        makespan=makespan,
+        goodput=sum(map(workload.get_requested_size, on_rate_jobs)) / makespan,
+        job_count=len(record.jobs),
+        on_rate_count=len(on_rate_jobs),
+        state_counts=dict(Counter(job.state for job in record.jobs)),
+        tape=tape,
+        drive_use=(tape.mount_time + tape.seek_time + tape.streaming_time) / drive_time,
+        streaming_use=tape.streaming_time / drive_time,
+        turnarounds=[job.end_time - job.submit_time for job in record.jobs],
+        wait_fractions=[get_wait_fraction(job) for job, _ in starts],
+        first_estimate_errors=[
+            abs(start - job.first_estimated_start) for job, start in starts if job.first_estimated_start is not None
+        ],
+        admitted_estimate_errors=[
+            abs(start - job.admitted_estimated_start)
+            for job, start in starts
+            if job.admitted_estimated_start is not None
+        ],
+        violations=_list_violations(record, tape),
+    )
+
+
+def _format_distribution(values: Sequence[float], template: str) -> str:
+    percentiles = {"median": 50, "p95": 95, "maximum": 100}
+    return ", ".join(f"{name} {template.format(get_percentile(values, rank))}" for name, rank in percentiles.items())
+
+
+def format_report(report: Report) -> str:
+    bound, tape = report.bound, report.tape
+    largest_times = sorted(bound.times.items(), key=lambda item: -item[1])[:3]
+    rows = {
+        "system": report.system,
+        "requested": f"{format_size(bound.requested_size)} by {report.job_count} jobs",
+        "least makespan": ", ".join(f"{resource} {time:.1f} s" for resource, time in largest_times),
+        "makespan": f"{report.makespan:.1f} s",
+        "jobs completed": str(report.state_counts.get("completed", 0)),
+        "jobs on-rate": f"{report.on_rate_count} ({report.on_rate_count / report.job_count:.0%})",
+        "jobs revoked": str(report.state_counts.get("revoked", 0)),
+        "jobs an hour": f"{report.jobs_per_hour:.0f}",
+        "slowest worker's wait": _format_distribution(report.wait_fractions, "{:.1%}"),
+        "turnaround": _format_distribution(report.turnarounds, "{:.1f} s"),
+        "first start estimate's error": _format_distribution(report.first_estimate_errors, "{:.1f} s"),
+        "its error at admission": _format_distribution(report.admitted_estimate_errors, "{:.1f} s"),
+        "tape amplification": f"{tape.amplification:.3f} of {format_size(tape.distinct_size)}",
+        "mounts": f"{tape.mount_count} of {tape.cartridge_count} cartridges, {tape.seek_count} seeks",
+        "drive use": f"{report.drive_use:.0%} until the last read, {report.streaming_use:.0%} streaming",
+        "violations": "; ".join(report.violations[:5]) or "none",
+        "bound": f"{bound.goodput / 1e6:.1f} MB/s ({bound.resource})",
+        "fraction of the bound": f"{report.bound_fraction:.1%}",
+    }
+    lines = [f"{label + ':':<30}{value}" for label, value in rows.items()]
+    return "\n".join([*lines, f"on-rate goodput: {report.goodput / 1e6:.1f} MB/s"])
