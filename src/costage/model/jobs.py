@@ -132,6 +132,8 @@ class JobStatus(Record, frozen=True):
     failed_worker_indexes: tuple[int, ...] = ()
     worker_indexes: tuple[int, ...] | None = None
     """The shares that this attempt runs; None means all."""
+    is_launched: bool = False
+    """The agent has reported that this attempt runs."""
     retry_id: str = ""
     """The `submission_id` of the latest retry."""
 

@@ -102,7 +102,7 @@ class SpaceLedger:
         if replica.is_durable and not is_deleting:
             self.output_sizes[replica.site] += sign * replica.size
 
-    def _sum_by_server(self, layout: Layout, cell_sizes: npt.ArrayLike) -> dict[str, int]:
+    def sum_by_server(self, layout: Layout, cell_sizes: npt.ArrayLike) -> dict[str, int]:
         if layout.layout_id not in self._cell_servers:
             self._cell_servers[layout.layout_id] = np.searchsorted(layout.servers, layout.rows)
         cell_servers = self._cell_servers[layout.layout_id]
@@ -115,7 +115,7 @@ class SpaceLedger:
             for layout in self._state.layouts.values():
                 if layout.site == site:
                     sizes.update(
-                        self._sum_by_server(layout, self._totals[layout.layout_id, is_deleting].get_sizes(layout))
+                        self.sum_by_server(layout, self._totals[layout.layout_id, is_deleting].get_sizes(layout))
                     )
         return self._used_sizes[site, is_deleting]
 
@@ -135,7 +135,7 @@ class SpaceLedger:
 
     def compute_demand(self, layout: Layout, files: Iterable[Content]) -> dict[str, int]:
         """Return the exact disk space that `files` take on each server of `layout`."""
-        return self._sum_by_server(layout, _sum_cells(layout, files))
+        return self.sum_by_server(layout, _sum_cells(layout, files))
 
     def get_free_sizes(
         self, layout: Layout, *, after_deletions: bool = False, for_output: bool = False
@@ -166,6 +166,6 @@ class SpaceLedger:
         return self._convert_to_file_size(layout, sizes)
 
     def _convert_to_file_size(self, layout: Layout, disk_sizes: dict[str, int]) -> int:
-        cycle_sizes = self._sum_by_server(layout, get_stored_size(BLOCK_SIZE))
+        cycle_sizes = self.sum_by_server(layout, get_stored_size(BLOCK_SIZE))
         cycle_count = min(disk_sizes[name] / size for name, size in cycle_sizes.items())
         return int(cycle_count * len(layout.rows) * layout.data_count * BLOCK_SIZE)
