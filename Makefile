@@ -3,7 +3,7 @@ BIN := .venv/bin
 # Each test process runs a whole cluster, which needs about two cores.
 TEST_PROCESSES ?= $(shell echo $$(( ($$(nproc) + 1) / 2 )))
 
-.PHONY: install demo test lint pin
+.PHONY: install install-dev demo test lint pin
 
 install: .venv/installed
 
@@ -12,16 +12,22 @@ $(BIN)/uv:
 	$(BIN)/python -m pip install --quiet uv
 
 .venv/installed: pyproject.toml requirements.txt | $(BIN)/uv
-	$(BIN)/uv pip install --quiet --python $(BIN)/python --compile-bytecode -r requirements.txt -e .
+	$(BIN)/uv pip install --quiet --python $(BIN)/python --compile-bytecode -c requirements.txt -e .
+	touch $@
+
+install-dev: .venv/installed-dev
+
+.venv/installed-dev: .venv/installed
+	$(BIN)/uv pip install --quiet --python $(BIN)/python -c requirements.txt -e ".[dev]"
 	touch $@
 
 demo: install
 	$(BIN)/costage demo
 
-test: install
+test: install-dev
 	$(BIN)/pytest -n $(TEST_PROCESSES) --dist loadfile
 
-lint: install
+lint: install-dev
 	$(BIN)/ruff check .
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy

@@ -63,6 +63,10 @@ class BrokerContext:
         if replica.state is not state:
             self.apply(replace(replica, state=state))
 
+    def delete_replicas(self, file_id: int) -> None:
+        for replica in self.state.files.list_replicas(file_id):
+            self.set_replica_state(replica, ReplicaState.DELETING)
+
     def is_site_reachable(self, now: float, site: str) -> bool:
         """Return whether the site's agent has reported to this broker recently."""
         return now - self.agent_report_times.get(site, -float("inf")) < SILENCE_TIMEOUT

@@ -38,14 +38,19 @@ class PathIsDirectoryError(_CostageOSError, IsADirectoryError):
     error_number = errno.EISDIR
 
 
-# The errors below are not OSErrors, because analysis frameworks skip a file after one and report a wrong result.
+class _UnskippableError(CostageError, LookupError):
+    """An error that must stop an analysis.
+
+    Frameworks skip a file after an OSError and report a wrong result, and uproot wraps every read error in an OSError
+    except a few built-in classes, of which LookupError is one.
+    """
 
 
-class AuthenticationError(CostageError):
+class AuthenticationError(_UnskippableError):
     """The token or capability is missing, invalid or expired."""
 
 
-class AccessDeniedError(CostageError):
+class AccessDeniedError(_UnskippableError):
     """The caller is authenticated, but may not perform the operation."""
 
 
@@ -65,23 +70,23 @@ class UploadExpiredError(CostageError):
     """The replicas that a commit names are no longer valid; the client writes them again."""
 
 
-class QuotaExceededError(CostageError):
+class QuotaExceededError(_UnskippableError):
     """The request exceeds a quota or a limit of size or rate."""
 
 
-class IntegrityError(CostageError):
+class IntegrityError(_UnskippableError):
     """No copy of the data matches its checksum."""
 
 
-class ReservationRevokedError(CostageError):
+class ReservationRevokedError(_UnskippableError):
     """The job's reservation can no longer be honored."""
 
 
-class CostageTimeoutError(CostageError):
+class CostageTimeoutError(_UnskippableError):
     """The caller's timeout expired."""
 
 
-class UnavailableError(CostageError):
+class UnavailableError(_UnskippableError):
     """A peer is unreachable or cannot answer now; the request may be retried."""
 
 
@@ -89,5 +94,5 @@ class NotLeaderError(UnavailableError):
     """The broker that received the request is a standby."""
 
 
-class ProtocolError(CostageError):
+class ProtocolError(_UnskippableError):
     """A message is malformed, oversized or of an unsupported version."""

@@ -1,9 +1,18 @@
 """Which layouts take new replicas, and which replicas the servers' present states leave usable."""
 
+import hmac
+
 from costage.model.config import ClusterConfig
 from costage.model.layout import Layout
 from costage.model.records import Replica, Server, ServerState
 from costage.model.state import Change, ClusterState
+
+OUTPUT_SITE_COUNT = 2
+
+
+def derive_request_key(content_key: bytes, user: str, request_id: str) -> int:
+    """Return the 63-bit key of a user's request, which for an upload is its content id. No user can predict it."""
+    return int.from_bytes(hmac.digest(content_key, f"request\0{user}\0{request_id}".encode(), "sha256")[:8]) >> 1
 
 
 def accepts_replicas(server: Server) -> bool:
@@ -21,6 +30,7 @@ class ServerIndex:
         self.lost: set[str] = set()
         self.unavailable: set[str] = set()
         """Lost or unreachable servers."""
+        self.draining: set[str] = set()
         for server in state.servers.values():
             self._observe_change(None, server)
         state.observers.append(self._observe_change)
@@ -29,6 +39,7 @@ class ServerIndex:
         if isinstance(old or new, Server | Layout):
             self._active_layouts.clear()
         if isinstance(new, Server):
+            (self.draining.add if new.is_draining else self.draining.discard)(new.name)
             (self.lost.add if new.state is ServerState.LOST else self.lost.discard)(new.name)
             (self.unavailable.discard if new.state is ServerState.UP else self.unavailable.add)(new.name)
 

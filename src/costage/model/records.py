@@ -166,6 +166,20 @@ class Upload(Record, frozen=True):
     """The result that a retried commit returns."""
 
 
+class UploadManifest(msgspec.Struct, frozen=True):
+    """Stored with each piece of an output, so that its name can be recovered if the control state is lost."""
+
+    path: str
+    size: int
+    checksum: str
+    is_complete: bool
+    created_at: float
+    version: int = 1
+
+    def encode(self) -> bytes:
+        return msgspec.msgpack.encode(self)
+
+
 class Receipt(Record, frozen=True):
     """Marks a removal or a rename as done, so that its retry cannot affect a newer output of the same name."""
 

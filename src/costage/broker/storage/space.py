@@ -45,9 +45,9 @@ def compute_cell_sizes(layout: Layout, content_ids: npt.ArrayLike, sizes: npt.Ar
 class _CellTotals:
     """The space of a set of replicas in one layout. It is kept by cell, so it stays valid when a server is replaced."""
 
-    def __init__(self) -> None:
-        self.replica_count = 0
-        self._sizes: Integers = np.zeros((1, 1), np.int64)
+    def __init__(self, replica_count: int = 0, sizes: npt.ArrayLike = 0) -> None:
+        self.replica_count = replica_count
+        self._sizes = np.asarray(sizes, np.int64)
         # Changes are summed in batches, because one NumPy pass costs as much for 1 replica as for 1,000.
         self._pending: dict[int, list[Replica]] = {1: [], -1: []}
 
@@ -79,9 +79,19 @@ class SpaceLedger:
         self._used_sizes: dict[tuple[str, bool], Counter[str]] = {}
         self.output_sizes: Counter[str] = Counter()
         """The file bytes of each site's durable replicas."""
-        for replica in state.files.iterate_replicas():
-            self._add_replica(replica, 1)
+        for site in sorted({layout.site for layout in state.layouts.values()}):
+            self._load_site(site)
         state.observers.append(self._observe_change)
+
+    def _load_site(self, site: str) -> None:
+        _, rows = self._state.files.scan_rows(site)
+        is_deleting = rows["state"] == ReplicaState.DELETING
+        self.output_sizes[site] = int(rows["size"][rows["is_durable"] & ~is_deleting].sum())
+        group_keys = rows["layout_id"] * 2 + is_deleting
+        for group_key in np.flatnonzero(np.bincount(group_keys)).tolist():
+            layout, members = self._state.layouts[group_key // 2], np.flatnonzero(group_keys == group_key)
+            sizes = compute_cell_sizes(layout, rows["content_id"][members], rows["size"][members])
+            self._totals[layout.layout_id, bool(group_key % 2)] = _CellTotals(len(members), sizes)
 
     def _observe_change(self, old: Change | None, new: Change | None) -> None:
         if isinstance(old, Replica):
@@ -140,7 +150,7 @@ class SpaceLedger:
     def get_free_sizes(
         self, layout: Layout, *, after_deletions: bool = False, for_output: bool = False
     ) -> dict[str, int]:
-        """Return the free disk space on each server of `layout`; negative on a server that took over a lost one's rows."""
+        """Return the free disk space on each server of `layout`. A server replacement can make it negative."""
         used, deleting = self._get_used_sizes(layout.site, False), self._get_used_sizes(layout.site, True)
         fraction = 1 if for_output else 1 - OUTPUT_RESERVE
         return {

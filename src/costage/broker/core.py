@@ -1,0 +1,114 @@
+"""The broker's state machine: requests and the time go in, replies and state changes come out."""
+
+from collections import Counter
+from typing import Any, TypeVar
+
+from costage.broker.context import BrokerContext, Handlers
+from costage.broker.scheduler.scheduler import Scheduler
+from costage.broker.storage.draining import DrainMonitor
+from costage.broker.storage.durability import OutputRepairer
+from costage.broker.storage.layouts import LayoutManager
+from costage.broker.storage.outputs import OutputNames
+from costage.broker.storage.replicas import ReplicaTracker
+from costage.broker.storage.servers import ServerMonitor
+from costage.broker.storage.uploads import UploadManager
+from costage.model.config import ClusterConfig
+from costage.model.errors import UsageError
+from costage.model.identity import Identity
+from costage.model.state import Change, ClusterState
+from costage.protocol.admin_api import ClusterStatus, GetClusterStatus, SetDraining, SetUserPolicy, SiteStatus
+from costage.protocol.mover_api import MoverReport
+from costage.protocol.rpc_base import BrokerRequest
+from costage.protocol.service_api import AgentReply, AgentReport
+from costage.store.namespace import Namespace
+
+ReplyT = TypeVar("ReplyT")
+
+
+class BrokerCore:
+    """Applies each change to `state` at once. The caller commits `take_changes()` before it releases any reply."""
+
+    def __init__(
+        self, config: ClusterConfig, state: ClusterState, namespace: Namespace, content_key: bytes, now: float
+    ) -> None:
+        self.context = context = BrokerContext(config, state, namespace, now)
+        self._servers = ServerMonitor(context)
+        self._layouts = LayoutManager(context)
+        self._replicas = ReplicaTracker(context)
+        self._repairer = OutputRepairer(context)
+        self._drains = DrainMonitor(context)
+        names = OutputNames(context, content_key)
+        self._uploads = UploadManager(context, names, content_key)
+        self.scheduler = Scheduler(context, now)
+        self.handlers: Handlers = {
+            **names.handlers,
+            **self._uploads.handlers,
+            **self.scheduler.handlers,
+            AgentReport: self._handle_agent_report,
+            GetClusterStatus: self._get_cluster_status,
+            SetDraining: self._drains.set_draining,
+            SetUserPolicy: self._set_user_policy,
+        }
+
+    def handle_request(self, now: float, identity: Identity, request: BrokerRequest[ReplyT]) -> ReplyT:
+        message: Any = request
+        if isinstance(message, MoverReport):
+            identity.require_service()
+            self.context.mover_report_times[message.mover] = now
+        reply: ReplyT = self.handlers[type(request)](now, identity, request)
+        return reply
+
+    def handle_tick(self, now: float) -> None:
+        self._servers.handle_tick(now)
+        self._layouts.handle_tick(now)
+        self._replicas.handle_tick(now)
+        self._uploads.handle_tick(now)
+        self._repairer.handle_tick(now)
+        self.scheduler.handle_tick(now)
+
+    def take_changes(self) -> list[Change]:
+        changes, self.context.changes = self.context.changes, []
+        return changes
+
+    def _handle_agent_report(self, now: float, identity: Identity, report: AgentReport) -> AgentReply:
+        identity.require_service()
+        self.context.agent_report_times[self.context.config.get_site(report.site).name] = now
+        probe_servers = self._servers.handle_agent_report(now, report)
+        self._replicas.handle_agent_report(report)
+        self._drains.handle_agent_report(report)
+        self.scheduler.handle_agent_report(now, report)
+        return AgentReply(self.context.state.epoch, probe_servers)
+
+    def _set_user_policy(self, now: float, identity: Identity, request: SetUserPolicy) -> None:
+        identity.require_admin()
+        if not 0 < request.policy.share < float("inf"):
+            raise UsageError(f"invalid share {request.policy.share}: expected a positive number")
+        self.context.apply(request.policy)
+
+    def _get_cluster_status(self, now: float, identity: Identity, request: GetClusterStatus) -> ClusterStatus:
+        identity.require_admin()
+        context, state, space = self.context, self.context.state, self.context.space
+        sites = [
+            SiteStatus(
+                site,
+                context.is_site_reachable(now, site),
+                space.get_capacity(site),
+                space.get_used_size(site),
+                space.output_sizes[site],
+                self._drains.pending_repair_counts[site],
+            )
+            for site in (agent.site for agent in context.config.agents)
+        ]
+        users = sorted({user.name for user in context.config.users}.union(state.user_policies))
+        return ClusterStatus(
+            epoch=state.epoch,
+            sequence=state.sequence,
+            sites=sites,
+            servers=list(state.servers.values()),
+            reachable_movers=[name for name in context.mover_report_times if context.is_mover_reachable(now, name)],
+            job_counts=dict(Counter(status.state for status in state.job_statuses.values())),
+            pending_recall_count=len(state.recalls),
+            under_replicated_output_count=len(self._repairer.under_replicated_file_ids),
+            user_policies=list(state.user_policies.values()),
+            output_sizes={user: context.namespace.get_output_size(user) for user in users},
+        )

@@ -1,0 +1,83 @@
+"""Draining: whether stopping some block servers is safe."""
+
+from collections import Counter
+
+from msgspec.structs import replace
+
+from costage.broker.context import SILENCE_TIMEOUT, BrokerContext
+from costage.model.errors import UsageError
+from costage.model.identity import Identity
+from costage.model.records import Replica, ReplicaState
+from costage.protocol.admin_api import SetDraining
+from costage.protocol.service_api import AgentReport
+
+
+class DrainMonitor:
+    def __init__(self, context: BrokerContext) -> None:
+        self._context = context
+        self._changed_at = context.started_at
+        self._changed_sequence = context.state.sequence
+        self._reported_sequences: dict[str, int] = {}
+        self.pending_repair_counts: Counter[str] = Counter()
+
+    def handle_agent_report(self, report: AgentReport) -> None:
+        self._reported_sequences[report.site] = report.sequence
+        self.pending_repair_counts[report.site] = report.pending_repair_count
+
+    def set_draining(self, now: float, identity: Identity, request: SetDraining) -> list[str]:
+        identity.require_admin()
+        servers = self._context.state.servers
+        for name in request.servers:
+            if name not in servers:
+                raise UsageError(f"unknown block server {name!r}")
+        for name in request.servers:
+            if servers[name].is_draining != request.is_draining:
+                self._context.apply(replace(servers[name], is_draining=request.is_draining))
+                self._changed_at, self._changed_sequence = now, self._context.state.sequence
+        sites = sorted({servers[name].site for name in request.servers if request.is_draining})
+        return [reason for site in sites for reason in self._list_hazards(now, site)]
+
+    def _list_hazards(self, now: float, site: str) -> list[str]:
+        context = self._context
+        if not context.is_site_reachable(now, site):
+            return [f"the agent of {site} is unreachable"]
+        if now - self._changed_at < SILENCE_TIMEOUT or self._reported_sequences[site] <= self._changed_sequence:
+            return [f"the agent of {site} has not yet reported on the new layouts"]
+        if count := self.pending_repair_counts[site]:
+            return [f"{count} replicas at {site} are being rebuilt"]
+        stopped = context.servers.unavailable | context.servers.draining
+        layout_ids = {
+            layout.layout_id
+            for layout in context.state.layouts.values()
+            if layout.site == site
+            and context.space.count_replicas(layout.layout_id)
+            and len(stopped.intersection(layout.servers)) > layout.parity_count
+        }
+        if not layout_ids:
+            return []
+        input_file_ids = {
+            file_id for job_id in context.state.job_plans for file_id in context.state.jobs[job_id].file_ids
+        }
+        counts = Counter(
+            self._classify_replica(now, replica, stopped, input_file_ids)
+            for replica in context.state.files.iterate_replicas(site)
+            if replica.layout_id in layout_ids
+            and replica.state is ReplicaState.SEALED
+            and not context.servers.is_usable_without(replica, stopped)
+        )
+        return [f"{count} {kind} would be unreadable at {site}" for kind, count in counts.items() if kind]
+
+    def _classify_replica(self, now: float, replica: Replica, stopped: set[str], input_file_ids: set[int]) -> str:
+        """Return what makes the replica indispensable, or an empty string."""
+        context = self._context
+        if replica.is_durable:
+            return "outputs"
+        if replica.file_id in input_file_ids:
+            return "inputs of admitted jobs"
+        recall_time = context.state.files.get_recall_time(replica.file_id)
+        has_other_copy = any(
+            other.state is ReplicaState.SEALED and context.servers.is_usable_without(other, stopped)
+            for other in context.state.files.list_replicas(replica.file_id)
+        )
+        is_retained = recall_time is not None and now < recall_time + context.config.recall_window
+        return "last copies within their recall window" if is_retained and not has_other_copy else ""

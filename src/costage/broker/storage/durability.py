@@ -1,0 +1,118 @@
+"""Keeps every saved output sealed at two sites."""
+
+import itertools
+
+from msgspec.structs import replace
+
+from costage.broker.context import SILENCE_TIMEOUT, BrokerContext
+from costage.model.layout import Layout
+from costage.model.placement import OUTPUT_SITE_COUNT
+from costage.model.records import Replica, ReplicaState, Server, Upload, UploadState
+from costage.model.state import Change
+
+_REPAIR_BATCH_SIZE = 100
+_MAX_SPACE_REQUEST_COUNT = 1000
+
+
+def choose_output_layouts(
+    context: BrokerContext, file: Upload | Replica, candidates: list[Layout], count: int
+) -> list[Layout]:
+    """Return the first `count` candidates that have space for `file` now, and request evictions for a shortfall."""
+    chosen: list[Layout] = []
+    full: list[Layout] = []
+    for layout in candidates:
+        if len(chosen) < count and file.size <= get_output_allowance(context, layout.site):
+            (chosen if context.space.has_space(layout, [file], for_output=True) else full).append(layout)
+    if len(chosen) < count:
+        for layout in full:
+            if not context.space.has_space(layout, [file], after_deletions=True, for_output=True):
+                requests = context.space_requests.setdefault(layout.layout_id, [])
+                if len(requests) < _MAX_SPACE_REQUEST_COUNT and all(
+                    other.content_id != file.content_id for other in requests
+                ):
+                    requests.append(file)
+    return chosen
+
+
+def get_output_allowance(context: BrokerContext, site: str) -> int:
+    """Return the further output bytes that `site` may take."""
+    return int(context.space.get_capacity(site) * context.config.output_fraction) - context.space.output_sizes[site]
+
+
+class OutputRepairer:
+    def __init__(self, context: BrokerContext) -> None:
+        self._context = context
+        self._uploading_file_ids = {
+            upload.file_id for upload in context.state.uploads.values() if upload.state is UploadState.OPEN
+        }
+        self._pending_file_ids: dict[int, None] = {}
+        """Outputs to examine, in turn."""
+        self.under_replicated_file_ids: set[int] = set()
+        for site in context.config.sites:
+            self._queue_outputs(site.name)
+        context.state.observers.append(self._observe_change)
+
+    def _queue_outputs(self, site: str) -> None:
+        file_ids, rows = self._context.state.files.scan_rows(site)
+        self._pending_file_ids.update(dict.fromkeys(file_ids[rows["is_durable"]].tolist()))
+
+    def _observe_change(self, old: Change | None, new: Change | None) -> None:
+        if isinstance(new, Replica) and new.is_durable:
+            self._pending_file_ids[new.file_id] = None
+        elif isinstance(old, Server) and isinstance(new, Server) and new.is_draining > old.is_draining:
+            self._queue_outputs(new.site)
+        elif isinstance(new, Upload):
+            if new.state is UploadState.OPEN:
+                self._uploading_file_ids.add(new.file_id)
+            else:
+                self._uploading_file_ids.discard(new.file_id)
+
+    def handle_tick(self, now: float) -> None:
+        # A new leader first hears which sites are reachable.
+        if now - self._context.started_at < SILENCE_TIMEOUT:
+            return
+        for file_id in list(itertools.islice(self._pending_file_ids, _REPAIR_BATCH_SIZE)):
+            is_safe = file_id in self._uploading_file_ids or self._repair_output(now, file_id)
+            del self._pending_file_ids[file_id]
+            if is_safe:
+                self.under_replicated_file_ids.discard(file_id)
+            else:
+                self.under_replicated_file_ids.add(file_id)
+                self._pending_file_ids[file_id] = None
+
+    def _repair_output(self, now: float, file_id: int) -> bool:
+        """Take the next step, and return whether the output is sealed at two sites or was removed."""
+        context = self._context
+        all_replicas = context.state.files.list_replicas(file_id)
+        replicas = [replica for replica in all_replicas if replica.state is not ReplicaState.DELETING]
+        if not any(replica.is_durable for replica in replicas):
+            return True
+        lasting = [
+            replica for replica in replicas if context.servers.is_usable_without(replica, context.servers.draining)
+        ]
+        sealed = [replica for replica in lasting if replica.state is ReplicaState.SEALED]
+        sealed.sort(key=lambda replica: (not replica.is_durable, not context.servers.is_replica_reachable(replica)))
+        required = sealed[:OUTPUT_SITE_COUNT]
+        is_safe = len(required) == OUTPUT_SITE_COUNT
+        for replica in lasting:
+            is_progressing = context.is_site_reachable(now, replica.site) and context.servers.is_replica_reachable(
+                replica
+            )
+            if len(required) < OUTPUT_SITE_COUNT and replica not in required and is_progressing:
+                required.append(replica)
+        for replica in replicas:
+            is_durable = replica in required or (replica.is_durable and not is_safe)
+            if is_durable != replica.is_durable:
+                context.apply(replace(replica, is_durable=is_durable))
+        if len(required) < OUTPUT_SITE_COUNT:
+            occupied_sites = {replica.site for replica in all_replicas}
+            candidates = [
+                layout
+                for layout in context.servers.list_output_layouts(
+                    context.config, replicas[0].site, replicas[0].content_id
+                )
+                if layout.site not in occupied_sites and context.is_site_reachable(now, layout.site)
+            ]
+            for layout in choose_output_layouts(context, replicas[0], candidates, OUTPUT_SITE_COUNT - len(required)):
+                context.create_replica(replicas[0], layout, is_durable=True)
+        return is_safe

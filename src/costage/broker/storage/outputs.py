@@ -1,0 +1,107 @@
+"""Output names and dataset names."""
+
+import re
+
+from msgspec.structs import replace
+
+from costage.broker.context import BrokerContext, Handlers
+from costage.model.errors import (
+    AccessDeniedError,
+    ConflictError,
+    QuotaExceededError,
+    UsageError,
+)
+from costage.model.identity import Identity
+from costage.model.paths import normalize_path
+from costage.model.placement import derive_request_key
+from costage.model.records import Dataset, Output, Receipt
+from costage.protocol.user_api import ListDatasets, RegisterDataset, RemoveOutput, RenameOutput
+from costage.store.output_names import check_output_name
+
+MAX_DATASET_SPEC_SIZE = 500_000
+"""The total length of the paths of one user's named datasets, which live in etcd."""
+
+_DATASET_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.:@+-]{0,254}")
+
+
+class OutputNames:
+    def __init__(self, context: BrokerContext, content_key: bytes) -> None:
+        self._context = context
+        self._content_key = content_key
+        self.handlers: Handlers = {
+            RemoveOutput: self._remove_output,
+            RenameOutput: self._rename_output,
+            RegisterDataset: self._register_dataset,
+            ListDatasets: self._list_datasets,
+        }
+
+    def check_name(self, identity: Identity, path: str, overwrite: bool) -> Output | None:
+        if existing := check_output_name(self._context.namespace, self._context.state, identity, path, overwrite):
+            self._require_unused(existing)
+        return existing
+
+    def _require_unused(self, output: Output) -> None:
+        state = self._context.state
+        for job_id, status in state.job_statuses.items():
+            if not status.state.is_final and output.file_id in state.jobs[job_id].file_ids:
+                raise ConflictError(f"{output.path} is an input of job {job_id}, which is {status.state}")
+
+    def _get_own_output(self, identity: Identity, path: str) -> Output:
+        identity.require_write(path, modify=True)
+        self._context.namespace.get_file(path)
+        output = self._context.namespace.get_output(path)
+        assert output is not None
+        self._require_unused(output)
+        return output
+
+    def _remove_output(self, now: float, identity: Identity, request: RemoveOutput) -> None:
+        request_key = derive_request_key(self._content_key, identity.user, request.request_id)
+        if request_key not in self._context.state.receipts:
+            output = self._get_own_output(identity, normalize_path(request.path))
+            self._context.remove_record(Output, output.path)
+            self._context.delete_replicas(output.file_id)
+            self._context.apply(Receipt(request_key, now))
+
+    def _rename_output(self, now: float, identity: Identity, request: RenameOutput) -> None:
+        request_key = derive_request_key(self._content_key, identity.user, request.request_id)
+        if request_key in self._context.state.receipts:
+            return
+        output = self._get_own_output(identity, normalize_path(request.path))
+        new_path = normalize_path(request.new_path)
+        if new_path == output.path:
+            return
+        replaced = self.check_name(identity, new_path, request.overwrite)
+        self._context.apply(replace(output, path=new_path))
+        self._context.remove_record(Output, output.path)
+        if replaced:
+            self._context.delete_replicas(replaced.file_id)
+        self._context.apply(Receipt(request_key, now))
+
+    def _register_dataset(self, now: float, identity: Identity, request: RegisterDataset) -> None:
+        datasets = self._context.state.datasets
+        identity.require_jobs("create")
+        if not _DATASET_NAME.fullmatch(request.name):
+            raise UsageError(f"invalid dataset name {request.name!r}: expected up to 255 letters, digits and _.:@+-")
+        existing = datasets.get(request.name)
+        if existing and existing.owner != identity.user and not identity.is_privileged:
+            raise AccessDeniedError(f"access denied: the dataset {request.name} belongs to {existing.owner}")
+        if not request.paths:
+            if existing:
+                self._context.remove_record(Dataset, request.name)
+            return
+        dataset = Dataset(request.name, identity.user, tuple(map(normalize_path, request.paths)))
+        owned = [other for other in (datasets | {request.name: dataset}).values() if other.owner == identity.user]
+        if (size := sum(len(other.name) + sum(map(len, other.paths)) for other in owned)) > MAX_DATASET_SPEC_SIZE:
+            raise QuotaExceededError(
+                f"the named datasets of {identity.user} would list {size} characters of paths; "
+                f"the limit is {MAX_DATASET_SPEC_SIZE}"
+            )
+        for path in dataset.paths:
+            identity.require_stat(path)
+        for file in self._context.namespace.resolve_dataset(dataset.paths):
+            identity.require_read(file.path)
+        self._context.apply(dataset)
+
+    def _list_datasets(self, now: float, identity: Identity, request: ListDatasets) -> list[Dataset]:
+        datasets = sorted(self._context.state.datasets.items())
+        return [dataset for _, dataset in datasets if all(map(identity.can_stat, dataset.paths))]

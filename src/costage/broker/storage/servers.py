@@ -1,0 +1,96 @@
+"""Block server liveness."""
+
+from msgspec.structs import replace
+
+from costage.broker.context import SILENCE_TIMEOUT, BrokerContext
+from costage.model.records import Server, ServerState
+from costage.protocol.service_api import REPORT_INTERVAL, AgentReport, ServerHeartbeat
+
+# Probes start early enough to answer before SILENCE_TIMEOUT, so the outage of an agent leaves its servers up.
+_PROBE_DELAY = 2 * REPORT_INTERVAL
+
+
+class ServerMonitor:
+    """A server is lost once every reachable agent has failed to reach it for `server_lost_timeout`."""
+
+    def __init__(self, context: BrokerContext) -> None:
+        self._context = context
+        self._heartbeat_times: dict[str, float] = {}
+        self._contact_times: dict[str, float] = {}
+        """The latest heartbeat or successful probe."""
+        self._failing_sites: dict[str, set[str]] = {}
+        """The sites that have failed to reach each server since its latest contact."""
+        self._failing_since: dict[str, float] = {}
+        for server in context.config.servers:
+            if server.name not in context.state.servers:
+                context.apply(
+                    Server(
+                        server.name,
+                        server.site,
+                        server.address,
+                        server.capacity,
+                        server.rate,
+                        "",
+                        ServerState.UNREACHABLE,
+                    )
+                )
+
+    def handle_agent_report(self, now: float, report: AgentReport) -> list[str]:
+        """Return the servers that the agent should probe."""
+        for heartbeat in report.servers:
+            self._record_heartbeat(now, report.site, heartbeat)
+        probe_servers = []
+        for name, server in self._context.state.servers.items():
+            if now - self._heartbeat_times.get(name, self._context.started_at) < _PROBE_DELAY:
+                continue
+            is_reached = report.probe_results.get(name)
+            if is_reached:
+                self._record_contact(now, name)
+            elif is_reached is False or server.site == report.site:
+                self._failing_sites.setdefault(name, set()).add(report.site)
+            if server.site != report.site:
+                probe_servers.append(name)
+        return probe_servers
+
+    def _record_contact(self, now: float, name: str) -> None:
+        self._contact_times[name] = now
+        self._failing_sites.pop(name, None)
+        self._failing_since.pop(name, None)
+
+    def _record_heartbeat(self, now: float, site: str, heartbeat: ServerHeartbeat) -> None:
+        name = heartbeat.name
+        self._heartbeat_times[name] = now
+        self._record_contact(now, name)
+        old = self._context.state.servers.get(name)
+        # A restarted agent reconciles every server again, which is no reason to stop reading from them.
+        stayed_up = old is not None and old.state is ServerState.UP and old.disk_id == heartbeat.disk_id
+        new = Server(
+            name,
+            site,
+            heartbeat.address,
+            heartbeat.capacity,
+            heartbeat.rate,
+            heartbeat.disk_id,
+            ServerState.UP if heartbeat.is_reconciled or stayed_up else ServerState.UNREACHABLE,
+            is_draining=old is not None and old.is_draining,
+            write_error=heartbeat.write_error,
+        )
+        if new != old:
+            self._context.apply(new)
+
+    def handle_tick(self, now: float) -> None:
+        context = self._context
+        reachable_sites = {site for site in context.agent_report_times if context.is_site_reachable(now, site)}
+        for name, failing_sites in self._failing_sites.items():
+            if not reachable_sites:
+                self._failing_since.pop(name, None)
+            if not reachable_sites or not reachable_sites <= failing_sites:
+                continue
+            server = context.state.servers[name]
+            failing_time = now - self._failing_since.setdefault(name, now)
+            if now - self._contact_times.get(name, context.started_at) < SILENCE_TIMEOUT:
+                continue
+            if server.state is ServerState.UP:
+                context.apply(replace(server, state=ServerState.UNREACHABLE))
+            elif server.state is ServerState.UNREACHABLE and failing_time >= context.config.server_lost_timeout:
+                context.apply(replace(server, state=ServerState.LOST))

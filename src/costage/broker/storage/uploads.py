@@ -1,0 +1,254 @@
+"""Uploads: each moves from open to committed or aborted, once."""
+
+from msgspec.structs import replace
+
+from costage.broker.context import BrokerContext, Handlers
+from costage.broker.storage.durability import choose_output_layouts, get_output_allowance
+from costage.broker.storage.outputs import OutputNames
+from costage.model.checksums import parse_checksum
+from costage.model.errors import ConflictError, QuotaExceededError, UnavailableError, UploadExpiredError, UsageError
+from costage.model.identity import Identity
+from costage.model.paths import normalize_path
+from costage.model.placement import OUTPUT_SITE_COUNT, derive_request_key
+from costage.model.records import (
+    PROVISIONAL_GENERATION_BASE,
+    Output,
+    Receipt,
+    Replica,
+    ReplicaLocation,
+    ReplicaState,
+    Upload,
+    UploadState,
+)
+from costage.model.units import format_size
+from costage.protocol.upload_api import (
+    MAX_PROVISIONAL_UPLOAD_SIZE,
+    AbortUpload,
+    CommitUpload,
+    ReserveUpload,
+    UploadReservation,
+    UploadSpec,
+)
+from costage.store.output_names import get_attempt
+
+_EXPIRY_INTERVAL = 1.0
+_RESULT_RETENTION = 3600.0
+"""How long the result of an upload, a removal or a rename is kept for its retries."""
+
+
+class UploadManager:
+    def __init__(self, context: BrokerContext, names: OutputNames, content_key: bytes) -> None:
+        self._context = context
+        self._names = names
+        self._content_key = content_key
+        self._open_uploads = {
+            key: upload for key, upload in context.state.uploads.items() if upload.state is UploadState.OPEN
+        }
+        self._next_expiry_time = 0.0
+        self.handlers: Handlers = {
+            ReserveUpload: self._reserve_upload,
+            CommitUpload: self._commit_upload,
+            AbortUpload: self._handle_abort,
+        }
+
+    def _put_upload(self, upload: Upload) -> None:
+        self._context.apply(upload)
+        if upload.state is UploadState.OPEN:
+            self._open_uploads[upload.content_id] = upload
+        else:
+            self._open_uploads.pop(upload.content_id, None)
+
+    def _load_upload(self, now: float, identity: Identity, spec: UploadSpec) -> Upload:
+        """Return the upload's record, or a new open one that is not yet applied."""
+        state = self._context.state
+        path = normalize_path(spec.path)
+        identity.require_write(path)
+        if spec.size < 0:
+            raise UsageError(f"{path}: invalid size {spec.size}")
+        content_id = derive_request_key(self._content_key, identity.user, spec.upload_id)
+        upload = state.uploads.get(content_id)
+        if upload is None:
+            output = self._context.namespace.get_output(path)
+            if output and output.content_id == content_id:
+                return Upload(
+                    content_id,
+                    output.file_id,
+                    path,
+                    output.owner,
+                    output.size,
+                    UploadState.COMMITTED,
+                    now,
+                    output=output,
+                )
+            return Upload(
+                content_id, state.next_file_id, path, identity.user, spec.size, UploadState.OPEN, now, identity.job_id
+            )
+        if (upload.path, upload.size) != (path, spec.size):
+            raise ConflictError(f"{path}: upload {spec.upload_id} was opened for {upload.size} bytes at {upload.path}")
+        if upload.state is UploadState.ABORTED:
+            raise UploadExpiredError(f"{path}: upload {spec.upload_id} was aborted")
+        return upload
+
+    def _check_quota(self, upload: Upload, replaced: Output | None) -> None:
+        policy = self._context.state.user_policies.get(upload.owner)
+        if policy is None or policy.output_quota is None:
+            return
+        used_size = self._context.namespace.get_output_size(upload.owner) - (replaced.size if replaced else 0)
+        used_size += sum(other.size for other in self._open_uploads.values() if other.owner == upload.owner)
+        if used_size + upload.size > policy.output_quota:
+            raise QuotaExceededError(
+                f"{upload.path}: {format_size(upload.size)} exceeds the output quota of {upload.owner}, who uses "
+                f"{format_size(used_size)} of {format_size(policy.output_quota)}"
+            )
+
+    def _reserve_upload(self, now: float, identity: Identity, request: ReserveUpload) -> UploadReservation:
+        context = self._context
+        upload = self._load_upload(now, identity, request.spec)
+        replicas: list[Replica] = []
+        if upload.state is UploadState.OPEN:
+            replaced = self._names.check_name(identity, upload.path, request.spec.overwrite)
+            if upload.content_id not in self._open_uploads:
+                self._check_quota(upload, replaced)
+            replicas = self._place_replicas(replace(upload, updated_at=now), request)
+        locations = tuple(ReplicaLocation(replica.site, replica.generation, replica.layout_id) for replica in replicas)
+        return UploadReservation(
+            upload.content_id, locations, context.state.build_cluster_map(replica.layout_id for replica in replicas)
+        )
+
+    def _place_replicas(self, upload: Upload, request: ReserveUpload) -> list[Replica]:
+        context = self._context
+        existing = context.state.files.list_replicas(upload.file_id)
+        kept = [
+            replica
+            for replica in existing
+            if replica.state is not ReplicaState.DELETING and replica.site not in request.excluded_sites
+        ]
+        skipped_sites = {replica.site for replica in existing}.union(request.excluded_sites)
+        candidates = context.servers.list_output_layouts(context.config, request.spec.site, upload.content_id)
+        candidates = [layout for layout in candidates if layout.site not in skipped_sites]
+        layouts = choose_output_layouts(context, upload, candidates, OUTPUT_SITE_COUNT - len(kept))
+        if (site_count := len(kept) + len(layouts)) < OUTPUT_SITE_COUNT:
+            if not existing:
+                self._check_site_limits(upload)
+            raise UnavailableError(
+                f"{upload.path}: an output needs {OUTPUT_SITE_COUNT} reachable sites with "
+                f"{format_size(upload.size)} free, found {site_count}"
+            )
+        self._put_upload(upload)
+        for replica in existing:
+            if replica not in kept:
+                context.set_replica_state(replica, ReplicaState.DELETING)
+        return kept + [context.create_replica(upload, layout, is_durable=True) for layout in layouts]
+
+    def _check_site_limits(self, upload: Upload) -> None:
+        """Refuse an output that neither an eviction nor the return of a lost server can make space for."""
+        context = self._context
+        allowances = {server.site: 0 for server in context.state.servers.values()}
+        for site in allowances:
+            allowances[site] = get_output_allowance(context, site)
+        for server in map(context.state.servers.__getitem__, context.servers.lost):
+            allowances[server.site] += int(server.capacity * context.config.output_fraction)
+        allowance = sorted(allowances.values())[-OUTPUT_SITE_COUNT]
+        if upload.size > allowance:
+            raise QuotaExceededError(
+                f"{upload.path}: {format_size(upload.size)} exceeds the {format_size(max(allowance, 0))} that remain "
+                f"for outputs at {OUTPUT_SITE_COUNT} sites (output_fraction = {context.config.output_fraction})"
+            )
+
+    def _find_written_replica(self, now: float, upload: Upload, location: ReplicaLocation) -> Replica:
+        """Return the sealed form of the replica at `location`, if it is still valid."""
+        context = self._context
+        replica = context.state.files.get_replica(upload.file_id, location.site)
+        layout = context.state.layouts.get(location.layout_id)
+        if (
+            upload.content_id not in self._open_uploads
+            and upload.size <= MAX_PROVISIONAL_UPLOAD_SIZE
+            and now < location.generation - PROVISIONAL_GENERATION_BASE < PROVISIONAL_GENERATION_BASE
+            and layout is not None
+            and layout.site == location.site
+            and choose_output_layouts(context, upload, [layout], 1)
+        ):
+            replica = Replica(
+                upload.file_id,
+                layout.site,
+                ReplicaState.FILLING,
+                location.generation,
+                layout.layout_id,
+                upload.size,
+                upload.content_id,
+                is_durable=True,
+            )
+        if (
+            replica is None
+            or replica.generation != location.generation
+            or replica.state not in (ReplicaState.FILLING, ReplicaState.SEALED)
+            or not context.servers.is_usable_without(replica, context.servers.lost)
+        ):
+            # The abort makes the refusal final, so the client may save the output again under a new upload id.
+            self._abort_upload(now, upload)
+            raise UploadExpiredError(f"{upload.path}: the replica at {location.site} is no longer valid")
+        return replace(replica, state=ReplicaState.SEALED)
+
+    def _commit_upload(self, now: float, identity: Identity, request: CommitUpload) -> Output:
+        context = self._context
+        upload = self._load_upload(now, identity, request.spec)
+        checksum = parse_checksum(request.checksum)
+        if upload.output:
+            if (upload.output.checksum, upload.output.size) != (checksum, request.spec.size):
+                raise ConflictError(
+                    f"{upload.path}: the upload was committed with {upload.output.checksum}, not {checksum}"
+                )
+            return upload.output
+        sites = {location.site for location in request.replicas}
+        if not len(sites) == len(request.replicas) == OUTPUT_SITE_COUNT:
+            raise UsageError(
+                f"{upload.path}: a commit needs replicas at {OUTPUT_SITE_COUNT} sites, got {sorted(sites)}"
+            )
+        replaced = self._names.check_name(identity, upload.path, request.spec.overwrite)
+        if upload.content_id not in self._open_uploads:
+            self._check_quota(upload, replaced)
+        replicas = [self._find_written_replica(now, upload, location) for location in request.replicas]
+        output = Output(
+            upload.path,
+            upload.file_id,
+            upload.size,
+            upload.content_id,
+            checksum,
+            upload.owner,
+            now,
+            request.is_complete,
+            identity.job_id,
+            get_attempt(context.state, identity),
+        )
+        self._put_upload(replace(upload, state=UploadState.COMMITTED, updated_at=now, output=output))
+        for replica in replicas:
+            context.apply(replica)
+        context.apply(output)
+        if replaced:
+            context.delete_replicas(replaced.file_id)
+        return output
+
+    def _handle_abort(self, now: float, identity: Identity, request: AbortUpload) -> None:
+        if upload := self._open_uploads.get(derive_request_key(self._content_key, identity.user, request.upload_id)):
+            self._abort_upload(now, upload)
+
+    def _abort_upload(self, now: float, upload: Upload) -> None:
+        self._put_upload(replace(upload, state=UploadState.ABORTED, updated_at=now))
+        self._context.delete_replicas(upload.file_id)
+
+    def handle_tick(self, now: float) -> None:
+        if now < self._next_expiry_time:
+            return
+        self._next_expiry_time = now + _EXPIRY_INTERVAL
+        context, state = self._context, self._context.state
+        for upload in list(self._open_uploads.values()):
+            if now - max(upload.updated_at, context.started_at) > context.config.upload_timeout:
+                self._abort_upload(now, upload)
+        oldest_time = now - _RESULT_RETENTION
+        if context.started_at > oldest_time + _RESULT_RETENTION / 2:
+            return  # Clients that retried throughout an outage have yet to hear their results.
+        for upload in [upload for upload in state.uploads.values() if upload.updated_at < oldest_time]:
+            if upload.state is not UploadState.OPEN:
+                context.remove_record(Upload, upload.content_id)
+        for receipt in [receipt for receipt in state.receipts.values() if receipt.recorded_at < oldest_time]:
+            context.remove_record(Receipt, receipt.request_key)

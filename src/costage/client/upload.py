@@ -1,0 +1,240 @@
+"""Saves a local file as an output: write and fsync at two sites, then commit the name."""
+
+import concurrent.futures
+import contextlib
+import itertools
+import logging
+import math
+import os
+import secrets
+import time
+import weakref
+from collections.abc import Callable, Hashable
+
+from xxhash import xxh3_64_intdigest
+
+from costage.client.io_thread import get_io_loop, submit_coroutine
+from costage.client.session import LOOKUP_ATTEMPT_TIMEOUT, Session
+from costage.model.checksums import Hasher
+from costage.model.errors import ConflictError, CostageError, CostageTimeoutError, UnavailableError, UploadExpiredError
+from costage.model.layout import BLOCK_SIZE, count_blocks
+from costage.model.records import PROVISIONAL_GENERATION_BASE, Output, ReplicaLocation, ServerState, UploadManifest
+from costage.model.tags import TaggedBlock, tag_block
+from costage.protocol.block import PieceKey
+from costage.protocol.rpc_base import ReplyT, Request
+from costage.protocol.upload_api import (
+    AbortUpload,
+    CheckOutputName,
+    CommitUpload,
+    OpenUpload,
+    ReserveUpload,
+    UploadSpec,
+    UploadTicket,
+)
+from costage.transfer.pool import ConnectionPool
+from costage.transfer.writer import ReplicaWriter, StragglerSet
+
+_NOTICE_DELAY = 10.0
+_RENEWAL_INTERVAL = 60.0
+_RETRY_DELAY = 0.2
+
+_logger = logging.getLogger(__name__)
+_pools: dict[Hashable, tuple[ConnectionPool, StragglerSet]] = {}
+
+
+class _Source:
+    """A file's content as it was when its checksum was computed."""
+
+    def __init__(self, descriptor: int, path: str) -> None:
+        # A straggler's blocks are sent after the acknowledgement, when the caller may have closed its descriptor.
+        self._descriptor = os.dup(descriptor)
+        weakref.finalize(self, os.close, self._descriptor)
+        self._path = path
+        self.size = os.fstat(descriptor).st_size
+        self._block_hashes = []
+        hasher = Hasher()
+        for number in range(count_blocks(self.size)):
+            data = self._read_data(number)
+            hasher.update(data)
+            self._block_hashes.append(xxh3_64_intdigest(data))
+        self.checksum = hasher.get_checksum()
+
+    def _read_data(self, number: int) -> bytes:
+        length = min(BLOCK_SIZE, self.size - number * BLOCK_SIZE)
+        data = os.pread(self._descriptor, length, number * BLOCK_SIZE)
+        is_known = number < len(self._block_hashes)
+        if len(data) != length or (is_known and xxh3_64_intdigest(data) != self._block_hashes[number]):
+            raise ConflictError(f"{self._path}: the local file changed while it was being saved")
+        return data
+
+    def read_block(self, content_id: int, number: int) -> TaggedBlock:
+        return tag_block(content_id, number, self._read_data(number))
+
+
+class Uploader:
+    """Saves versions of one output. Without a `timeout`, a save waits until two sites and the broker are reachable."""
+
+    def __init__(
+        self,
+        session: Session,
+        path: str,
+        *,
+        overwrite: bool,
+        timeout: float | None = None,
+        on_progress: Callable[[int], object] | None = None,
+    ) -> None:
+        self.path = path
+        self._session = session
+        self._overwrite = overwrite
+        self._timeout = math.inf if timeout is None else timeout
+        self._on_progress = on_progress
+        self._reported_size = 0
+        self._started_at = 0.0
+        self._has_warned = False
+        self._pending_commit: CommitUpload | None = None
+        """A commit whose result is unknown. It is resolved first, so that it cannot overtake a later version."""
+
+    def prepare_upload(self) -> None:
+        """Raise now if the name is taken or forbidden. An outage is left for `save_file` to wait out."""
+        with contextlib.suppress(UnavailableError):
+            self._session.call(CheckOutputName(self.path, self._overwrite), timeout=LOOKUP_ATTEMPT_TIMEOUT)
+
+    def save_file(self, descriptor: int, *, is_complete: bool = True) -> Output:
+        self._started_at = time.monotonic()
+        source = _Source(descriptor, self.path)
+        self._resolve_commit()
+        for attempt in itertools.count():
+            spec = UploadSpec(secrets.token_hex(16), self.path, source.size, self._overwrite, self._session.site)
+            try:
+                replicas = self._write_replicas(spec, source, is_complete=is_complete, is_retry=attempt > 0)
+                self._pending_commit = CommitUpload(spec, source.checksum, is_complete, replicas)
+                if output := self._resolve_commit():
+                    return output
+            except UploadExpiredError as error:
+                self._check_deadline(error)
+            except BaseException:
+                with contextlib.suppress(CostageError):
+                    self._session.call(AbortUpload(spec.upload_id), timeout=0.5)
+                raise
+        raise AssertionError("unreachable")
+
+    def _resolve_commit(self) -> Output | None:
+        if self._pending_commit is None:
+            return None
+        output = None
+        try:
+            output = self._call(self._pending_commit)
+            self._overwrite = True
+        except UploadExpiredError as error:
+            self._check_deadline(error)
+        except CostageTimeoutError:
+            raise
+        except CostageError:
+            self._pending_commit = None
+            raise
+        self._pending_commit = None
+        return output
+
+    def _get_remaining_time(self) -> float:
+        return self._started_at + self._timeout - time.monotonic()
+
+    def _check_deadline(self, cause: object) -> None:
+        if self._get_remaining_time() <= 0:
+            raise CostageTimeoutError(
+                f"{self.path}: the save was not acknowledged in {self._timeout:g} s: {cause}"
+            ) from None
+        if (
+            isinstance(cause, CostageError)
+            and not self._has_warned
+            and time.monotonic() - self._started_at > _NOTICE_DELAY
+        ):
+            self._has_warned = True
+            _logger.warning("costage: waiting to save %s: %s", self.path, cause)
+
+    def _call(self, request: Request[ReplyT]) -> ReplyT:
+        while True:
+            try:
+                return self._session.call(request, timeout=min(_NOTICE_DELAY, self._get_remaining_time()))
+            except UnavailableError as error:
+                self._check_deadline(error)
+
+    def _open_upload(self, spec: UploadSpec, failed_sites: set[str], *, is_retry: bool) -> UploadTicket:
+        if failed_sites:
+            request = OpenUpload(ReserveUpload(spec, tuple(sorted(failed_sites))), is_retry)
+            with contextlib.suppress(UnavailableError):
+                return self._session.call(request, timeout=min(LOOKUP_ATTEMPT_TIMEOUT, self._get_remaining_time()))
+            # No other site can take the output, so the failed ones get another try.
+            failed_sites.clear()
+        return self._call(OpenUpload(ReserveUpload(spec), is_retry))
+
+    def _write_replicas(
+        self, spec: UploadSpec, source: _Source, *, is_complete: bool, is_retry: bool
+    ) -> tuple[ReplicaLocation, ...]:
+        manifest = UploadManifest(self.path, source.size, source.checksum, is_complete, time.time()).encode()
+        renewal_interval = min(_RENEWAL_INTERVAL, self._session.config.upload_timeout / 4)
+        writes: dict[ReplicaLocation, concurrent.futures.Future[None]] = {}
+        failed_sites: set[str] = set()
+        try:
+            while True:
+                ticket = self._open_upload(spec, failed_sites, is_retry=is_retry)
+                replicas = ticket.location.replicas
+                get_io_loop().call_soon_threadsafe(self._get_pool, ticket)
+                for replica in writes.keys() - replicas:
+                    writes.pop(replica).cancel()
+                for replica in set(replicas) - writes.keys():
+                    writes[replica] = submit_coroutine(self._write_replica(ticket, replica, source, manifest))
+                wait_time = max(0, min(renewal_interval, self._get_remaining_time()))
+                done, pending = concurrent.futures.wait(writes.values(), wait_time, concurrent.futures.FIRST_EXCEPTION)
+                errors = {
+                    replica: error
+                    for replica, write in writes.items()
+                    if write in done and (error := write.exception())
+                }
+                if not pending and not errors:
+                    return replicas
+                for replica, error in errors.items():
+                    if not isinstance(error, UnavailableError):
+                        raise error
+                    self._check_deadline(error)
+                    failed_sites.add(replica.site)
+                    del writes[replica]
+                self._check_deadline(
+                    f"the replicas at {' and '.join(replica.site for replica in replicas)} are being written"
+                )
+                if replicas[0].generation >= PROVISIONAL_GENERATION_BASE:
+                    raise UploadExpiredError(f"{self.path}: a provisional upload cannot be renewed or moved")
+                time.sleep(_RETRY_DELAY if errors else 0)
+                is_retry = True
+        finally:
+            for write in writes.values():
+                write.cancel()
+
+    def _get_pool(self, ticket: UploadTicket) -> tuple[ConnectionPool, StragglerSet]:
+        """Return this process's pool for outputs, renewed with the ticket's capability. Runs on the I/O loop."""
+        key = (os.getpid(), self._session.key)
+        if key not in _pools:
+            pool = ConnectionPool(self._session.site or "", ticket.capability, self._session.get_ssl_context())
+            _pools[key] = pool, StragglerSet()
+        _pools[key][0].set_capability(ticket.capability)
+        return _pools[key]
+
+    async def _write_replica(
+        self, ticket: UploadTicket, replica: ReplicaLocation, source: _Source, manifest: bytes
+    ) -> None:
+        location, cluster_map = ticket.location, ticket.cluster_map
+
+        async def read_block(number: int) -> TaggedBlock:
+            end = min((number + 1) * BLOCK_SIZE, source.size)
+            # The last replica is the most distant one, so it sets the pace.
+            if self._on_progress and replica == location.replicas[-1] and end > self._reported_size:
+                self._on_progress(end - self._reported_size)
+                self._reported_size = end
+            return source.read_block(location.content_id, number)
+
+        pool, stragglers = self._get_pool(ticket)
+        servers = {name: server for name, server in cluster_map.servers.items() if server.state is ServerState.UP}
+        key = PieceKey(location.content_id, replica.generation)
+        layout = cluster_map.layouts[replica.layout_id]
+        await ReplicaWriter(pool, layout, servers, key, source.size, read_block, location.grant, manifest).seal(
+            stragglers
+        )
