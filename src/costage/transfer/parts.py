@@ -40,7 +40,11 @@ class Read:
     """Receives an error that no retry can resolve."""
     parts: dict[PartKey, "Part"] = field(default_factory=dict)
     window: range = range(0)
-    """The whole blocks that the owner has memory for. It will request them all, so fetching one early wastes nothing."""
+    """The whole blocks that the owner has memory for and will request, so fetching one early wastes nothing."""
+
+    def expects_part(self, block_number: int, runs: PageRuns) -> bool:
+        part = self.parts.get((block_number, runs))
+        return (part is not None and part.is_requested) or (not runs and block_number in self.window)
 
 
 @dataclass(slots=True, eq=False)

@@ -65,16 +65,19 @@ class ReadPlanner:
 
     def request_parts(self, now: float, read: Read, requests: Iterable[tuple[PartKey, float]]) -> None:
         """Obtain each part by the time paired with it. Repeating a request can move that time forward."""
+        parts = []
         for (block_number, runs), needed_at in requests:
             part = self._get_part(read, block_number, runs)
             if part.data:
                 read.on_part(part)
                 continue
             part.needed_at = needed_at
+            parts.append(part)
             if not part.is_requested:
                 part.is_requested = True
                 self._pending[part] = None
                 self._hedge_credit = min(self._hedge_credit + HEDGE_CREDIT_PER_PART, HEDGE_BURST)
+        for part in parts:
             self._plan_part(now, part)
 
     def set_window(self, read: Read, window: range) -> None:
@@ -82,8 +85,6 @@ class ReadPlanner:
         read.window = window
         for part in [part for part in read.parts.values() if part.block_number not in window]:
             self._withdraw_part(part)
-            if not part.dependents:
-                read.parts.pop((part.block_number, part.runs), None)
 
     def close_read(self, read: Read) -> None:
         self.set_window(read, range(0))
@@ -110,13 +111,13 @@ class ReadPlanner:
 
     def handle_failure(self, now: float, fetch: Fetch, error: CostageError) -> None:
         parts = self._detach_fetch(fetch)
-        fetch.file.request_refresh()
         if isinstance(error, AccessDeniedError):
             fetch.estimate.record_reply(now)
             parts[0].read.on_error(error)
             self.close_read(parts[0].read)
         elif isinstance(error, BlockMissingError | DiskError | IntegrityError | AuthenticationError):
             fetch.estimate.record_reply(now)
+            fetch.file.request_refresh()
             self._handle_block_failure(now, fetch, parts, error)
         else:
             fetch.estimate.record_failure(now, error)
@@ -127,9 +128,9 @@ class ReadPlanner:
             self._plan_part(now, part)
         self.next_tick_at = min((part.review_at for part in self._pending), default=math.inf)
 
-    def handle_relocation(self, now: float, file: SourceFile) -> None:
-        """Call after replacing the replicas of `file` with different ones."""
-        file.block_failures.clear()
+    def relocate_file(self, now: float, file: SourceFile, update: SourceFile) -> None:
+        """Give `file` the grant, replicas and servers of `update`."""
+        file.grant, file.replicas, file.servers = update.grant, update.replicas, update.servers
         self._replan_parts(now, [part for part in self._pending if part.read.file is file])
 
     def describe_delay(self, now: float, file: SourceFile) -> str:
@@ -163,23 +164,19 @@ class ReadPlanner:
                 return
         duration = self._select_route(now, part)
         if duration == math.inf:
+            part.read.file.blocked_at = now
             part.read.file.request_refresh()
             self._schedule_review(part, now + _BLOCKED_REVIEW_INTERVAL)
         else:
             self._schedule_review(part, now + max(MIN_HEDGE_DELAY, duration / 2, slack / 2))
 
     def _select_route(self, now: float, part: Part) -> float:
-        """Start the cheapest route if it beats those in progress, and return the predicted time until `part` arrives."""
+        """Start the cheapest route if it beats those in progress, and return the predicted remaining time."""
         routes = self.routes.list_routes(now, part)
         self._probe_failed_servers(now, part, routes)
-        remaining_time = math.inf
-        for route in routes:
-            if route.is_started and part.is_requested:
-                # Other parts may have started all of its steps.
-                self._start_route(now, part, route)
-                remaining_time = min(remaining_time, route.duration)
+        remaining_time = min((route.duration for route in routes if route.is_started), default=math.inf)
         best = min((route for route in routes if not route.is_started), key=lambda route: route.cost, default=None)
-        if best is None or best.cost >= remaining_time or not part.is_requested:
+        if best is None or best.cost >= remaining_time:
             return remaining_time
         if remaining_time < math.inf and not self._authorize_hedge(now, part, best, remaining_time):
             return remaining_time
@@ -336,16 +333,17 @@ class ReadPlanner:
         self._pending.pop(part, None)
         while part.reconstructions:
             self._release_operands(part, part.reconstructions.popitem()[1])
-        self._cancel_unneeded_fetches(part)
+        self._release_part(part)
 
     def _release_operands(self, part: Part, operands: list[Part]) -> None:
         for operand in operands:
             operand.dependents.remove(part)
-            self._cancel_unneeded_fetches(operand)
-            if not (operand.is_requested or operand.dependents or operand.block_number in part.read.window):
-                part.read.parts.pop((operand.block_number, operand.runs), None)
+            self._release_part(operand)
 
-    def _cancel_unneeded_fetches(self, part: Part) -> None:
+    def _release_part(self, part: Part) -> None:
+        """Forget `part` and cancel its fetches, unless something still uses them."""
+        if not (part.is_requested or part.dependents or part.block_number in part.read.window):
+            part.read.parts.pop((part.block_number, part.runs), None)
         for fetch in list(part.fetches):
             if not any(other.is_needed for other in fetch.parts):
                 self._detach_fetch(fetch)

@@ -40,8 +40,8 @@ class BlockReader:
         self.planner.close_read(read)
         self._execute_commands()
 
-    def handle_relocation(self, file: SourceFile) -> None:
-        self.planner.handle_relocation(time.monotonic(), file)
+    def relocate_file(self, file: SourceFile, update: SourceFile) -> None:
+        self.planner.relocate_file(time.monotonic(), file, update)
         self._execute_commands()
 
     async def iterate_blocks(

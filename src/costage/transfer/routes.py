@@ -119,7 +119,7 @@ class RouteFinder:
         return sum(
             step.length / self.estimates[step.server_name].rate
             for step in steps[:-1]
-            if not step.is_started and (step.runs or step.block_number not in part.read.window)
+            if not step.is_started and not part.read.expects_part(step.block_number, step.runs)
         )
 
 

@@ -36,7 +36,7 @@ class BlockFailure(NamedTuple):
 
 @dataclass(slots=True, eq=False)
 class SourceFile:
-    """A file's replicas, in order of preference. The owner may replace `grant`, `replicas` and `servers`."""
+    """A file's replicas, in order of preference."""
 
     content_id: int
     size: int
@@ -46,6 +46,8 @@ class SourceFile:
     """A server that is left out counts as unreachable."""
     request_refresh: Callable[[], None] = lambda: None
     """Called when a failure suggests that the location or the capability is stale."""
+    blocked_at: float = -math.inf
+    """When a part last had no route at all."""
     block_failures: dict[tuple[str, int], BlockFailure] = field(default_factory=dict)
     """By server name and block number."""
 

@@ -1,0 +1,191 @@
+"""The cache of file locations. Its thread makes the lookups, so that no read or I/O callback waits for an agent."""
+
+import asyncio
+import functools
+import logging
+import math
+import threading
+import time
+from collections import OrderedDict
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+from costage.client.reservation_monitor import ReservationMonitor
+from costage.client.session import Session
+from costage.model.errors import ConflictError, CostageError, IntegrityError, PathNotFoundError, UnavailableError
+from costage.model.paths import is_output_path
+from costage.model.records import ServerState
+from costage.model.units import format_duration
+from costage.protocol.user_api import LocatedFile, LocateFiles, Locations
+from costage.transfer.reader import BlockReader
+from costage.transfer.sources import SourceFile, SourceReplica
+
+LOOKUP_BATCH_SIZE = 256
+_MAX_CACHED_FILE_COUNT = 4096
+_MAX_LOCATION_AGE = 60.0
+_LOOKUP_TIMEOUT = 10.0
+_MIN_REFRESH_DELAY = 0.1
+_MAX_REFRESH_DELAY = 2.0
+
+_logger = logging.getLogger(__name__)
+
+
+@dataclass(eq=False)
+class RemoteFile:
+    """One version of a path. Its content id and size never change once it is located."""
+
+    path: str
+    source: SourceFile = field(init=False)
+    is_located: bool = False
+    has_answer: threading.Event = field(default_factory=threading.Event)
+    """Set once the file is located, or has an `error`."""
+    is_reserved: bool = True
+    """Whether waits for the file count against the job's reservation."""
+    error: CostageError | None = None
+    """From the last lookup. Reads continue on the previous location for as long as it works."""
+    wait_reason: str = ""
+    estimated_wait: float | None = None
+    has_announced_wait: bool = False
+    lookup_deadline: float = -math.inf
+    """When the last caller that waits for the first lookup times out."""
+    reservation_version: int = -1
+    expires_at: float = math.inf
+    looked_up_at: float = -math.inf
+    refresh_delay: float = _MIN_REFRESH_DELAY
+
+    def announce_wait(self) -> None:
+        """Say once on standard error what the file waits for."""
+        if self.wait_reason and not self.has_announced_wait:
+            self.has_announced_wait = True
+            estimate = "" if self.estimated_wait is None else f" (about {format_duration(self.estimated_wait)})"
+            _logger.warning("costage: %s is not available yet: %s%s", self.path, self.wait_reason, estimate)
+
+
+class Locator:
+    """Thread-safe. Each lookup also renews the capability of `reader`."""
+
+    def __init__(
+        self, session: Session, monitor: ReservationMonitor, loop: asyncio.AbstractEventLoop, reader: BlockReader
+    ) -> None:
+        self._session = session
+        self._monitor = monitor
+        self._loop = loop
+        self._reader = reader
+        self._lock = threading.Lock()
+        self._cache: OrderedDict[str, RemoteFile] = OrderedDict()
+        self._queue: dict[RemoteFile, None] = {}
+        self._has_thread = False
+
+    def get_cached_file(self, path: str) -> RemoteFile | None:
+        file = self._cache.get(path)
+        return file if file is not None and file.is_located else None
+
+    def start_lookup(self, paths: Sequence[str], deadline: float) -> RemoteFile:
+        """Start locating those of `paths` that are not cached, and return the first path's file."""
+        with self._lock:
+            files = [self._get_file(path) for path in paths]
+            files[0].lookup_deadline = max(files[0].lookup_deadline, deadline)
+            for file in files:
+                if not file.is_located:
+                    self._enqueue_file(file)
+        return files[0]
+
+    def check_freshness(self, file: RemoteFile) -> None:
+        if file.reservation_version != self._monitor.version or time.monotonic() >= file.expires_at:
+            self.request_refresh(file)
+
+    def request_refresh(self, file: RemoteFile) -> None:
+        if time.monotonic() >= file.looked_up_at + file.refresh_delay:
+            with self._lock:
+                self._enqueue_file(file)
+
+    def _get_file(self, path: str) -> RemoteFile:
+        if is_output_path(path):
+            # An output can be replaced at any time, so each open looks it up.
+            return RemoteFile(path)
+        file = self._cache.pop(path, None)
+        if file is None or file.error is not None:
+            file = RemoteFile(path)
+        self._cache[path] = file
+        if len(self._cache) > _MAX_CACHED_FILE_COUNT:
+            self._cache.popitem(last=False)
+        return file
+
+    def _enqueue_file(self, file: RemoteFile) -> None:
+        self._queue[file] = None
+        if not self._has_thread:
+            threading.Thread(target=self._run_lookups, name="costage-locator", daemon=True).start()
+            self._has_thread = True
+
+    def _run_lookups(self) -> None:
+        while True:
+            with self._lock:
+                files = list(self._queue)[:LOOKUP_BATCH_SIZE]
+                if not files:
+                    self._has_thread = False
+                    return
+            self._locate_files(files)
+            with self._lock:
+                for file in files:
+                    del self._queue[file]
+                    if not file.has_answer.is_set() and time.monotonic() < file.lookup_deadline:
+                        self._queue[file] = None
+
+    def _locate_files(self, files: list[RemoteFile]) -> None:
+        version = self._monitor.version
+        request = LocateFiles([file.path for file in files], self._session.site, should_stage=True)
+        # The first attempt ends before the caller's timeout, so that the timeout's message can name the cause.
+        remaining_times = [file.lookup_deadline - time.monotonic() for file in files if file.looked_up_at == -math.inf]
+        timeout = min([_LOOKUP_TIMEOUT, *(0.9 * remaining for remaining in remaining_times if remaining > 0)])
+        try:
+            locations = self._session.call(request, timeout=timeout)
+        except UnavailableError as error:
+            for file in files:
+                file.wait_reason, file.estimated_wait, file.looked_up_at = str(error), None, time.monotonic()
+        except CostageError as error:
+            if len(files) == 1:
+                is_removed = files[0].is_located and isinstance(error, PathNotFoundError)
+                _finish_lookup(files[0], _build_replacement_error(files[0]) if is_removed else error)
+            else:
+                self._locate_files(files[: len(files) // 2])
+                self._locate_files(files[len(files) // 2 :])
+        else:
+            self._loop.call_soon_threadsafe(self._update_reader, locations)
+            for file, located in zip(files, locations.files, strict=True):
+                file.reservation_version = version
+                _finish_lookup(file, self._update_file(file, located, locations))
+
+    def _update_reader(self, locations: Locations) -> None:
+        self._reader.pool.set_capability(locations.capability)
+        for server in locations.cluster_map.servers.values():
+            if server.state is not ServerState.UP and server.name not in self._reader.planner.routes.estimates:
+                error = UnavailableError(f"block server {server.name} at {server.address} is {server.state}")
+                self._reader.planner.routes.get_estimate(server).error = error
+
+    def _update_file(self, file: RemoteFile, located: LocatedFile, locations: Locations) -> CostageError | None:
+        location, servers, layouts = located.location, locations.cluster_map.servers, locations.cluster_map.layouts
+        replicas = [SourceReplica(replica.generation, layouts[replica.layout_id]) for replica in location.replicas]
+        source = SourceFile(location.content_id, location.size, location.grant, replicas, servers)
+        if not file.is_located:
+            source.request_refresh = functools.partial(self.request_refresh, file)
+            file.source, file.is_located = source, True
+        elif source.content_id != file.source.content_id:
+            return _build_replacement_error(file)
+        else:
+            self._loop.call_soon_threadsafe(self._reader.relocate_file, file.source, source)
+        lifetime = locations.capability.expires_at - time.time()
+        file.expires_at = time.monotonic() + min(lifetime / 2, _MAX_LOCATION_AGE)
+        file.is_reserved = located.is_reserved
+        file.wait_reason, file.estimated_wait = located.wait_reason, located.estimated_wait
+        return IntegrityError(located.failure) if located.failure else None
+
+
+def _finish_lookup(file: RemoteFile, error: CostageError | None) -> None:
+    file.error = error
+    file.looked_up_at = time.monotonic()
+    file.refresh_delay = min(1.1 * file.refresh_delay, _MAX_REFRESH_DELAY)
+    file.has_answer.set()
+
+
+def _build_replacement_error(file: RemoteFile) -> ConflictError:
+    return ConflictError(f"{file.path} was removed or replaced while it was open")

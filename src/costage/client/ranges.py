@@ -1,0 +1,115 @@
+"""Unbuffered reads: byte ranges become page runs and whole blocks, with one vector request for each server."""
+
+import threading
+from collections.abc import Iterator, Sequence
+
+from costage.client.read_context import ReadCall
+from costage.model.errors import CostageError
+from costage.model.layout import BLOCK_SIZE, PAGE_SIZE
+from costage.model.tags import Buffer
+from costage.transfer.parts import WHOLE_BLOCK, Part, PartKey, Read
+
+Range = tuple[int, int]
+"""`(offset, length)`"""
+
+MAX_BATCH_SIZE = 16 * BLOCK_SIZE
+"""Bounds the receive buffers of one call, which exist in addition to its results."""
+
+
+def iterate_batches(ranges: Sequence[Range]) -> Iterator[list[tuple[int, int, int]]]:
+    """Yield ascending `(offset, end, index in ranges)` fragments, none of which crosses a block boundary."""
+    fragments = []
+    for index, (offset, length) in enumerate(ranges):
+        end = offset + length
+        while (boundary := offset - offset % BLOCK_SIZE + BLOCK_SIZE) < end:
+            fragments.append((offset, boundary, index))
+            offset = boundary
+        if offset < end:
+            fragments.append((offset, end, index))
+    fragments.sort()
+    first_index = batch_size = 0
+    for index, (offset, end, _) in enumerate(fragments):
+        if batch_size >= MAX_BATCH_SIZE:
+            yield fragments[first_index:index]
+            first_index, batch_size = index, 0
+        batch_size += end - offset + PAGE_SIZE
+    if fragments:
+        yield fragments[first_index:]
+
+
+def plan_parts(fragments: list[tuple[int, int, int]], size: int) -> tuple[list[PartKey], list[int]]:
+    """Return one part for each block that `fragments` touch, and the position of each fragment in its part's data."""
+    runs_by_block: dict[int, list[tuple[int, int]]] = {}
+    runs: list[tuple[int, int]] = []
+    positions = []
+    block_start = block_end = run_start = run_end = run_position = 0
+    for offset, end, _ in fragments:
+        page_start = offset - offset % PAGE_SIZE
+        if offset >= block_end:
+            block_start = offset - offset % BLOCK_SIZE
+            block_end = min(block_start + BLOCK_SIZE, size)
+            runs = runs_by_block[offset // BLOCK_SIZE] = []
+            run_start, run_position = page_start, 0
+        elif page_start > run_end:
+            run_position += run_end - run_start
+            run_start = page_start
+        else:
+            runs.pop()
+        if end > run_end:
+            run_end = min(end + -end % PAGE_SIZE, block_end)
+        runs.append((run_start - block_start, run_end - run_start))
+        positions.append(run_position + offset - run_start)
+    keys = [
+        (number, WHOLE_BLOCK if runs[0][1] == min(BLOCK_SIZE, size - number * BLOCK_SIZE) else tuple(runs))
+        for number, runs in runs_by_block.items()
+    ]
+    return keys, positions
+
+
+def fetch_ranges(call: ReadCall, ranges: Sequence[Range]) -> list[bytes]:
+    """Return the bytes of each range. The ranges lie within the file, and may be unsorted, overlapping or empty."""
+    pieces: list[list[bytes]] = [[] for _ in ranges]
+    for fragments in iterate_batches(ranges):
+        keys, positions = plan_parts(fragments, call.file.source.size)
+        blocks = _fetch_parts(call, keys)
+        for (offset, end, index), position in zip(fragments, positions, strict=True):
+            pieces[index].append(bytes(blocks[offset // BLOCK_SIZE][position : position + end - offset]))
+    return list(map(b"".join, pieces))
+
+
+def _fetch_parts(call: ReadCall, keys: list[PartKey]) -> dict[int, Buffer]:
+    blocks: dict[int, Buffer] = {}
+    errors: list[CostageError] = []
+    # A lock that the I/O thread releases is the cheapest way to wake this thread.
+    is_finished = threading.Lock()
+    is_finished.acquire()
+    recorded_size = 0
+
+    def store_part(part: Part) -> None:
+        blocks[part.block_number] = part.data
+        if len(blocks) == len(keys):
+            is_finished.release()
+
+    def store_error(error: CostageError) -> None:
+        errors.append(error)
+
+    def poll_parts(timeout: float) -> bool:
+        nonlocal recorded_size
+        is_done = is_finished.acquire(timeout=timeout)
+        if errors:
+            call.raise_failure(errors[0])
+        # At a low rate one batch can take longer than the starvation window, so bytes count as they arrive.
+        received_size = sum(map(len, list(blocks.values())))
+        call.context.monitor.record_bytes(received_size - recorded_size)
+        recorded_size = received_size
+        return is_done
+
+    loop, reader = call.context.loop, call.context.reader
+    read = Read(call.file.source, store_part, store_error)
+    try:
+        loop.call_soon_threadsafe(reader.request_parts, read, range(0), [(key, 0.0) for key in keys])
+        call.wait_until(poll_parts)
+    except BaseException:
+        loop.call_soon_threadsafe(reader.close_read, read)
+        raise
+    return blocks

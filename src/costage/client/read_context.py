@@ -1,0 +1,97 @@
+"""What all input files of one session share in one process, and how their reads wait."""
+
+import math
+import time
+import weakref
+from collections.abc import Callable
+from typing import NoReturn
+
+from costage.client.io_thread import get_io_loop, run_coroutine
+from costage.client.locations import Locator, RemoteFile
+from costage.client.reservation_monitor import ReservationMonitor
+from costage.client.session import Session
+from costage.model.errors import CostageError, CostageTimeoutError
+from costage.model.records import Capability
+from costage.transfer.pool import ConnectionPool
+from costage.transfer.reader import BlockReader
+
+_POLL_INTERVAL = 0.1
+_MAX_POLL_DURATION = 1.0
+"""A poll that took longer was suspended with its process, which is not a wait for data."""
+_ANNOUNCEMENT_DELAY = 1.0
+
+
+class ReadContext:
+    """Its connections close when the last reference to it is dropped."""
+
+    def __init__(self, session: Session) -> None:
+        self.loop = get_io_loop()
+        self.reader = run_coroutine(_create_reader(session))
+        self.monitor = ReservationMonitor(session)
+        self.locator = Locator(session, self.monitor, self.loop, self.reader)
+        weakref.finalize(self, self.monitor.close).atexit = False
+        weakref.finalize(self, self.loop.call_soon_threadsafe, self.reader.pool.close).atexit = False
+
+
+async def _create_reader(session: Session) -> BlockReader:
+    round_trips = {
+        site: link.round_trip
+        for link in session.config.links
+        if session.site in link.sites
+        for site in link.sites
+        if site != session.site
+    }
+    # The first lookup supplies the capability, before any connection is opened.
+    pool = ConnectionPool(session.site or "", Capability(b"", b"", 0.0), session.get_ssl_context())
+    return BlockReader(pool, round_trips)
+
+
+class ReadCall:
+    """One call by the user, which may wait several times."""
+
+    __slots__ = ("_uncounted_time", "context", "file", "timeout")
+
+    def __init__(self, context: ReadContext, file: RemoteFile, timeout: float | None) -> None:
+        context.monitor.check_revocation()
+        self.context = context
+        self.file = file
+        self.timeout = math.inf if timeout is None else timeout
+        self._uncounted_time = context.monitor.round_trip
+
+    def wait_until(self, poll: Callable[[float], bool]) -> None:
+        """Call `poll(timeout)` until it returns True. Raises on a revocation, a permanent failure or the timeout."""
+        monitor = self.context.monitor
+        started_at = now = time.monotonic()
+        while True:
+            is_done = poll(max(0.0, min(_POLL_INTERVAL, started_at + self.timeout - now)))
+            previous, now = now, time.monotonic()
+            wait_time = min(now - previous, _MAX_POLL_DURATION) - self._uncounted_time
+            self._uncounted_time = max(0.0, -wait_time)
+            if wait_time > 0 and self.file.is_reserved:
+                monitor.record_wait(now - wait_time, now)
+            if is_done:
+                return
+            monitor.check_revocation()
+            self._check_progress(now, now - started_at)
+
+    def raise_failure(self, error: CostageError) -> NoReturn:
+        """Raise a copy of `error`, which other threads may share, that names the path."""
+        path = self.file.path
+        error = type(error)(str(error) if path in str(error) else f"{path}: {error}")
+        if self.file.is_located or isinstance(error, CostageTimeoutError):
+            self.context.monitor.record_read_failure(error)
+        raise error
+
+    def _check_progress(self, now: float, wait_time: float) -> None:
+        file = self.file
+        if (error := file.error) and file.is_located and now - file.source.blocked_at < 2 * _POLL_INTERVAL:
+            self.raise_failure(error)
+        if wait_time >= self.timeout:
+            causes = [file.wait_reason, run_coroutine(self._describe_delay()) if file.is_located else ""]
+            cause = "; ".join(filter(None, causes)) or "no agent has answered the lookup"
+            self.raise_failure(CostageTimeoutError(f"{file.path}: read timed out after {self.timeout:g} s: {cause}"))
+        if wait_time >= _ANNOUNCEMENT_DELAY:
+            file.announce_wait()
+
+    async def _describe_delay(self) -> str:
+        return self.context.reader.planner.describe_delay(time.monotonic(), self.file.source)

@@ -1,0 +1,225 @@
+"""The seekable input file."""
+
+import io
+import math
+import operator
+import os
+import threading
+import time
+from collections import OrderedDict
+from collections.abc import Hashable, Iterable, Iterator
+from typing import Any
+
+from costage.client.locations import LOOKUP_BATCH_SIZE
+from costage.client.ranges import MAX_BATCH_SIZE, Range, fetch_ranges
+from costage.client.read_ahead import ReadAhead, Stream
+from costage.client.read_context import ReadCall, ReadContext
+from costage.client.session import Session
+from costage.model.errors import ConflictError, UsageError
+from costage.model.layout import BLOCK_SIZE, PAGE_SIZE
+from costage.model.paths import normalize_path
+from costage.model.tags import Buffer
+
+_MAX_CONTEXT_COUNT = 64
+_LINE_CHUNK_SIZE = 1 << 14
+
+
+class _ProcessState:
+    def __init__(self, inherited_state: "_ProcessState | None" = None) -> None:
+        # A forked child must neither use nor finalize its parent's locks and connections.
+        self._inherited_state = inherited_state
+        self._lock = threading.Lock()
+        self._contexts: OrderedDict[Hashable, ReadContext] = OrderedDict()
+        self._read_ahead: ReadAhead | None = None
+
+    def get_context(self, session: Session) -> tuple[ReadContext, ReadAhead]:
+        with self._lock:
+            self._read_ahead = self._read_ahead or ReadAhead()
+            context = self._contexts[session.key] = self._contexts.pop(session.key, None) or ReadContext(session)
+            if len(self._contexts) > _MAX_CONTEXT_COUNT:
+                self._contexts.popitem(last=False)
+            return context, self._read_ahead
+
+
+_process_state = _ProcessState()
+
+
+def _replace_process_state() -> None:
+    global _process_state
+    _process_state = _ProcessState(_process_state)
+
+
+os.register_at_fork(after_in_child=_replace_process_state)
+
+
+class InputFile(io.BufferedIOBase):
+    """A read-only file. A read returns verified bytes, and is short only at the end of the file.
+
+    `pread` and `read_ranges` are thread-safe. The file can be pickled, and used after a fork.
+    """
+
+    mode = "rb"
+    _state: _ProcessState | None = None
+    _stream: Stream
+
+    def __init__(self, session: Session, path: str, timeout: float | None, content_id: int | None = None) -> None:
+        if timeout is not None and not (isinstance(timeout, int | float) and timeout >= 0):
+            raise UsageError(f"invalid timeout {timeout!r}: expected a number of seconds, or None")
+        self.name = normalize_path(path)
+        self._session = session
+        self._timeout = timeout
+        self._content_id = content_id
+        self._position = 0
+        self._recent_pages = (0, b"")
+        """The offset and the bytes around the last small read."""
+        self._attach_to_process()
+        self.size = self._file.source.size
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        self._check_open()
+        return InputFile, (self._session, self.name, self._timeout, self._content_id), {"_position": self._position}
+
+    def __repr__(self) -> str:
+        return f"<costage.InputFile name={self.name!r}>"
+
+    def readable(self) -> bool:
+        return True
+
+    def seekable(self) -> bool:
+        return True
+
+    def tell(self) -> int:
+        self._check_open()
+        return self._position
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET, /) -> int:
+        self._check_open()
+        origin = {os.SEEK_SET: 0, os.SEEK_CUR: self._position, os.SEEK_END: self.size}.get(whence)
+        if origin is None or (position := origin + operator.index(offset)) < 0:
+            raise UsageError(f"{self.name}: invalid seek with {offset=} and {whence=}")
+        self._position = position
+        return position
+
+    def read(self, size: int | None = -1, /) -> bytes:
+        data = self.pread(self._position, self.size if size is None or size < 0 else size)
+        self._position += len(data)
+        return data
+
+    def read1(self, size: int = -1, /) -> bytes:
+        return self.read(BLOCK_SIZE if size < 0 else size)
+
+    def readinto(self, buffer: Any, /) -> int:
+        view = memoryview(buffer).cast("B")
+        offset, length = self._clip_range(self._position, len(view))
+        position = 0
+        for chunk in self._iterate_chunks(self._start_call(), offset, length):
+            view[position : position + len(chunk)] = chunk
+            position += len(chunk)
+        self._position += length
+        return length
+
+    def readline(self, size: int | None = -1, /) -> bytes:
+        self._start_call()
+        start = offset = self._position
+        end = self.size if size is None or size < 0 else min(self.size, start + size)
+        chunks = []
+        while offset < end:
+            pages_offset, pages = self._recent_pages
+            if not 0 <= offset - pages_offset < len(pages):
+                pages_offset, pages = self._recent_pages = offset, self.pread(offset, _LINE_CHUNK_SIZE)
+            if (index := pages.find(b"\n", offset - pages_offset)) >= 0:
+                end = min(end, pages_offset + index + 1)
+            chunks.append(pages[offset - pages_offset : end - pages_offset])
+            offset += len(chunks[-1])
+        self._position = offset
+        return b"".join(chunks)
+
+    def pread(self, offset: int, length: int) -> bytes:
+        """Return up to `length` bytes from `offset`, without using or changing the position."""
+        offset, length = self._clip_range(offset, length)
+        chunks = self._iterate_chunks(self._start_call(), offset, length)
+        if length <= MAX_BATCH_SIZE:
+            return b"".join(chunks)
+        # `join` would hold all chunks and the result at once.
+        result = io.BytesIO()
+        result.writelines(chunks)
+        return result.getvalue()
+
+    def read_ranges(self, ranges: Iterable[Range]) -> list[bytes]:
+        """Return the bytes of each `(offset, length)`, in order. Ranges may be unsorted, overlapping or empty."""
+        return fetch_ranges(self._start_call(), [self._clip_range(offset, length) for offset, length in ranges])
+
+    def close(self) -> None:
+        if self._state is _process_state and not self.closed:
+            self._stream.close()
+        super().close()
+
+    def _attach_to_process(self) -> None:
+        context, read_ahead = _process_state.get_context(self._session)
+        paths = [self.name]
+        if not all(map(context.locator.get_cached_file, read_ahead.list_next_paths(self.name, 32))):
+            paths += read_ahead.list_next_paths(self.name, LOOKUP_BATCH_SIZE - 1)
+        deadline = math.inf if self._timeout is None else time.monotonic() + self._timeout
+        file = context.locator.start_lookup(paths, deadline)
+        call = ReadCall(context, file, self._timeout)
+        call.wait_until(file.has_answer.wait)
+        if (error := file.error) is not None and not (file.is_located and file.source.replicas):
+            call.raise_failure(error)
+        if self._content_id not in (None, file.source.content_id):
+            call.raise_failure(ConflictError(f"{self.name} was replaced after it was opened"))
+        file.announce_wait()
+        self._context, self._file, self._content_id = context, file, file.source.content_id
+        self._stream = read_ahead.open_stream(context, file)
+        self._state = _process_state
+
+    def _check_open(self) -> None:
+        if self.closed:
+            raise UsageError(f"{self.name}: I/O operation on closed file")
+
+    def _start_call(self) -> ReadCall:
+        self._check_open()
+        if self._state is not _process_state:
+            self._attach_to_process()
+        self._context.locator.check_freshness(self._file)
+        return ReadCall(self._context, self._file, self._timeout)
+
+    def _clip_range(self, offset: int, length: int) -> Range:
+        offset, length = operator.index(offset), operator.index(length)
+        if offset < 0 or length < 0:
+            raise UsageError(f"{self.name}: invalid range with {offset=} and {length=}: neither may be negative")
+        return offset, length if offset + length <= self.size else max(0, self.size - offset)
+
+    def _iterate_chunks(self, call: ReadCall, offset: int, length: int) -> Iterator[Buffer]:
+        """Yield a range in order. A small read keeps its pages, since parsers often read a few bytes at a time."""
+        end = offset + length
+        pages_offset, pages = self._recent_pages
+        if 0 <= offset - pages_offset < len(pages):
+            yield pages[offset - pages_offset : end - pages_offset]
+            offset = pages_offset + len(pages)
+        if end - offset >= PAGE_SIZE:
+            yield from self._iterate_blocks(call, offset, end)
+        elif offset < end:
+            pages_offset = offset - offset % PAGE_SIZE
+            pages = b"".join(self._iterate_blocks(call, pages_offset, min(end + -end % PAGE_SIZE, self.size)))
+            self._recent_pages = pages_offset, pages
+            yield pages[offset - pages_offset : end - pages_offset]
+
+    def _iterate_blocks(self, call: ReadCall, offset: int, end: int) -> Iterator[Buffer]:
+        if not self._stream.record_read(offset, end - offset) and end - offset <= MAX_BATCH_SIZE:
+            yield from fetch_ranges(call, [(offset, end - offset)])
+            return
+        while offset < end:
+            number, start = divmod(offset, BLOCK_SIZE)
+            chunk: Buffer
+            if (block := self._stream.get_block(call, number, end)) is None:
+                (chunk,) = fetch_ranges(call, [(offset, min(end - offset, MAX_BATCH_SIZE - start))])
+            else:
+                chunk = memoryview(block)[start : start + end - offset]
+                self._context.monitor.record_bytes(len(chunk))
+            offset += len(chunk)
+            yield chunk
+
+
+def open_input(session: Session, path: str, *, timeout: float | None = None) -> InputFile:
+    """Open a file, and request its recall if it is cold. `timeout` limits each wait, in seconds."""
+    return InputFile(session, path, timeout)
