@@ -78,6 +78,8 @@ class Job(Record, frozen=True):
     """In path order."""
     total_size: int
     submitted_at: float
+    scopes: tuple[str, ...] = ()
+    """The scopes of the submitter's token, which bound those of the job's token."""
 
 
 class JobPlan(Record, frozen=True):

@@ -107,6 +107,9 @@ class CalendarSet:
                 start = self[resource].find_start(start, duration, amount)
         return start
 
+    def list_overbooked(self, time: float) -> list[Resource]:
+        return [key for key, calendar in self._calendars.items() if calendar.get_free_amount(time, time) < -_TOLERANCE]
+
     def find_shortage(self, start: float, end: float, demand: Demand) -> tuple[Resource, float] | None:
         """Return the first resource of `demand` that does not fit over [start, end), and its free amount."""
         for resource, amount in demand.items():

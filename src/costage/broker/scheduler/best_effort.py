@@ -1,0 +1,142 @@
+"""Places the recalls of readers without a job, and the recalls that lost their destination."""
+
+import math
+
+import numpy as np
+
+from costage.broker.scheduler.resources import Resources
+from costage.broker.scheduler.space_claims import SpaceClaims
+from costage.broker.scheduler.staging import list_contents
+from costage.broker.scheduler.tape_queue import TapeEstimate, get_cartridge
+from costage.model.errors import QuotaExceededError, UsageError
+from costage.model.identity import Identity
+from costage.model.layout import Layout
+from costage.model.paths import is_output_path
+from costage.model.records import FileInfo, Replica, ReplicaState, Server
+from costage.model.state import Change
+from costage.model.units import format_duration, format_size
+from costage.protocol.stage_api import StageFiles, StagingEstimate
+from costage.protocol.user_api import MAX_LOCATE_PATH_COUNT
+
+
+class BestEffortStager:
+    def __init__(self, resources: Resources) -> None:
+        self._resources = resources
+        self._context = resources.context
+        self._index = resources.index
+        self.claims = SpaceClaims(resources)
+        """Those of the latest complete planning round."""
+        self._may_lack_destinations = True
+        self._context.state.observers.append(self._observe_change)
+
+    def _observe_change(self, old: Change | None, new: Change | None) -> None:
+        is_tombstone = (
+            isinstance(new, Replica) and new.state is ReplicaState.DELETING and self._index.is_recalling[new.file_id]
+        )
+        if is_tombstone or isinstance(new, Server | Layout):
+            self._may_lack_destinations = True
+
+    def stage_files(self, now: float, identity: Identity, request: StageFiles) -> list[StagingEstimate]:
+        if len(request.file_ids) > MAX_LOCATE_PATH_COUNT:
+            raise UsageError(
+                f"{len(request.file_ids)} files exceed the limit of {MAX_LOCATE_PATH_COUNT} in one request"
+            )
+        resources, quotas = self._resources, self._resources.quotas
+        files = self._context.namespace.get_files(request.file_ids)
+        self._index.extend_columns(max(files, default=0))
+        file_ids = np.array(list(files), np.int64)
+        cold_files = [
+            files[file_id]
+            for file_id in file_ids[self._index.find_cold_files(file_ids)].tolist()
+            if file_id not in self._context.state.file_failures and not is_output_path(files[file_id].path)
+        ]
+        for file in files.values():
+            identity.require_stat(file.path)
+        for file in cold_files:
+            identity.require_stage(file.path)
+        cold_size = sum(file.size for file in cold_files)
+        if quotas.find_user_time(now, identity.user, cold_size) > now:
+            raise QuotaExceededError(
+                f"{cold_files[0].path}: the read {quotas.describe_excess(identity.user, cold_size)}"
+            )
+        self._index.use_times[file_ids] = now
+        obstacles = {file.file_id: self._recall_file(now, identity.user, file, request.site) for file in cold_files}
+        tape = resources.tape.build_estimate(now)
+        estimates = {
+            file_id: obstacles.get(file_id) or self._estimate_wait(now, files[file_id], tape)
+            for file_id in file_ids[self._index.get_reachable(file_ids) == 0].tolist()
+        }
+        return [estimates.get(file_id, StagingEstimate("")) for file_id in request.file_ids]
+
+    def _list_sites(self, now: float, first_site: str | None) -> list[str]:
+        """Return the writable sites in order of the round trip from `first_site`."""
+        layouts = self._context.servers.list_output_layouts(self._context.config, first_site, 0)
+        return [layout.site for layout in layouts if self._context.is_site_reachable(now, layout.site)]
+
+    def _request_replica(self, now: float, site: str, file: FileInfo) -> bool:
+        """Request a replica of `file` if `site` has the space for it."""
+        space, stager = self._resources.space, self._resources.stager
+        if not self._index.incomplete[file.file_id] & self._index.site_bits[site]:
+            demand = space.compute_demand(site, list_contents([file])) + stager.compute_pending_demand(site)
+            if (victims := space.select_victims(now, site, demand, math.inf)) is None:
+                return False
+            space.evict_replicas(victims)
+        stager.request_replicas(now, site, [file])
+        return True
+
+    def _recall_file(self, now: float, user: str, file: FileInfo, reader_site: str | None) -> StagingEstimate | None:
+        """Start the recall of a cold file, or return what it waits for."""
+        resources, config = self._resources, self._context.config
+        limit_times = []
+        for site in self._list_sites(now, reader_site):
+            limit = config.best_effort_fraction * resources.space.estimate_capacity(site)
+            if (time := resources.quotas.find_best_effort_time(now, site, file.size, limit)) > now:
+                limit_times.append(time)
+            elif file.size <= self.claims.get_spare_size(site) and self._request_replica(now, site, file):
+                self.claims.use_spare_size(site, file.size)
+                resources.quotas.charge_recall(now, user, file.size, site)
+                return None
+        capacities = [
+            sum(server.capacity for server in config.servers if server.site == site.name) for site in config.sites
+        ]
+        largest_capacity = max([*capacities, *map(self._context.space.get_capacity, self._index.site_bits)])
+        if file.size > largest_capacity:
+            raise QuotaExceededError(
+                f"{file.path}: {format_size(file.size)} exceed the largest cache, {format_size(largest_capacity)}"
+            )
+        text = f"{format_size(file.size)} of cache space for its recall from tape"
+        if limit_times:
+            text += f" (reads outside jobs may fill {config.best_effort_fraction:.0%} of a cache in a recall window)"
+        return StagingEstimate(text, min(limit_times) - now if limit_times else None)
+
+    def _estimate_wait(self, now: float, file: FileInfo, tape: TapeEstimate) -> StagingEstimate:
+        config = self._context.config
+        if self._index.sealed[file.file_id] or is_output_path(file.path):
+            timeout = format_duration(config.server_lost_timeout)
+            return StagingEstimate(f"unreachable block servers, which count as lost after {timeout}")
+        if tape.next_free_time == math.inf:
+            return StagingEstimate(
+                f"a tape drive (0 of {len(config.movers)} movers are reachable with a working drive)"
+            )
+        end = tape.estimate_end([get_cartridge(file)], {})
+        return StagingEstimate(f"a recall of {format_size(file.size)} from tape", max(end - now, 0))
+
+    def redirect_recalls(self, now: float) -> None:
+        """Give a new destination to each recall whose replica was discarded or cannot be sealed at present."""
+        if not self._may_lack_destinations:
+            return
+        state = self._context.state
+        recalls = [
+            recall for recall in state.recalls.values() if not self._resources.stager.has_usable_destination(recall)
+        ]
+        files = self._context.namespace.get_files(recall.file_id for recall in recalls)
+        self._may_lack_destinations = bool(recalls)
+        for recall in recalls:
+            if self._resources.stager.redirect_to_existing_replica(recall) or self._index.pending[recall.file_id]:
+                continue
+            present = self._index.sealed[recall.file_id] | self._index.incomplete[recall.file_id]
+            for site in self._list_sites(now, recall.site):
+                if not present & self._index.site_bits[site] and self._request_replica(
+                    now, site, files[recall.file_id]
+                ):
+                    break

@@ -1,0 +1,148 @@
+"""Cache space: estimates by site for planning, and exact checks by server for admission and eviction.
+
+Estimates are in footprint bytes: a file's disk space, scaled so that a file of whole stripes counts as its size.
+"""
+
+from collections import Counter
+from collections.abc import Mapping
+from typing import NamedTuple
+
+import numpy as np
+
+from costage.broker.context import BrokerContext
+from costage.broker.scheduler.eviction import Candidates, EvictionOrder, Tier
+from costage.broker.scheduler.replica_index import ReplicaIndex
+from costage.broker.storage.space import OUTPUT_RESERVE, Integers, compute_cell_sizes
+from costage.model.layout import BLOCK_OVERHEAD, BLOCK_SIZE, Layout
+from costage.model.records import Replica, ReplicaState
+
+_NO_FILES: Integers = np.zeros(0, np.int64)
+
+
+class Contents(NamedTuple):
+    """Files that need new replicas."""
+
+    content_ids: Integers
+    sizes: Integers
+    has_parity: bool = True
+
+
+class CacheSpace:
+    def __init__(self, context: BrokerContext, index: ReplicaIndex, order: EvictionOrder) -> None:
+        self._context = context
+        self._index = index
+        self.order = order
+        self._candidates: dict[str, Candidates] = {}
+
+    def list_layouts(self, site: str, has_parity: bool = True) -> list[Layout]:
+        """Return the layouts for new replicas: the writable ones, or all if none is writable at present."""
+        layouts = self._context.servers.list_active_layouts(site, parity=has_parity)
+        return list(filter(self._context.servers.is_layout_writable, layouts)) or layouts
+
+    def is_site_writable(self, now: float, site: str, has_parity: bool = True) -> bool:
+        layouts = self._context.servers.list_active_layouts(site, parity=has_parity)
+        return self._context.is_site_reachable(now, site) and any(
+            map(self._context.servers.is_layout_writable, layouts)
+        )
+
+    def assign_layouts(self, site: str, contents: Contents) -> list[tuple[Layout, Integers]]:
+        """Return each layout with the positions of its files, which are spread in proportion to capacity."""
+        layouts = self.list_layouts(site, contents.has_parity)
+        servers = self._context.state.servers
+        bounds = np.cumsum([sum(servers[name].capacity for name in layout.servers) for layout in layouts])
+        fractions = (contents.content_ids >> 32 & 0xFFFF) / 0x10000
+        choices = np.searchsorted(bounds, fractions * bounds.max(initial=0), side="right")
+        return [(layout, np.flatnonzero(choices == index)) for index, layout in enumerate(layouts)]
+
+    def compute_demand(self, site: str, contents: Contents) -> Counter[str]:
+        """Return the exact disk space that `contents` take on each server of `site`."""
+        demand: Counter[str] = Counter()
+        for layout, positions in self.assign_layouts(site, contents):
+            cell_sizes = compute_cell_sizes(layout, contents.content_ids[positions], contents.sizes[positions])
+            demand.update(self._context.space.sum_by_server(layout, cell_sizes))
+        return demand
+
+    def compute_footprints(self, site: str, sizes: Integers, has_parity: bool = True) -> Integers:
+        layouts = self.list_layouts(site)
+        if not layouts or not layouts[0].parity_count:
+            return sizes + BLOCK_OVERHEAD
+        data_count = layouts[0].data_count
+        stripe_counts, remainders = np.divmod(sizes, data_count * BLOCK_SIZE)
+        parity_sizes = stripe_counts * BLOCK_SIZE + np.minimum(remainders, BLOCK_SIZE) + BLOCK_OVERHEAD
+        footprints: Integers = (sizes + BLOCK_OVERHEAD + has_parity * parity_sizes) * data_count // (data_count + 1)
+        return footprints
+
+    def estimate_capacity(self, site: str) -> int:
+        return sum(map(self._context.space.estimate_capacity, self._context.servers.list_active_layouts(site)))
+
+    def estimate_free_size(self, site: str) -> int:
+        """Return the footprint that fits without further evictions."""
+        space = self._context.space
+        return sum(space.estimate_free_size(layout, after_deletions=True) for layout in self.list_layouts(site))
+
+    def compute_output_demand(self, site: str, output_size: int) -> Counter[str]:
+        """Return the disk space by server that `output_size` takes beyond the reserve for small outputs."""
+        if not output_size:
+            return Counter()
+        fraction = max(output_size / max(self.estimate_capacity(site), 1) - OUTPUT_RESERVE, 0)
+        servers = self._context.state.servers
+        names = (name for layout in self.list_layouts(site) for name in layout.servers)
+        return Counter({name: int(servers[name].capacity * fraction) for name in names})
+
+    def fits_empty_site(self, demand: Mapping[str, int]) -> bool:
+        servers = self._context.state.servers
+        return all(size <= int(servers[name].capacity * (1 - OUTPUT_RESERVE)) for name, size in demand.items())
+
+    def invalidate_candidates(self) -> None:
+        self._candidates.clear()
+
+    def list_evictable_files(self, now: float, site: str, urgency: float = 0) -> Integers:
+        """Return the evictable replicas in order. The last replicas of jobs of `urgency` or more are excluded."""
+        if site not in self._candidates:
+            self._candidates[site] = self.order.list_candidates(now, site)
+        file_ids, tiers = self._candidates[site]
+        return file_ids[(tiers < Tier.QUEUED_LAST) | (self.order.get_urgencies(file_ids) < urgency)]
+
+    def _compute_deficits(self, site: str, demand: Mapping[str, int]) -> dict[str, int]:
+        return {
+            name: demand[name] - free_size
+            for layout in self._context.servers.list_active_layouts(site)
+            for name, free_size in self._context.space.get_free_sizes(layout, after_deletions=True).items()
+            if demand.get(name, 0) > max(free_size, 0)
+        }
+
+    def select_victims(
+        self, now: float, site: str, demand: Mapping[str, int], urgency: float, kept_file_ids: Integers = _NO_FILES
+    ) -> list[Replica] | None:
+        """Return the replicas to evict so that `demand` fits on each server, or None if no eviction achieves that."""
+        if not (deficits := self._compute_deficits(site, demand)):
+            return []
+        file_ids = self.list_evictable_files(now, site, urgency)
+        # The order may be stale, but whether a replica is protected is always decided on the present state.
+        is_evictable = self.order.classify_replicas(now, file_ids, site) < Tier.PROTECTED
+        state, victims = self._context.state, []
+        for file_id in file_ids[is_evictable & ~np.isin(file_ids, kept_file_ids)].tolist():
+            replica = state.files.get_replica(file_id, site)
+            assert replica is not None
+            stored_sizes = state.layouts[replica.layout_id].compute_stored_bytes(replica.content_id, replica.size)
+            if not deficits.keys().isdisjoint(stored_sizes):
+                victims.append(replica)
+                deficits = {
+                    name: rest for name, size in deficits.items() if (rest := size - stored_sizes.get(name, 0)) > 0
+                }
+                if not deficits:
+                    return victims
+        return None
+
+    def evict_files(self, now: float, site: str, file_ids: Integers) -> bool:
+        """Evict the unprotected replicas of `file_ids` at `site`, and return whether there were any."""
+        file_ids = file_ids[self.order.classify_replicas(now, file_ids, site) < Tier.PROTECTED]
+        files = self._context.state.files
+        self.evict_replicas([replica for file_id in file_ids.tolist() if (replica := files.get_replica(file_id, site))])
+        return bool(len(file_ids))
+
+    def evict_replicas(self, victims: list[Replica]) -> None:
+        for replica in victims:
+            self._context.set_replica_state(replica, ReplicaState.DELETING)
+        if victims:
+            self.invalidate_candidates()

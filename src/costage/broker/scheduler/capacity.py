@@ -1,0 +1,99 @@
+"""The bookable capacity of slots, site bandwidth and links: configured ceilings, lowered by observed rates."""
+
+import itertools
+from collections.abc import Mapping
+
+from costage.broker.context import BrokerContext
+from costage.broker.scheduler.calendars import Resource
+from costage.model.layout import Layout
+from costage.model.records import Server
+from costage.model.state import Change
+from costage.protocol.service_api import AgentReport
+
+_UNCONFIGURED_LINK_RATE = 1e13
+OBSERVATION_LIFETIME = 5.0
+"""Rates are observed only under a backlog. Without a new observation, the forecast returns to the ceiling."""
+
+
+def compute_steered_rate(layout: Layout, server_rates: Mapping[str, float]) -> float:
+    """Return the largest read rate of `layout` when readers replace the blocks of slow servers by parity."""
+    # At the total rate R a server carries at most its own rate, and at most all of its blocks, parity included.
+    expansion = 1 + layout.parity_count / layout.data_count
+    shares = {name: share * expansion for name, share in layout.read_shares.items() if share}
+    total_rate, slow_rate, other_share = float("inf"), 0.0, expansion
+    for name in sorted(shares, key=lambda name: server_rates[name] / shares[name]):
+        slow_rate += server_rates[name]
+        other_share -= shares[name]
+        # The margin covers the rounding of shares to whole cells.
+        if other_share < 0.99:
+            total_rate = min(total_rate, slow_rate / (1 - other_share))
+    return total_rate
+
+
+class CapacityForecast:
+    def __init__(self, context: BrokerContext) -> None:
+        self._context = context
+        self._observations: dict[str | Resource, tuple[float, float]] = {}
+        """The smoothed rate and the time of the latest observation, by server name or link."""
+        self._ceilings: dict[Resource, float] = {}
+        self.version = 0
+        """Changes with the servers and layouts."""
+        context.state.observers.append(self._observe_change)
+
+    def _observe_change(self, old: Change | None, new: Change | None) -> None:
+        if isinstance(new or old, Server | Layout):
+            self._ceilings = {}
+            self.version += 1
+
+    def handle_agent_report(self, now: float, report: AgentReport) -> None:
+        for server in report.servers:
+            if server.observed_rate is not None:
+                self._record_rate(now, server.name, server.observed_rate)
+        for destination, rate in report.link_rates.items():
+            self._record_rate(now, Resource("link", report.site, destination), rate)
+
+    def _record_rate(self, now: float, key: str | Resource, rate: float) -> None:
+        self._observations[key] = ((self._get_observed_rate(now, key, rate) + rate) / 2, now)
+
+    def _get_observed_rate(self, now: float, key: str | Resource, default: float) -> float:
+        rate, observed_at = self._observations.get(key, (default, now))
+        return rate if now - observed_at < OBSERVATION_LIFETIME else default
+
+    def _list_layouts(self, site: str) -> list[Layout]:
+        """A site whose servers accept no new replica still serves reads, from its newest layout."""
+        layouts = self._context.servers.list_active_layouts(site)
+        return layouts or [layout for layout in self._context.state.layouts.values() if layout.site == site][-1:]
+
+    def get_ceilings(self) -> dict[Resource, float]:
+        """Return the capacities with every server and link at its configured rate."""
+        if not self._ceilings:
+            config, servers = self._context.config, self._context.state.servers
+            for site in config.sites:
+                self._ceilings[Resource("slots", site.name)] = site.slots
+                self._ceilings[Resource("bandwidth", site.name)] = (1 - config.headroom) * sum(
+                    min(servers[name].rate / share for name, share in layout.read_shares.items() if share)
+                    for layout in self._list_layouts(site.name)
+                )
+            for source, destination in itertools.permutations((site.name for site in config.sites), 2):
+                link = config.get_link(source, destination)
+                rate = link.rate if link else _UNCONFIGURED_LINK_RATE
+                self._ceilings[Resource("link", source, destination)] = (1 - config.headroom) * rate
+        return self._ceilings
+
+    def _forecast_layout_rate(self, now: float, layout: Layout) -> float:
+        servers, unavailable = self._context.state.servers, self._context.servers.unavailable
+        rates = {
+            name: 0.0 if name in unavailable else self._get_observed_rate(now, name, servers[name].rate)
+            for name in layout.servers
+        }
+        return compute_steered_rate(layout, rates)
+
+    def forecast_capacities(self, now: float) -> dict[Resource, float]:
+        capacities = dict(self.get_ceilings())
+        for resource, ceiling in capacities.items():
+            if resource.kind == "bandwidth":
+                rate = sum(self._forecast_layout_rate(now, layout) for layout in self._list_layouts(resource.site))
+            else:
+                rate = self._get_observed_rate(now, resource, float("inf"))
+            capacities[resource] = min(ceiling, (1 - self._context.config.headroom) * rate)
+        return capacities

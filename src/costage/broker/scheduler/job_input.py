@@ -1,0 +1,104 @@
+"""The files of unfinished jobs, as arrays."""
+
+from collections.abc import Sequence
+from functools import cached_property
+
+import numpy as np
+
+from costage.broker.context import BrokerContext
+from costage.broker.scheduler.replica_index import Booleans, ReplicaIndex
+from costage.broker.scheduler.tape_queue import CartridgeLoad, get_cartridge
+from costage.broker.storage.space import Integers
+from costage.model.jobs import Job, JobKind, JobStatus
+from costage.model.records import FileInfo
+from costage.model.shares import split_shares, split_workers
+from costage.model.state import Change
+
+
+class JobInput:
+    """One attempt of a job. All arrays are in path order."""
+
+    def __init__(self, job: Job, files: Sequence[FileInfo], process_indexes: Sequence[int] | None = None) -> None:
+        self.job = job
+        self.file_ids = np.array([file.file_id for file in files], np.int64)
+        self.sizes = np.array([file.size for file in files], np.int64)
+        self.content_ids = np.array([file.content_id for file in files], np.int64)
+        cartridge_indexes: dict[str, int] = {}
+        self._cartridge_indexes = np.array(
+            [cartridge_indexes.setdefault(get_cartridge(file), len(cartridge_indexes)) for file in files], np.int32
+        )
+        self._cartridges = list(cartridge_indexes)
+        self._thread_counts = split_workers(job.worker_count, job.spec.process_count or job.worker_count)
+        self._active_thread_counts = np.array(self._thread_counts)
+        if process_indexes is not None:
+            self._active_thread_counts *= np.isin(np.arange(len(self._thread_counts)), process_indexes)
+        self.worker_count = 0 if job.spec.kind is JobKind.STAGE else int(self._active_thread_counts.sum())
+
+    @cached_property
+    def process_indexes(self) -> Integers:
+        """The process whose share holds each file."""
+        indexes = np.zeros(len(self.sizes), np.int64)
+        for process_index, share in enumerate(split_shares(self.sizes.tolist(), self._thread_counts)):
+            indexes[share] = process_index
+        return indexes
+
+    @property
+    def _has_shares(self) -> bool:
+        """False if the shares do not predict who reads a file, so that every worker may."""
+        return self.job.spec.kind is JobKind.COMPUTE and len(self.sizes) >= len(self._thread_counts)
+
+    def _count_threads(self, selection: Booleans) -> Integers:
+        file_counts = np.bincount(self.process_indexes[selection], minlength=len(self._thread_counts))
+        return np.where(file_counts > 0, self._active_thread_counts, 0)
+
+    def count_readers(self, selection: Booleans) -> int:
+        """Return how many workers may read the selected files, which are at least one, at the same time."""
+        if selection.all() or not self._has_shares:
+            return self.worker_count
+        return int(self._count_threads(selection).sum())
+
+    def limit_readers(self, selection: Booleans, reader_limit: float) -> Booleans:
+        """Return the part of `selection`, in whole shares, that at most `reader_limit` workers read."""
+        if reader_limit >= self.worker_count:
+            return selection
+        if not self._has_shares:
+            return np.zeros_like(selection)
+        return selection & (self._count_threads(selection).cumsum() <= reader_limit)[self.process_indexes]
+
+    def sum_by_cartridge(self, selection: Booleans) -> dict[str, CartridgeLoad]:
+        indexes = self._cartridge_indexes[selection]
+        file_counts, sizes = np.bincount(indexes), np.bincount(indexes, self.sizes[selection])
+        return {
+            self._cartridges[index]: CartridgeLoad(int(file_counts[index]), int(sizes[index]))
+            for index in np.flatnonzero(file_counts).tolist()
+        }
+
+
+class JobInputs:
+    """Loads the input of each unfinished job from the catalog once."""
+
+    def __init__(self, context: BrokerContext, index: ReplicaIndex) -> None:
+        self._context = context
+        self._index = index
+        self._inputs: dict[int, JobInput] = {}
+        context.state.observers.append(self._observe_change)
+
+    def _observe_change(self, old: Change | None, new: Change | None) -> None:
+        if isinstance(new, JobStatus) and (new.state.is_final or (isinstance(old, JobStatus) and old.state.is_final)):
+            self.discard_input(new.job_id)
+
+    def discard_input(self, job_id: int) -> None:
+        self._inputs.pop(job_id, None)
+
+    def add_input(self, job_input: JobInput) -> None:
+        self._inputs[job_input.job.job_id] = job_input
+
+    def get_input(self, job_id: int) -> JobInput:
+        """The result lacks the input files that are outputs and were removed before it was loaded."""
+        if job_id not in self._inputs:
+            state = self._context.state
+            job = state.jobs[job_id]
+            files = list(self._context.namespace.get_files(job.file_ids).values())
+            self._index.extend_columns(max(job.file_ids))
+            self.add_input(JobInput(job, files, state.job_statuses[job_id].worker_indexes))
+        return self._inputs[job_id]

@@ -1,0 +1,252 @@
+"""Users' requests about jobs."""
+
+from msgspec.structs import replace
+
+from costage.broker.context import Handlers
+from costage.broker.scheduler.job_input import JobInput
+from costage.broker.scheduler.job_specs import MAX_NAME_LENGTH, build_job, check_output_size, validate_spec
+from costage.broker.scheduler.lifecycle import JobLifecycle
+from costage.broker.scheduler.queue_planner import QueuePlanner
+from costage.broker.scheduler.reasons import Assessment, Reason
+from costage.broker.scheduler.resources import Resources
+from costage.model.errors import ConflictError, JobNotFoundError, QuotaExceededError, UsageError
+from costage.model.identity import Identity
+from costage.model.jobs import Job, JobKind, JobSpec, JobState, JobStatus
+from costage.model.records import FileFailure, FileInfo
+from costage.model.segments import SegmentKind
+from costage.model.state import Change
+from costage.protocol.admin_api import SetJobPriority
+from costage.protocol.job_api import CancelJob, GetJob, JobView, ListJobs, ReleaseReservation, RetryJob, SubmitJob
+
+MAX_QUEUED_JOB_COUNT = 20_000
+MAX_QUEUED_JOB_COUNT_PER_USER = 5_000
+MAX_LISTED_JOB_COUNT = 100_000
+
+
+class JobRequests:
+    def __init__(self, resources: Resources, lifecycle: JobLifecycle, queue: QueuePlanner) -> None:
+        self._resources = resources
+        self._context = resources.context
+        self._state = resources.context.state
+        self._lifecycle = lifecycle
+        self._queue = queue
+        self._ids_by_name: dict[tuple[str, str | None], int] = {}
+        self._ids_by_submission: dict[tuple[str, str | None], int] = {}
+        for job in self._state.jobs.values():
+            self._observe_change(None, job)
+        self._state.observers.append(self._observe_change)
+        self.handlers: Handlers = {
+            SubmitJob: self._submit_job,
+            GetJob: self._get_job,
+            ListJobs: self._list_jobs,
+            CancelJob: self._cancel_job,
+            ReleaseReservation: self._release_reservation,
+            RetryJob: self._retry_job,
+            SetJobPriority: self._set_priority,
+        }
+
+    def _observe_change(self, old: Change | None, new: Change | None) -> None:
+        if isinstance(job := new or old, Job):
+            for table, key in ((self._ids_by_name, job.spec.name), (self._ids_by_submission, job.submission_id)):
+                if new is None:
+                    table.pop((job.user, key), None)
+                elif key:
+                    table[job.user, key] = job.job_id
+
+    def _find_job(self, user: str, reference: str) -> tuple[Job, JobStatus] | None:
+        is_id = reference.isdecimal() and len(reference) <= MAX_NAME_LENGTH
+        job_id = int(reference) if is_id else self._ids_by_name.get((user, reference))
+        if job_id is not None and job_id in self._state.jobs:
+            return self._state.jobs[job_id], self._state.job_statuses[job_id]
+        self._context.namespace.require_segments(SegmentKind.JOBS)
+        catalog = self._context.namespace.catalog
+        return catalog.find_job(user, reference) if job_id is None else catalog.get_job(job_id)
+
+    def _require_job(self, identity: Identity, reference: str) -> tuple[Job, JobStatus]:
+        if found := self._find_job(identity.user, reference):
+            return found
+        raise JobNotFoundError(f"no such job: {reference[:MAX_NAME_LENGTH]!r}")
+
+    def _find_earlier_submission(self, user: str, request: SubmitJob) -> tuple[Job, JobStatus] | None:
+        reference = self._ids_by_submission.get((user, request.submission_id)) or request.spec.name
+        if not reference or not (found := self._find_job(user, str(reference))):
+            return None
+        # Two shells never have the same environment, so it is not an argument.
+        for field in JobSpec.__struct_fields__:
+            if field != "environment" and getattr(found[0].spec, field) != getattr(request.spec, field):
+                raise ConflictError(
+                    f"the name {request.spec.name!r} already belongs to job {found[0].job_id}, "
+                    f"which has a different {field.replace('_', ' ')}"
+                )
+        return found
+
+    def _check_access(self, identity: Identity, kind: JobKind, files: list[FileInfo]) -> None:
+        sealed = self._resources.index.sealed
+        for file in files:
+            if kind is not JobKind.STAGE:
+                identity.require_read(file.path)
+            if kind is JobKind.STAGE or not sealed[file.file_id]:
+                identity.require_stage(file.path)
+
+    def _check_queue_length(self, user: str) -> None:
+        queued_ids = self._lifecycle.queued_ids
+        if len(queued_ids) >= MAX_QUEUED_JOB_COUNT:
+            raise QuotaExceededError(f"the queue is at its limit of {MAX_QUEUED_JOB_COUNT} jobs")
+        limit = MAX_QUEUED_JOB_COUNT_PER_USER
+        if len(queued_ids) >= limit and sum(self._state.jobs[job_id].user == user for job_id in queued_ids) >= limit:
+            raise QuotaExceededError(f"{user} is at the limit of {limit} queued jobs")
+
+    def _submit_job(self, now: float, identity: Identity, request: SubmitJob) -> JobView:
+        if request.spec.kind is not JobKind.STAGE:
+            identity.require_jobs("create")
+        validate_spec(request.spec)
+        if found := self._find_earlier_submission(identity.user, request):
+            return self._build_view(*found)
+        self._check_queue_length(identity.user)
+        files = self._context.namespace.resolve_dataset(request.spec.dataset)
+        job = build_job(now, self._resources, identity, request, files)
+        self._resources.index.extend_columns(max(job.file_ids))
+        self._check_access(identity, job.spec.kind, files)
+        check_output_size(self._resources, job)
+        job_input = JobInput(job, files)
+        assessment = self._queue.preview_job(now, job_input)
+        status = JobStatus(job.job_id, JobState.QUEUED, *assessment.reason)
+        if not request.is_dry_run:
+            self._context.apply(job)
+            self._context.apply(status)
+            self._resources.inputs.add_input(job_input)
+            self._lifecycle.assessments[job.job_id] = assessment
+        return self._build_view(job, status, assessment)
+
+    @staticmethod
+    def _is_own_staging(identity: Identity, job: Job) -> bool:
+        """A token with only storage scopes may stage, and so may follow and cancel its staging."""
+        return job.spec.kind is JobKind.STAGE and job.user == identity.user
+
+    def _get_job(self, now: float, identity: Identity, request: GetJob) -> JobView:
+        job, status = self._require_job(identity, request.job)
+        if not self._is_own_staging(identity, job):
+            identity.require_jobs("read", job.user)
+        return self._build_view(job, status)
+
+    def _list_jobs(self, now: float, identity: Identity, request: ListJobs) -> list[JobView]:
+        """Return the newest `limit` jobs that match, oldest first. Other users' commands and datasets are hidden."""
+        identity.require_jobs("read")
+        if not 1 <= request.limit <= MAX_LISTED_JOB_COUNT:
+            raise UsageError(f"invalid limit {request.limit}: expected 1 to {MAX_LISTED_JOB_COUNT}")
+        states = request.states or [state for state in JobState if request.include_finished or not state.is_final]
+        matches = [
+            (job, status)
+            for job_id, status in self._state.job_statuses.items()
+            if status.state in states
+            and request.user in (None, (job := self._state.jobs[job_id]).user)
+            and request.label in (None, job.spec.label)
+        ]
+        if any(state.is_final for state in states):
+            self._context.namespace.require_segments(SegmentKind.JOBS)
+            archived = self._context.namespace.catalog.list_jobs(request.user, request.label, states, request.limit)
+            matches += [(job, status) for job, status in archived if job.job_id not in self._state.jobs]
+        views = [
+            self._build_view(*match) for match in sorted(matches, key=lambda match: match[0].job_id)[-request.limit :]
+        ]
+        return [view if identity.is_privileged or view.user == identity.user else _redact_view(view) for view in views]
+
+    def _cancel_job(self, now: float, identity: Identity, request: CancelJob) -> JobView:
+        job, status = self._require_job(identity, request.job)
+        if not self._is_own_staging(identity, job):
+            identity.require_jobs("cancel", job.user)
+        if not status.state.is_final:
+            self._lifecycle.end_job(
+                now, job.job_id, JobState.CANCELLED, Reason("cancelled", f"cancelled by {identity.user}")
+            )
+        return self._build_view(*self._require_job(identity, request.job))
+
+    def _release_reservation(self, now: float, identity: Identity, request: ReleaseReservation) -> JobView:
+        job, status = self._require_job(identity, request.job)
+        identity.require_jobs("cancel", job.user)
+        if job.spec.kind is not JobKind.RESERVE:
+            raise UsageError(f"job {job.job_id} is a {job.spec.kind} job, not a reservation")
+        if not status.state.is_final:
+            state = JobState.COMPLETED if status.state is JobState.RUNNING else JobState.CANCELLED
+            self._lifecycle.end_job(now, job.job_id, state)
+        return self._build_view(*self._require_job(identity, request.job))
+
+    def _retry_job(self, now: float, identity: Identity, request: RetryJob) -> JobView:
+        job, status = self._require_job(identity, request.job)
+        identity.require_jobs("create", job.user)
+        if status.retry_id and status.retry_id == request.submission_id:
+            return self._build_view(job, status)
+        if not status.state.is_final or status.state is JobState.COMPLETED:
+            raise ConflictError(
+                f"job {job.job_id} is {status.state}: only a job that ended without success can be retried"
+            )
+        if job.job_id in self._state.job_plans:
+            raise ConflictError(f"the workers of job {job.job_id} are still stopping: retry it when they have exited")
+        self._check_queue_length(job.user)
+        self._resources.index.extend_columns(max(job.file_ids))
+        self._check_access(identity, job.spec.kind, list(self._context.namespace.get_files(job.file_ids).values()))
+        if job.job_id not in self._state.jobs:
+            self._context.apply(job)
+            self._context.apply(status)
+        for file_id in sorted(self._state.file_failures.keys() & job.file_ids):
+            self._context.remove_record(FileFailure, file_id)
+        self._lifecycle.requeue_job(
+            job.job_id,
+            Reason("retry", f"attempt {status.attempt + 2}, after the job was {status.state}"),
+            worker_indexes=status.failed_worker_indexes or status.worker_indexes,
+            retry_id=request.submission_id,
+            notices=(),
+        )
+        return self._build_view(job, self._state.job_statuses[job.job_id])
+
+    def _set_priority(self, now: float, identity: Identity, request: SetJobPriority) -> JobView:
+        identity.require_admin()
+        job, status = self._require_job(identity, request.job)
+        if status.state.is_final:
+            raise ConflictError(f"job {job.job_id} is {status.state}: its priority has no effect")
+        self._context.apply(replace(status, priority=request.priority))
+        return self._build_view(job, self._state.job_statuses[job.job_id])
+
+    def _build_view(self, job: Job, status: JobStatus, assessment: Assessment | None = None) -> JobView:
+        booking = self._resources.table.bookings.get(job.job_id)
+        if not (assessment := assessment or self._lifecycle.assessments.get(job.job_id)):
+            was_staged = status.started_at is not None or status.state is JobState.COMPLETED
+            assessment = Assessment(
+                Reason(status.reason_code, status.reason),
+                source_sizes=booking.sum_source_sizes(self._resources.index) if booking else None,
+                staged_size=job.total_size * was_staged,
+            )
+        return JobView(
+            id=job.job_id,
+            name=job.spec.name,
+            label=job.spec.label,
+            user=job.user,
+            kind=job.spec.kind,
+            state=status.state,
+            reason_code=assessment.reason.code,
+            reason=assessment.reason.text,
+            dataset=job.spec.dataset[0] + (f" and {len(job.spec.dataset) - 1} more" * (len(job.spec.dataset) > 1)),
+            command=job.spec.command,
+            site=status.site or (job.site if job.job_id else assessment.site) or job.site,
+            worker_count=job.worker_count,
+            rate=job.rate,
+            time_limit=job.time_limit,
+            file_count=len(job.file_ids),
+            total_size=job.total_size,
+            staged_size=assessment.staged_size,
+            submitted_at=job.submitted_at,
+            estimated_start=assessment.estimated_start,
+            start_deadline=booking.start_deadline if booking else None,
+            started_at=status.started_at,
+            ended_at=status.ended_at,
+            attempt=status.attempt,
+            source_sizes=assessment.source_sizes or {},
+            recall_size=assessment.recall_size,
+            notices=status.notices,
+            failed_worker_indexes=status.failed_worker_indexes,
+        )
+
+
+def _redact_view(view: JobView) -> JobView:
+    """A failure's reason may quote paths and the command's output."""
+    return replace(view, command=(), dataset="", reason="" if view.state is JobState.FAILED else view.reason)

@@ -1,0 +1,108 @@
+"""Validates a job's specification and chooses its defaults."""
+
+import math
+
+import msgspec
+
+from costage.broker.scheduler.placement import get_source_capacity
+from costage.broker.scheduler.resources import Resources
+from costage.model.errors import JobRefusedError, UsageError
+from costage.model.identity import Identity
+from costage.model.jobs import ANY_SITE, Job, JobKind, JobSpec
+from costage.model.records import FileInfo
+from costage.model.units import format_size
+from costage.protocol.job_api import SubmitJob
+
+DEFAULT_WORKER_COUNT = 20
+DEFAULT_RATE = 50e6
+MIN_DEFAULT_TIME_LIMIT = 3600.0
+MAX_WORKER_COUNT = 100_000
+MAX_TIME_LIMIT = 365 * 86400.0
+MAX_NAME_LENGTH = 256
+MAX_COMMAND_SIZE = 512 * 1024
+"""The limit on everything in a specification but its dataset."""
+
+
+def validate_spec(spec: JobSpec) -> None:
+    for name, value, limit in (
+        ("worker count", spec.worker_count, MAX_WORKER_COUNT),
+        ("process count", spec.process_count, spec.worker_count or MAX_WORKER_COUNT),
+        ("rate in bytes per second", spec.rate, 1e15),
+        ("time limit in seconds", spec.time_limit, MAX_TIME_LIMIT),
+        ("CPU count", spec.cpu_count, 2**16),
+        ("memory size in bytes", spec.memory_size, 2**60),
+        ("output size in bytes", spec.output_size or None, 2**60),
+    ):
+        if value is not None and not 1e-3 <= value <= limit:
+            raise UsageError(f"invalid {name} {value:g}: expected a positive number of at most {limit:g}")
+    for name, text in (("name", spec.name), ("label", spec.label)):
+        if text is not None and not (0 < len(text) <= MAX_NAME_LENGTH and text.isprintable()):
+            raise UsageError(f"invalid job {name} {text[:40]!r}: expected 1 to {MAX_NAME_LENGTH} printable characters")
+    if spec.name and spec.name.isdecimal():
+        raise UsageError(f"invalid job name {spec.name!r}: a number would be taken for a job id")
+    if spec.kind is JobKind.COMPUTE and not spec.command:
+        raise UsageError("the job has no command")
+    if (size := len(msgspec.msgpack.encode(msgspec.structs.replace(spec, dataset=())))) > MAX_COMMAND_SIZE:
+        raise UsageError(f"the command and environment take {size} bytes, above the limit of {MAX_COMMAND_SIZE}")
+
+
+def _choose_site(resources: Resources, user: str, request: SubmitJob) -> str:
+    config, spec = resources.context.config, request.spec
+    name = spec.site or config.get_user(user).site or request.client_site or ANY_SITE
+    if name == ANY_SITE:
+        return name
+    site = config.get_site(name)
+    lacks_slots = spec.kind is JobKind.COMPUTE and not site.slots
+    lacks_cache = spec.kind is JobKind.STAGE and all(server.site != name for server in config.servers)
+    return ANY_SITE if spec.site is None and (lacks_slots or lacks_cache) else name
+
+
+def _get_default_total_rate(resources: Resources, site: str, total_size: int) -> float:
+    """Return a total rate with which the job is feasible at `site`, if any rate is."""
+    ceilings = resources.forecast.get_ceilings()
+    rates = {source: get_source_capacity(ceilings, source, site) for source in resources.index.site_bits}
+    if rates[site] and total_size <= resources.space.estimate_capacity(site):
+        return rates[site]
+    return min(filter(None, rates.values()), default=math.inf)
+
+
+def build_job(now: float, resources: Resources, identity: Identity, request: SubmitJob, files: list[FileInfo]) -> Job:
+    config, spec = resources.context.config, request.spec
+    site = _choose_site(resources, identity.user, request)
+    largest_site = max((item for item in config.sites if site in (item.name, ANY_SITE)), key=lambda item: item.slots)
+    total_size = sum(file.size for file in files)
+    total_rate = _get_default_total_rate(resources, largest_site.name, total_size)
+    slot_count = largest_site.slots if spec.kind is JobKind.COMPUTE else math.inf
+    default_count = int(min(DEFAULT_WORKER_COUNT, len(files), slot_count, total_rate / (spec.rate or DEFAULT_RATE)))
+    worker_count = spec.worker_count or max(default_count, spec.process_count or 1)
+    rate = spec.rate or float(max(int(min(DEFAULT_RATE, total_rate / worker_count)), 1))
+    return Job(
+        job_id=0 if request.is_dry_run else resources.context.state.next_job_id,
+        user=identity.user,
+        scopes=identity.scopes,
+        submission_id=request.submission_id,
+        spec=spec,
+        site=site,
+        worker_count=worker_count,
+        rate=rate,
+        time_limit=spec.time_limit or max(MIN_DEFAULT_TIME_LIMIT, 4 * total_size / (worker_count * rate)),
+        file_ids=tuple(file.file_id for file in files),
+        total_size=total_size,
+        submitted_at=now,
+    )
+
+
+def check_output_size(resources: Resources, job: Job) -> None:
+    """Raise JobRefusedError if the declared outputs can never be saved."""
+    context, size = resources.context, job.spec.output_size or 0
+    capacities = sorted(map(context.space.get_capacity, resources.index.site_bits))
+    site_limit = context.config.output_fraction * capacities[-2:][0]
+    policy = context.state.user_policies.get(job.user)
+    for limit, subject in (
+        (site_limit or None, "the space for outputs at two sites"),
+        (policy and policy.output_quota, f"the output quota of {job.user}"),
+    ):
+        if isinstance(limit, int | float) and size > limit:
+            raise JobRefusedError(
+                f"job refused: its output size of {format_size(size)} exceeds {subject}, {format_size(limit)}"
+            )

@@ -1,0 +1,176 @@
+"""Job state transitions. Nothing else changes the state of a job after its submission."""
+
+from collections.abc import Iterable
+
+from msgspec.structs import replace
+
+from costage.broker.scheduler.bookings import Booking
+from costage.broker.scheduler.fair_share import FairShare
+from costage.broker.scheduler.job_input import JobInput
+from costage.broker.scheduler.reasons import Assessment, Reason
+from costage.broker.scheduler.resources import Resources
+from costage.model.jobs import JobKind, JobState, JobStatus, Notice, NoticeKind, RevokePolicy
+from costage.model.state import Change
+from costage.protocol.service_api import JobReport
+
+MAX_ATTEMPT_COUNT = 10
+"""A revoked job is not requeued after this many attempts."""
+MAX_NOTICE_COUNT = 32
+OVERRUN_CODE = "time_limit"
+_NO_REASON = Reason("", "")
+
+
+class JobLifecycle:
+    def __init__(self, resources: Resources) -> None:
+        self._resources = resources
+        self._context = resources.context
+        self._statuses = resources.context.state.job_statuses
+        self._bookings = resources.table.bookings
+        self.fair_share = FairShare(resources)
+        self.assessments: dict[int, Assessment] = {}
+        self.queued_ids = {job_id for job_id, status in self._statuses.items() if status.state is JobState.QUEUED}
+        self._context.state.observers.append(self._observe_change)
+
+    def _observe_change(self, old: Change | None, new: Change | None) -> None:
+        if isinstance(new, JobStatus) and not (isinstance(old, JobStatus) and old.state is new.state):
+            (self.queued_ids.add if new.state is JobState.QUEUED else self.queued_ids.discard)(new.job_id)
+            self.assessments.pop(new.job_id, None)
+
+    def _set_state(self, job_id: int, state: JobState, reason: Reason, **fields: object) -> None:
+        status = self._statuses[job_id]
+        self._context.apply(replace(status, state=state, reason_code=reason.code, reason=reason.text, **fields))
+
+    def admit_job(self, booking: Booking) -> None:
+        self._resources.table.commit_booking(booking, booking.job.rate)
+        self._set_state(booking.job.job_id, JobState.ADMITTED, _NO_REASON, site=booking.site)
+
+    def launch_job(self, now: float, booking: Booking) -> None:
+        if booking.job.spec.kind is JobKind.STAGE:
+            self.end_job(now, booking.job.job_id, JobState.COMPLETED)
+            return
+        booking.started_at = now
+        self._resources.invalidate_timeline()
+        self._set_state(booking.job.job_id, JobState.RUNNING, _NO_REASON, started_at=now, notices=())
+
+    def end_job(self, now: float, job_id: int, state: JobState, reason: Reason = _NO_REASON) -> None:
+        """Give a job its final state. Running workers keep their resources until the agent reports their end."""
+        if not self._statuses[job_id].state.is_final:
+            self._set_state(job_id, state, reason, ended_at=now)
+        if job_id in self._bookings and not self._has_workers(self._bookings[job_id]):
+            self.release_booking(now, job_id)
+
+    @staticmethod
+    def _has_workers(booking: Booking) -> bool:
+        return booking.started_at is not None and booking.job.spec.kind is JobKind.COMPUTE
+
+    def release_booking(self, now: float, job_id: int) -> None:
+        booking = self._resources.table.remove_booking(job_id)
+        self._resources.inputs.discard_input(job_id)
+        self._resources.index.use_times[booking.job_input.file_ids] = now
+        self._resources.stager.cancel_unpinned_staging(booking.job_input.file_ids)
+        self._resources.space.invalidate_candidates()
+        if booking.started_at is not None:
+            self.fair_share.record_usage(now, booking.job, now - booking.started_at)
+
+    def requeue_job(self, job_id: int, reason: Reason, **fields: object) -> None:
+        attempt = self._statuses[job_id].attempt + 1
+        fields |= {"attempt": attempt, "site": None, "started_at": None, "ended_at": None, "is_launched": False}
+        self._set_state(job_id, JobState.QUEUED, reason, failed_worker_indexes=(), **fields)
+
+    def get_revocation(self, job_id: int) -> Notice | None:
+        notices = reversed(self._statuses[job_id].notices)
+        return next((notice for notice in notices if notice.kind is NoticeKind.REVOKED), None)
+
+    def is_stopping(self, booking: Booking) -> bool:
+        """Return whether the workers of a launched job have been told to stop."""
+        job = booking.job
+        is_revoked = self.get_revocation(job.job_id) is not None and job.spec.on_revoke is not RevokePolicy.CONTINUE
+        return is_revoked or self._statuses[job.job_id].state.is_final
+
+    def _add_notices(self, job_id: int, notices: Iterable[Notice]) -> None:
+        for notice in notices:
+            status = self._statuses[job_id]
+            # Each worker may report its own revocation, and the first one counts.
+            is_revoked = status.state is JobState.RUNNING and self.get_revocation(job_id) is not None
+            has_room = len(status.notices) < MAX_NOTICE_COUNT or notice.kind is NoticeKind.REVOKED
+            if notice not in status.notices and has_room and (not is_revoked or notice.reason_code == OVERRUN_CODE):
+                reason = Reason(notice.reason_code, notice.reason)
+                self._set_state(job_id, status.state, reason, notices=(*status.notices, notice))
+
+    def revoke_job(self, now: float, job_id: int, reason: Reason) -> None:
+        self._add_notices(job_id, [Notice(NoticeKind.REVOKED, *reason)])
+        self._apply_notices(now, self._bookings[job_id])
+
+    def _apply_notices(self, now: float, booking: Booking) -> None:
+        job_id = booking.job.job_id
+        notice = self.get_revocation(job_id)
+        if notice is None:
+            self._reduce_rate(booking, min([booking.job.rate, *(item.rate for item in self._statuses[job_id].notices)]))
+            return
+        reason = Reason(notice.reason_code, notice.reason)
+        if booking.job.spec.on_revoke is RevokePolicy.CONTINUE and booking.started_at is not None:
+            if reason.code == OVERRUN_CODE:
+                self.end_job(now, job_id, JobState.REVOKED, reason)
+            else:
+                self._reduce_rate(booking, 0.0)
+        elif not self._has_workers(booking):
+            self.end_attempt(now, booking, JobState.REVOKED, reason)
+
+    def _reduce_rate(self, booking: Booking, rate: float) -> None:
+        reserved_rate = self._context.state.job_plans[booking.job.job_id].rate
+        if rate < reserved_rate:
+            self._resources.table.commit_booking(booking.replace_sources(booking, rate / reserved_rate), rate)
+
+    def end_attempt(self, now: float, booking: Booking, state: JobState, reason: Reason) -> None:
+        """Release a booking that has no workers any more, and requeue or end its job."""
+        job, status = booking.job, self._statuses[booking.job.job_id]
+        self.release_booking(now, job.job_id)
+        should_requeue = (
+            state is JobState.REVOKED
+            and job.spec.on_revoke is RevokePolicy.REQUEUE
+            and reason.code != OVERRUN_CODE
+            and not status.state.is_final
+            and status.attempt + 1 < MAX_ATTEMPT_COUNT
+        )
+        if should_requeue:
+            self.requeue_job(job.job_id, reason)
+        else:
+            self.end_job(now, job.job_id, state, reason)
+
+    def handle_job_report(self, now: float, site: str, report: JobReport) -> None:
+        booking, job_id = self._bookings.get(report.job_id), report.job_id
+        if booking is None or booking.started_at is None or report.attempt != self._statuses[job_id].attempt:
+            return
+        # A worker whose own agent is down reports its notices through another site.
+        is_owner = site == booking.site or booking.job.spec.kind is JobKind.RESERVE
+        is_running = self._statuses[job_id].state is JobState.RUNNING
+        if is_running:
+            self._add_notices(job_id, report.notices)
+        if is_owner and report.state.is_final:
+            self._record_end(now, booking, report, now - booking.started_at)
+        elif is_running:
+            if site == booking.site and not self._statuses[job_id].is_launched:
+                self._context.apply(replace(self._statuses[job_id], is_launched=True))
+            self._apply_notices(now, booking)
+
+    def _record_end(self, now: float, booking: Booking, report: JobReport, runtime: float) -> None:
+        state, reason = report.state, Reason(report.reason_code, report.reason)
+        if state is JobState.COMPLETED and self._statuses[report.job_id].worker_indexes is None:
+            self._resources.runtimes.record_runtime(booking.job, runtime)
+        # Frameworks skip files that they cannot read, so a revocation decides the state whatever the exit status.
+        notice = self.get_revocation(report.job_id)
+        if notice and booking.job.spec.on_revoke is not RevokePolicy.CONTINUE:
+            state, reason = JobState.REVOKED, Reason(notice.reason_code, notice.reason)
+        if report.failed_worker_indexes and state is report.state:
+            status = self._statuses[report.job_id]
+            self._context.apply(replace(status, failed_worker_indexes=report.failed_worker_indexes))
+        self.end_attempt(now, booking, state, reason)
+
+    def find_input_failure(self, job_input: JobInput) -> Reason | None:
+        """Return why the job's input can never be staged."""
+        if missing_count := len(job_input.job.file_ids) - len(job_input.file_ids):
+            return Reason("input_removed", f"{missing_count} of its input files were removed or overwritten")
+        for file_id, failure in self._context.state.file_failures.items():
+            if file_id in job_input.file_ids and not self._resources.index.sealed[file_id]:
+                return Reason("recall_failed", failure.message)
+        return None

@@ -1,0 +1,161 @@
+"""Proposes the plan that finishes a job first, and reserves the cache space of a plan."""
+
+import math
+from collections import Counter
+from collections.abc import Iterator, Mapping
+
+import numpy as np
+
+from costage.broker.scheduler.bookings import Booking
+from costage.broker.scheduler.calendars import CalendarSet, Resource
+from costage.broker.scheduler.feasibility import FeasibilityCheck
+from costage.broker.scheduler.job_input import JobInput
+from costage.broker.scheduler.placement import Placer, select_contents
+from costage.broker.scheduler.reasons import Assessment, Reason
+from costage.broker.scheduler.replica_index import Booleans, SiteMasks
+from costage.broker.scheduler.resources import Resources
+from costage.broker.scheduler.tape_queue import TapeEstimate
+from costage.model.records import Replica
+
+_STAGING_LATENCY = 0.3
+"""The commits and reports between a plan and its first transfer, and between its last transfer and the launch."""
+_MIN_FILL_FRACTION = 0.05
+"""The fraction of a link that fills get even when reads have booked all of it."""
+
+
+class Planner:
+    def __init__(self, resources: Resources) -> None:
+        self._resources = resources
+        self._index = resources.index
+        self._placer = Placer(resources.context, resources.index, resources.space)
+        self.feasibility = FeasibilityCheck(resources, self._placer)
+        self.link_backlogs: Counter[Resource] = Counter()
+        """The bytes that the staging of admitted jobs has yet to move over each link."""
+        self._tape_site = next((mover.site for mover in resources.context.config.movers), None)
+
+    def _find_held_replicas(self, now: float, job_input: JobInput) -> SiteMasks:
+        """Return the sites where each file is readable, or on its way."""
+        index, file_ids = self._index, job_input.file_ids
+        writable_mask = index.build_mask(self._resources.list_writable_sites(now))
+        held = index.get_reachable(file_ids)
+        held |= (index.incomplete[file_ids] | index.pending[file_ids]) & writable_mask
+        return held
+
+    def sum_transfers(self, booking: Booking, missing: Booleans) -> Counter[Resource]:
+        """Return the bytes that staging the `missing` files moves over each link."""
+        index, job_input = self._index, booking.job_input
+        sizes, destinations = job_input.sizes[missing], booking.sources[missing]
+        origins = index.sealed[job_input.file_ids[missing]]
+        origins &= ~origins + 1  # Keep one site of each mask.
+        origins[origins == 0] = index.site_bits.get(self._tape_site or "", 0)
+        transfers: Counter[Resource] = Counter()
+        for origin in index.list_sites(origins):
+            for destination in index.list_sites(destinations):
+                if origin != destination:
+                    selection = (origins == index.site_bits[origin]) & (destinations == index.site_bits[destination])
+                    transfers[Resource("link", origin, destination)] = int(sizes[selection].sum())
+        return +transfers
+
+    def find_missing_files(self, booking: Booking) -> Booleans:
+        """Return which files are not yet readable at their planned source."""
+        return ~(self._index.get_reachable(booking.job_input.file_ids) & booking.sources).astype(np.bool_)
+
+    def estimate_staging(self, now: float, booking: Booking, tape: TapeEstimate, calendars: CalendarSet) -> None:
+        """Set `booking.is_staged` and `booking.ready_at`."""
+        job_input, missing = booking.job_input, self.find_missing_files(booking)
+        booking.is_staged, booking.ready_at = not missing.any(), now
+        if booking.is_staged:
+            return
+        is_on_tape = missing & (self._index.sealed[job_input.file_ids] == 0)
+        is_recalling = self._index.is_recalling[job_input.file_ids]
+        queued_loads = job_input.sum_by_cartridge(is_on_tape & is_recalling)
+        end = max(now, tape.estimate_end(queued_loads, job_input.sum_by_cartridge(is_on_tape & ~is_recalling)))
+        spare_fraction = max(self._resources.context.config.headroom, _MIN_FILL_FRACTION)
+        for link, size in self.sum_transfers(booking, missing).items():
+            spare_rate = spare_fraction * max(calendars[link].capacity, 1)
+            end = max(end, calendars[link].find_transfer_end(now, self.link_backlogs[link] + size, spare_rate))
+        booking.ready_at = end + _STAGING_LATENCY
+
+    def iterate_options(self, now: float, idle_plan: Booking, budgets: Mapping[str, float]) -> Iterator[Booking]:
+        """Yield the plans at the site of `idle_plan` that fit `budgets`: one local, and one per remote source."""
+        job_input, site = idle_plan.job_input, idle_plan.site
+        held = self._find_held_replicas(now, job_input)
+        capacities = self._resources.get_timeline(now).capacities
+        for first_source in (None, *self._index.list_sites(held[held & self._index.site_bits[site] == 0])):
+            if booking := self._placer.place_files(
+                job_input, site, held, budgets, capacities, has_parity=idle_plan.has_parity, first_source=first_source
+            ):
+                yield booking
+
+    def rank_options(
+        self, now: float, options: list[Booking], tape: TapeEstimate, calendars: CalendarSet
+    ) -> list[Booking]:
+        """Estimate the start of each option on `calendars`, and return the options from best to worst."""
+        costs = {}
+        for booking in options:
+            job = booking.job
+            runtime = self._resources.runtimes.predict_runtime(job)
+            self.estimate_staging(now, booking, tape, calendars)
+            booking.expected_start = calendars.find_start(booking.ready_at, runtime, booking.demand)
+            costs[booking] = booking.expected_start + runtime * self._compute_streaming_penalty(booking)
+        return sorted(options, key=costs.__getitem__)
+
+    def _compute_streaming_penalty(self, booking: Booking) -> float:
+        is_remote = booking.sources != self._index.site_bits[booking.site]
+        if not is_remote.any():
+            return 0.0
+        sizes = booking.job_input.sizes[is_remote]
+        # Another queued job would pull a shared file over the link again, which costs about one more run time.
+        is_shared = self._resources.space.order.find_shared_files(booking.job_input.file_ids[is_remote], booking.site)
+        weighted_size = self._resources.policy.streaming_penalty * int(sizes.sum()) + int(sizes[is_shared].sum())
+        return weighted_size / max(booking.job.total_size, 1)
+
+    def find_new_files(self, booking: Booking, site: str) -> Booleans:
+        """Return which files need space at `site` that they do not have yet."""
+        index, file_ids = self._index, booking.job_input.file_ids
+        present = index.sealed[file_ids] | index.incomplete[file_ids] | index.pending[file_ids]
+        return (booking.sources & ~present & index.site_bits[site]).astype(np.bool_)
+
+    def select_site_victims(self, now: float, booking: Booking, site: str, urgency: float) -> list[Replica] | None:
+        resources, is_new = self._resources, self.find_new_files(booking, site)
+        if not is_new.any() and not booking.job.spec.output_size:
+            return []
+        if is_new.any() and not resources.space.is_site_writable(now, site, booking.has_parity):
+            return None
+        demand = resources.space.compute_demand(site, select_contents(booking, is_new))
+        demand += resources.space.compute_output_demand(site, resources.sum_output_sizes(booking)[site])
+        if demand:
+            demand += resources.stager.compute_pending_demand(site)
+        # The job needs its planned replicas, and the last replicas that its fills will read.
+        file_ids = booking.job_input.file_ids
+        is_kept = booking.sources == self._index.site_bits[site]
+        is_kept |= self.find_missing_files(booking)
+        return resources.space.select_victims(now, site, demand, urgency, file_ids[is_kept])
+
+    def has_space(self, now: float, booking: Booking, urgency: float) -> bool:
+        sites = self._index.list_sites(booking.sources)
+        return all(self.select_site_victims(now, booking, site, urgency) is not None for site in sites)
+
+    def start_staging(self, now: float, booking: Booking, urgency: float) -> None:
+        """Evict for a committed booking, and request its missing replicas."""
+        resources, file_ids = self._resources, booking.job_input.file_ids
+        missing = self.find_missing_files(booking)
+        self._index.use_times[file_ids] = now
+        resources.space.invalidate_candidates()
+        for site in self._index.list_sites(booking.sources[missing]):
+            # Each site's victims are selected after the previous site's are gone, so one of two copies always stays.
+            resources.space.evict_replicas(self.select_site_victims(now, booking, site, urgency) or [])
+            selection = missing & (booking.sources == self._index.site_bits[site])
+            files = resources.context.namespace.get_files(file_ids[selection].tolist())
+            resources.stager.request_replicas(now, site, files.values(), booking.has_parity)
+
+    def assess_booking(self, booking: Booking, reason: Reason, estimated_start: float) -> Assessment:
+        job_input, index = booking.job_input, self._index
+        return Assessment(
+            reason,
+            estimated_start if estimated_start < math.inf else None,
+            booking.sum_source_sizes(index),
+            site=booking.site,
+            staged_size=int(job_input.sizes[~self.find_missing_files(booking)].sum()),
+            recall_size=int(job_input.sizes[index.sealed[job_input.file_ids] == 0].sum()),
+        )

@@ -1,0 +1,49 @@
+"""Runs planning rounds in slices, so that a long queue never stalls the broker."""
+
+from collections.abc import Iterator
+
+from costage.broker.scheduler.admission import PlanningRound
+from costage.broker.scheduler.job_input import JobInput
+from costage.broker.scheduler.lifecycle import JobLifecycle
+from costage.broker.scheduler.planner import Planner
+from costage.broker.scheduler.reasons import Assessment
+from costage.broker.scheduler.resources import Resources
+from costage.broker.scheduler.supervisor import Supervisor
+from costage.model.errors import JobRefusedError
+
+SLICE_WORK = 30.0
+"""The work of one slice, in planned jobs. A sans-I/O core has no clock, so it counts work and not time."""
+
+
+class QueuePlanner:
+    def __init__(self, resources: Resources, planner: Planner, lifecycle: JobLifecycle, supervisor: Supervisor) -> None:
+        self._parts = (resources, planner, lifecycle, supervisor)
+        self._active: tuple[PlanningRound, Iterator[float]] | None = None
+        self.complete_round: PlanningRound | None = None
+
+    @property
+    def is_planning(self) -> bool:
+        return self._active is not None
+
+    def run_slice(self, now: float) -> None:
+        """Continue the active round, or start one."""
+        if self._active is None:
+            planning_round = PlanningRound(now, *self._parts)
+            self._active = (planning_round, planning_round.iterate_steps())
+        # A step that raises ends its round.
+        (planning_round, steps), self._active = self._active, None
+        planning_round.now, work = now, 0.0
+        for step_work in steps:
+            work += step_work
+            if work >= SLICE_WORK:
+                self._active = (planning_round, steps)
+                return
+        self.complete_round = planning_round
+
+    def preview_job(self, now: float, job_input: JobInput) -> Assessment:
+        """Return the plan and the estimated start of a new job. Raises JobRefusedError if it can never run."""
+        planning_round = self.complete_round or PlanningRound(now, *self._parts)
+        planning_round.now = now
+        if reason := planning_round.find_refusal(job_input):
+            raise JobRefusedError(f"job refused, as it can never fit: it {reason.text}")
+        return planning_round.preview_job(job_input)

@@ -1,0 +1,143 @@
+"""Assigns recalls to movers, a cartridge at a time, and records their results."""
+
+from msgspec.structs import replace
+
+from costage.broker.scheduler.resources import Resources
+from costage.broker.scheduler.tape_queue import CartridgeQueue
+from costage.model.identity import Identity
+from costage.model.records import FileFailure, Recall, RecallCause, RecallCompletion, ReplicaLocation, ReplicaState
+from costage.protocol.mover_api import MoverOrders, MoverReport, RecallOrder, RecallResult
+from costage.protocol.service_api import REPORT_INTERVAL
+
+MAX_WAIT_MOUNTS = 30
+"""A mounted cartridge gets no further files once it has kept another one waiting for this many mount times."""
+
+
+class RecallDispatcher:
+    """An assigned recall is never withdrawn while its mover may still read it."""
+
+    def __init__(self, resources: Resources) -> None:
+        self._resources = resources
+        self._context = resources.context
+        self._recalls = resources.context.state.recalls
+        self._report_times: dict[str, float] = {}
+        """By mover, `sent_at` of its latest report."""
+        self._assignments: dict[str, tuple[str, float]] = {}
+        """By mover, the latest cartridge that it was given, and when."""
+
+    def handle_mover_report(self, now: float, identity: Identity, report: MoverReport) -> MoverOrders:
+        identity.require_service()
+        tape = self._resources.tape
+        tape.list_queues()
+        for result in report.results:
+            self._record_result(now, report.mover, result)
+        if report.sent_at >= self._report_times.get(report.mover, 0):
+            # The shell repeats a long poll's report, by when its returned orders may have been assigned anew.
+            if report.sent_at != self._report_times.get(report.mover):
+                self._take_back_orders(report)
+            self._report_times[report.mover] = report.sent_at
+            if report.drive_error:
+                tape.mounted_cartridges.pop(report.mover, None)
+            else:
+                tape.mounted_cartridges[report.mover] = report.mounted_cartridge
+                self._assign_recalls(now, report)
+        return self._list_orders(report.mover)
+
+    def _record_result(self, now: float, mover: str, result: RecallResult) -> None:
+        context, recall = self._context, self._recalls.get(result.file_id)
+        if recall is None or recall.mover not in (mover, None):
+            return
+        if result.error:
+            if recall.mover == mover:
+                context.remove_record(Recall, result.file_id)
+                context.apply(FileFailure(result.file_id, result.error, now))
+                self._resources.stager.discard_incomplete_replicas(result.file_id)
+            return
+        if result.destination is None:
+            return
+        replica = context.state.files.get_replica(result.file_id, result.destination.site)
+        if (
+            replica is not None
+            and replica.generation == result.destination.generation
+            and replica.state is not ReplicaState.DELETING
+            and context.servers.is_usable_without(replica, context.servers.lost)
+        ):
+            context.set_replica_state(replica, ReplicaState.SEALED)
+            self._complete_recall(now, result.file_id)
+
+    def _complete_recall(self, now: float, file_id: int) -> None:
+        self._context.apply(RecallCompletion(file_id, now))
+        self._context.remove_record(Recall, file_id)
+
+    def _take_back_orders(self, report: MoverReport) -> None:
+        spooled_ids = set(report.spooled_file_ids)
+        for file_id in report.returned_file_ids:
+            if (recall := self._recalls.get(file_id)) and recall.mover == report.mover:
+                cause = RecallCause.READ_FAILED if file_id in spooled_ids else recall.cause
+                self._context.apply(replace(recall, mover=None, cause=cause))
+
+    def _assign_recalls(self, now: float, report: MoverReport) -> None:
+        mover, config = report.mover, self._context.config.tape
+        queues = self._resources.tape.list_queues()
+        drives = self._resources.tape.get_drives(now)
+        owners = {cartridge: name for name, cartridge in drives.items()}
+        owners |= {queue.name: name for queue in queues for name in queue.list_movers() if name in drives}
+        free_queues = [queue for queue in queues if queue.name not in owners and queue.file_counts[None]]
+        latest_cartridge, assigned_at = self._assignments.setdefault(mover, (report.mounted_cartridge or "", now))
+        wait_limit = MAX_WAIT_MOUNTS * max(config.mount_time, 1)
+        is_overdue = bool(free_queues) and now - max(free_queues[0].requested_at, assigned_at) > wait_limit
+        has_next = any(queue.name == latest_cartridge and queue.file_counts[mover] for queue in queues)
+        for queue in queues:
+            # The mover stays on the mounted cartridge while it has orders there, which also delays its next one.
+            is_overstaying = queue.name != latest_cartridge and has_next and now - assigned_at > wait_limit
+            if owners.get(queue.name) == mover and queue.file_counts[None] and not (is_overdue or is_overstaying):
+                self._assign_queue(now, mover, queue)
+        if free_queues and self._sum_unread_size(report, queues) <= 2 * REPORT_INTERVAL * config.drive_rate:
+            self._assignments[mover] = (free_queues[0].name, now)
+            self._assign_queue(now, mover, free_queues[0])
+
+    def _sum_unread_size(self, report: MoverReport, queues: list[CartridgeQueue]) -> float:
+        """Return the bytes of the mover's orders that it has not started; infinity if one of them needs a mount."""
+        spooled_ids = set(report.spooled_file_ids)
+        return sum(
+            file.size if file.cartridge in (report.mounted_cartridge, None) else float("inf")
+            for queue in queues
+            if queue.file_counts[report.mover]
+            for file_id, file in queue.files.items()
+            if file_id not in spooled_ids and self._recalls[file_id].mover == report.mover
+        )
+
+    def _assign_queue(self, now: float, mover: str, queue: CartridgeQueue) -> None:
+        for file_id in list(queue.files):
+            if (recall := self._recalls[file_id]).mover is None:
+                if self._resources.index.sealed[file_id]:
+                    # A disk copy appeared. It may come from a mover that was given up, so it starts a window too.
+                    self._complete_recall(now, file_id)
+                else:
+                    self._context.apply(replace(recall, mover=mover))
+
+    def _list_orders(self, mover: str) -> MoverOrders:
+        orders = []
+        for queue in self._resources.tape.list_queues():
+            for file_id, file in queue.files.items() if queue.file_counts[mover] else ():
+                if (recall := self._recalls[file_id]).mover == mover:
+                    replica = self._resources.stager.get_destination(recall)
+                    destination = (
+                        ReplicaLocation(replica.site, replica.generation, replica.layout_id) if replica else None
+                    )
+                    orders.append(RecallOrder(file, destination, recall.requested_at, recall.cause))
+        layout_ids = sorted({order.destination.layout_id for order in orders if order.destination})
+        return MoverOrders(self._context.state.epoch, orders, self._context.state.build_cluster_map(layout_ids))
+
+    def expire_records(self, now: float) -> None:
+        """Take back the recalls of lost movers, and allow another attempt at files that failed a window ago."""
+        context = self._context
+        for queue in self._resources.tape.list_queues():
+            for mover in queue.list_movers():
+                silence = now - context.mover_report_times.get(mover, context.started_at)
+                for file_id in queue.files if silence > context.config.server_lost_timeout else ():
+                    if (recall := self._recalls[file_id]).mover == mover:
+                        context.apply(replace(recall, mover=None, cause=RecallCause.COPIES_LOST))
+        for failure in list(context.state.file_failures.values()):
+            if now - failure.failed_at > max(context.config.recall_window, context.config.server_lost_timeout):
+                context.remove_record(FileFailure, failure.file_id)

@@ -1,0 +1,132 @@
+"""Columns over all file ids, so that planning a job costs a few NumPy operations whatever its file count."""
+
+from collections.abc import Iterable
+from typing import Any
+
+import numpy as np
+import numpy.typing as npt
+
+from costage.broker.context import BrokerContext
+from costage.broker.storage.space import Integers
+from costage.model.layout import Layout
+from costage.model.records import Recall, RecallCompletion, Replica, ReplicaState, Server
+from costage.model.state import Change
+
+SiteMasks = npt.NDArray[np.unsignedinteger[Any]]
+"""One bit for each site, in the order of the configuration."""
+Booleans = npt.NDArray[np.bool_]
+Floats = npt.NDArray[np.float64]
+
+
+class ReplicaIndex:
+    """Derived from the control state. Every column is indexed by file id."""
+
+    def __init__(self, context: BrokerContext) -> None:
+        self._context = context
+        self.site_bits = {site.name: 1 << index for index, site in enumerate(context.config.sites)}
+        self.mask_type = np.min_scalar_type(sum(self.site_bits.values()))
+        self.sealed: SiteMasks = np.zeros(0, self.mask_type)
+        self.incomplete: SiteMasks = np.zeros(0, self.mask_type)
+        """FILLING or DAMAGED."""
+        self.durable: SiteMasks = np.zeros(0, self.mask_type)
+        self.pending: SiteMasks = np.zeros(0, self.mask_type)
+        """Space is promised, and the replica is created once the evictions for it are confirmed."""
+        self.pinned: SiteMasks = np.zeros(0, self.mask_type)
+        self.is_recalling: Booleans = np.zeros(0, np.bool_)
+        self.sizes: Integers = np.zeros(0, np.int64)
+        self.retention_ends: Floats = np.zeros(0)
+        self.use_times: Floats = np.zeros(0)
+        self._impaired_sites: dict[str, bool] | None = None
+        self._load_state()
+        context.state.observers.append(self._observe_change)
+
+    def _load_state(self) -> None:
+        state = self._context.state
+        self.extend_columns(state.next_file_id)
+        for site, bit in self.site_bits.items():
+            file_ids, rows = state.files.scan_rows(site)
+            self.extend_columns(int(file_ids.max(initial=0)))
+            self.sealed[file_ids[rows["state"] == ReplicaState.SEALED]] |= bit
+            self.incomplete[file_ids[np.isin(rows["state"], (ReplicaState.FILLING, ReplicaState.DAMAGED))]] |= bit
+            self.durable[file_ids[rows["is_durable"]]] |= bit
+            self.sizes[file_ids] = rows["size"]
+            recall_times = self.use_times[file_ids] = state.files.get_recall_times(file_ids)
+            self.retention_ends[file_ids] = recall_times + (recall_times > 0) * self._context.config.recall_window
+        for recall in state.recalls.values():
+            self._observe_change(None, recall)
+
+    def extend_columns(self, file_id: int) -> None:
+        """Make `file_id` a valid index."""
+        if file_id >= len(self.sizes):
+            for name, column in list(vars(self).items()):
+                if isinstance(column, np.ndarray):
+                    extended = np.zeros(file_id + file_id // 4 + 1024, column.dtype)
+                    extended[: len(column)] = column
+                    setattr(self, name, extended)
+
+    def _observe_change(self, old: Change | None, new: Change | None) -> None:
+        match new or old:
+            case Replica(file_id=file_id, site=site) if site in self.site_bits:
+                self.extend_columns(file_id)
+                for replica in (old, new):
+                    if isinstance(replica, Replica):
+                        self._toggle_replica(replica)
+            case Recall(file_id=file_id):
+                self.extend_columns(file_id)
+                self.is_recalling[file_id] = new is not None
+            case RecallCompletion(file_id=file_id, completed_at=completed_at):
+                self.extend_columns(file_id)
+                self.retention_ends[file_id] = completed_at + self._context.config.recall_window
+                self.use_times[file_id] = completed_at
+            case Server() | Layout():
+                self._impaired_sites = None
+
+    def _toggle_replica(self, replica: Replica) -> None:
+        file_id, bit = replica.file_id, self.site_bits[replica.site]
+        self.sizes[file_id] = replica.size
+        if replica.state is ReplicaState.SEALED:
+            self.sealed[file_id] ^= bit
+        elif replica.state is not ReplicaState.DELETING:
+            self.incomplete[file_id] ^= bit
+        if replica.is_durable:
+            self.durable[file_id] ^= bit
+
+    def build_mask(self, sites: Iterable[str]) -> int:
+        return sum(self.site_bits[site] for site in sites)
+
+    def list_sites(self, masks: SiteMasks) -> list[str]:
+        """Return the sites that are in any of `masks`."""
+        union = int(np.bitwise_or.reduce(masks))
+        return [site for site, bit in self.site_bits.items() if union & bit]
+
+    def _get_impaired_sites(self) -> dict[str, bool]:
+        """Return the sites where a sealed replica may be unreadable, each with whether all its servers are down."""
+        if self._impaired_sites is None:
+            state, servers = self._context.state, self._context.servers
+            live_sites = {server.site for server in state.servers.values() if server.name not in servers.unavailable}
+            self._impaired_sites = {
+                layout.site: layout.site not in live_sites
+                for layout in state.layouts.values()
+                if layout.site in self.site_bits
+                and not servers.is_layout_writable(layout)
+                and self._context.space.count_replicas(layout.layout_id)
+            }
+        return self._impaired_sites
+
+    def get_reachable(self, file_ids: Integers) -> SiteMasks:
+        """Return the sites where each file is sealed and can be read now."""
+        masks = self.sealed[file_ids]
+        for site, is_down in self._get_impaired_sites().items():
+            bit = self.site_bits[site]
+            if is_down:
+                masks ^= masks & bit
+                continue
+            for position in np.flatnonzero(masks & bit).tolist():
+                replica = self._context.state.files.get_replica(int(file_ids[position]), site)
+                if replica and not self._context.servers.is_replica_reachable(replica):
+                    masks[position] ^= bit
+        return masks
+
+    def find_cold_files(self, file_ids: Integers) -> Booleans:
+        """Return which files have no sealed replica, and no recall under way or about to start."""
+        return np.logical_not(self.sealed[file_ids] | self.pending[file_ids] | self.is_recalling[file_ids])

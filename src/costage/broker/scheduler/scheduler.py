@@ -1,0 +1,89 @@
+"""The scheduler's entry point: requests, reports and the time go in, changes of the control state come out."""
+
+import contextlib
+from collections.abc import Callable
+from typing import Any
+
+from costage.broker.context import BrokerContext, Handlers
+from costage.broker.scheduler.best_effort import BestEffortStager
+from costage.broker.scheduler.job_requests import JobRequests
+from costage.broker.scheduler.lifecycle import JobLifecycle
+from costage.broker.scheduler.planner import Planner
+from costage.broker.scheduler.policy import Policy
+from costage.broker.scheduler.queue_planner import QueuePlanner
+from costage.broker.scheduler.recalls import RecallDispatcher
+from costage.broker.scheduler.resources import Resources
+from costage.broker.scheduler.supervisor import Supervisor
+from costage.model.errors import UnavailableError
+from costage.model.identity import Identity
+from costage.model.jobs import JobPlan, JobStatus
+from costage.model.records import Replica, Server
+from costage.model.state import Change
+from costage.protocol.mover_api import MoverReport
+from costage.protocol.service_api import AgentReport
+from costage.protocol.stage_api import StageFiles
+
+PLANNING_INTERVAL = 1.0
+"""The longest time between two planning rounds. A change of any job starts one at once."""
+SUPERVISION_INTERVAL = 0.05
+"""The shortest time between two passes over the admitted jobs while only replicas and servers change."""
+
+
+class Scheduler:
+    def __init__(self, context: BrokerContext, now: float) -> None:
+        self.resources = resources = Resources(context, Policy())
+        planner = Planner(resources)
+        self._lifecycle = JobLifecycle(resources)
+        self._supervisor = Supervisor(resources, planner, self._lifecycle)
+        self._queue = QueuePlanner(resources, planner, self._lifecycle, self._supervisor)
+        self._dispatcher = RecallDispatcher(resources)
+        self._best_effort = BestEffortStager(resources)
+        handlers: Handlers = {
+            **JobRequests(resources, self._lifecycle, self._queue).handlers,
+            MoverReport: self._dispatcher.handle_mover_report,
+            StageFiles: self._best_effort.stage_files,
+        }
+        self.handlers: Handlers = {
+            request_type: self._wrap_handler(handler) for request_type, handler in handlers.items()
+        }
+        self._next_round_time = self._next_supervision_time = self._supervised_at = now
+        context.state.observers.append(self._observe_change)
+
+    def _wrap_handler(self, handler: Callable[[float, Identity, Any], Any]) -> Callable[[float, Identity, Any], Any]:
+        def handle_request(now: float, identity: Identity, request: Any) -> Any:
+            self.resources.table.load_plans()
+            return handler(now, identity, request)
+
+        return handle_request
+
+    def _observe_change(self, old: Change | None, new: Change | None) -> None:
+        if isinstance(new or old, JobStatus | JobPlan):
+            self._next_round_time = self._next_supervision_time = 0.0
+        elif isinstance(new, Replica | Server):
+            self._next_supervision_time = min(self._next_supervision_time, self._supervised_at + SUPERVISION_INTERVAL)
+
+    def handle_agent_report(self, now: float, report: AgentReport) -> None:
+        self.resources.forecast.handle_agent_report(now, report)
+        # The catalog may be loading. The agent repeats its job reports, and its heartbeats must still count.
+        with contextlib.suppress(UnavailableError):
+            self.resources.table.load_plans()
+            for job_report in report.jobs:
+                self._lifecycle.handle_job_report(now, report.site, job_report)
+
+    def handle_tick(self, now: float) -> None:
+        # Every step is level-triggered, so the next tick repeats one that a loading catalog interrupts.
+        with contextlib.suppress(UnavailableError):
+            self.resources.table.load_plans()
+            self.resources.stager.handle_tick(now)
+            if now >= self._next_supervision_time:
+                self._dispatcher.expire_records(now)
+                self.resources.quotas.remove_expired_charges(now)
+                self._supervisor.supervise_jobs(now)
+                self._best_effort.redirect_recalls(now)
+                self._supervised_at, self._next_supervision_time = now, now + PLANNING_INTERVAL / 2
+            if self._queue.is_planning or now >= self._next_round_time:
+                if not self._queue.is_planning:
+                    self._next_round_time = now + PLANNING_INTERVAL
+                self._queue.run_slice(now)
+            if self._queue.complete_round:
+                self._best_effort.claims = self._queue.complete_round.claims

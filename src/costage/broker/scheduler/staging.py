@@ -1,0 +1,155 @@
+"""Creates replicas once their space is free, and gives each one a source: a sealed replica or a recall."""
+
+import math
+from collections import Counter
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from costage.broker.context import BrokerContext
+from costage.broker.scheduler.cache_space import CacheSpace, Contents
+from costage.broker.scheduler.replica_index import ReplicaIndex
+from costage.broker.storage.space import Integers
+from costage.model.paths import is_output_path
+from costage.model.records import FileInfo, Recall, RecallCause, Replica, ReplicaState
+
+
+class PendingReplica(NamedTuple):
+    file: FileInfo
+    has_parity: bool
+    requested_at: float
+
+
+def list_contents(files: list[FileInfo], has_parity: bool = True) -> Contents:
+    content_ids = np.array([file.content_id for file in files], np.int64)
+    return Contents(content_ids, np.array([file.size for file in files], np.int64), has_parity)
+
+
+class Stager:
+    """Pending replicas are not in the control state: plans and waiting readers request them again after a failover."""
+
+    def __init__(self, context: BrokerContext, index: ReplicaIndex, space: CacheSpace) -> None:
+        self._context = context
+        self._index = index
+        self._space = space
+        self._pending: dict[str, dict[int, PendingReplica]] = {site: {} for site in index.site_bits}
+
+    def _list_pending_files(self, site: str, has_parity: bool) -> list[FileInfo]:
+        return [pending.file for pending in self._pending[site].values() if pending.has_parity == has_parity]
+
+    def compute_pending_demand(self, site: str) -> Counter[str]:
+        demand: Counter[str] = Counter()
+        for has_parity in (True, False):
+            if files := self._list_pending_files(site, has_parity):
+                demand += self._space.compute_demand(site, list_contents(files, has_parity))
+        return demand
+
+    def get_pending_size(self, site: str) -> int:
+        return sum(pending.file.size for pending in self._pending[site].values())
+
+    def request_replicas(self, now: float, site: str, files: Iterable[FileInfo], has_parity: bool = True) -> None:
+        """Make each of `files` become sealed at `site`. The caller has made space, or `handle_tick` will."""
+        for file in files:
+            replica = self._context.state.files.get_replica(file.file_id, site)
+            if replica is None or replica.state is ReplicaState.DELETING:
+                self._pending[site].setdefault(file.file_id, PendingReplica(file, has_parity, now))
+                self._index.pending[file.file_id] |= self._index.site_bits[site]
+            elif replica.state is not ReplicaState.SEALED:
+                self._provide_source(now, file, site, now)
+        self._create_replicas(now, site)
+
+    def _remove_pending(self, file_id: int, site: str) -> PendingReplica:
+        self._index.pending[file_id] ^= self._index.site_bits[site]
+        return self._pending[site].pop(file_id)
+
+    def _create_replicas(self, now: float, site: str) -> None:
+        context = self._context
+        output_ids = [file_id for file_id, pending in self._pending[site].items() if is_output_path(pending.file.path)]
+        for file_id in sorted(output_ids - context.namespace.get_files(output_ids).keys()) if output_ids else ():
+            self._remove_pending(file_id, site)
+        for has_parity in (True, False):
+            files = self._list_pending_files(site, has_parity)
+            if not files or not self._space.is_site_writable(now, site, has_parity):
+                continue
+            for layout, positions in self._space.assign_layouts(site, list_contents(files, has_parity)):
+                free_sizes = Counter(context.space.get_free_sizes(layout))
+                for file in map(files.__getitem__, positions.tolist()):
+                    if context.state.files.get_replica(file.file_id, site):
+                        continue  # The deletion of an earlier generation is not yet confirmed.
+                    stored_sizes = layout.compute_stored_bytes(file.content_id, file.size)
+                    if any(size > free_sizes[name] for name, size in stored_sizes.items()):
+                        break
+                    free_sizes.subtract(stored_sizes)
+                    context.create_replica(file, layout)
+                    self._provide_source(now, file, site, self._remove_pending(file.file_id, site).requested_at)
+
+    def get_destination(self, recall: Recall) -> Replica | None:
+        replica = self._context.state.files.get_replica(recall.file_id, recall.site)
+        return replica if replica and replica.state is not ReplicaState.DELETING else None
+
+    def has_usable_destination(self, recall: Recall) -> bool:
+        replica = self.get_destination(recall)
+        return replica is not None and self._context.servers.is_replica_reachable(replica)
+
+    def redirect_to_existing_replica(self, recall: Recall) -> bool:
+        """Make any usable replica of the file the recall's destination, and return whether there is one."""
+        for replica in self._context.state.files.list_replicas(recall.file_id):
+            if self.has_usable_destination(redirected := replace(recall, site=replica.site)):
+                self._context.apply(redirected)
+                return True
+        return False
+
+    def _provide_source(self, now: float, file: FileInfo, site: str, requested_at: float) -> None:
+        """This is the only place that creates a recall. A sealed replica prevents one even while it is unreachable."""
+        state = self._context.state
+        if recall := state.recalls.get(file.file_id):
+            if not self.has_usable_destination(recall):
+                self.redirect_to_existing_replica(recall)
+        elif not (self._index.sealed[file.file_id] or file.file_id in state.file_failures or is_output_path(file.path)):
+            # Eviction spares a last replica until its window ends, so only a loss can have removed it earlier.
+            cause = RecallCause.COPIES_LOST if self._index.retention_ends[file.file_id] > now else None
+            self._context.apply(Recall(file.file_id, site, requested_at, cause=cause))
+
+    def discard_incomplete_replicas(self, file_id: int) -> None:
+        for site, pending in self._pending.items():
+            if file_id in pending:
+                self._remove_pending(file_id, site)
+        for replica in self._context.state.files.list_replicas(file_id):
+            if replica.state is ReplicaState.FILLING:
+                self._context.set_replica_state(replica, ReplicaState.DELETING)
+
+    def cancel_unpinned_staging(self, file_ids: Integers) -> None:
+        """Drop the pending replicas and the unassigned recalls among `file_ids` that no plan needs any more."""
+        index = self._index
+        unpinned = index.pending[file_ids] & ~index.pinned[file_ids]
+        for site in index.list_sites(unpinned):
+            for file_id in file_ids[unpinned & index.site_bits[site] > 0].tolist():
+                self._remove_pending(file_id, site)
+        for file_id in file_ids[index.is_recalling[file_ids] & (index.pinned[file_ids] == 0)].tolist():
+            recall = self._context.state.recalls[file_id]
+            if recall.mover is None and recall.cause is None:
+                self._context.remove_record(Recall, file_id)
+                self.discard_incomplete_replicas(file_id)
+
+    def _evict_for_outputs(self, now: float) -> None:
+        while self._context.space_requests:
+            layout_id, outputs = self._context.space_requests.popitem()
+            if layout := self._context.state.layouts.get(layout_id):
+                demand = self._context.space.compute_demand(layout, outputs)
+                self._space.evict_replicas(self._space.select_victims(now, layout.site, demand, math.inf) or [])
+
+    def handle_tick(self, now: float) -> None:
+        self._evict_for_outputs(now)
+        for site, pending in self._pending.items():
+            if not pending:
+                continue
+            if not self._space.is_site_writable(now, site):
+                for file_id in list(pending):
+                    self._remove_pending(file_id, site)
+                continue
+            self._create_replicas(now, site)
+            # An output or a rebuild may have taken the space that was freed for these replicas.
+            demand = self.compute_pending_demand(site)
+            self._space.evict_replicas(self._space.select_victims(now, site, demand, math.inf) or [])

@@ -1,0 +1,140 @@
+"""Unfinished recalls by cartridge, and the estimate of when each cartridge is read."""
+
+import heapq
+import math
+from collections import Counter
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from costage.broker.context import BrokerContext
+from costage.model.config import TapeConfig
+from costage.model.records import FileInfo, Recall
+from costage.model.state import Change
+
+_FILES_PER_BATCH = 64
+
+
+class CartridgeLoad(NamedTuple):
+    file_count: int
+    size: int
+
+
+def get_cartridge(file: FileInfo) -> str:
+    """Return the unit of dispatch. Files without a known cartridge form batches, so that all movers get some."""
+    return file.cartridge or f"batch {file.file_id // _FILES_PER_BATCH}"
+
+
+@dataclass
+class CartridgeQueue:
+    name: str
+    requested_at: float
+    files: dict[int, FileInfo] = field(default_factory=dict)
+    size: int = 0
+    file_counts: Counter[str | None] = field(default_factory=Counter)
+    """By assigned mover; None counts the unassigned files."""
+
+    def list_movers(self) -> list[str]:
+        return [mover for mover, file_count in self.file_counts.items() if mover and file_count]
+
+
+class TapeEstimate:
+    """List scheduling of cartridges on drives, in the order of dispatch."""
+
+    def __init__(
+        self, now: float, config: TapeConfig, drives: Mapping[str, str | None], queues: Iterable[CartridgeQueue]
+    ) -> None:
+        """`drives` has the mounted cartridge of each working mover."""
+        self._config = config
+        self._mounted = set(drives.values())
+        self.end_times: dict[str, float] = {}
+        free_times = dict.fromkeys(drives, now)
+        unassigned = {}
+        for queue in sorted(queues, key=lambda queue: queue.name not in self._mounted):
+            load = CartridgeLoad(len(queue.files), queue.size)
+            if mover := next((mover for mover in queue.list_movers() if mover in drives), None):
+                free_times[mover] += self._estimate_duration(queue.name, load)
+                self.end_times[queue.name] = free_times[mover]
+            else:
+                unassigned[queue.name] = load
+        self._free_times = sorted(free_times.values()) or [math.inf]
+        self.add_loads(unassigned)
+
+    @property
+    def next_free_time(self) -> float:
+        """When the first drive has no work left; infinity without a working drive."""
+        return self._free_times[0]
+
+    def _estimate_duration(self, cartridge: str, load: CartridgeLoad) -> float:
+        positioning_time = 0 if cartridge in self._mounted else self._config.mount_time + self._config.seek_time
+        return positioning_time + load.size / self._config.drive_rate
+
+    def _schedule_loads(self, loads: Mapping[str, CartridgeLoad], free_times: list[float]) -> dict[str, float]:
+        end_times = {}
+        for cartridge, load in loads.items():
+            if cartridge in self.end_times:
+                end_times[cartridge] = self.end_times[cartridge] + load.size / self._config.drive_rate
+            else:
+                end_times[cartridge] = free_times[0] + self._estimate_duration(cartridge, load)
+                heapq.heapreplace(free_times, end_times[cartridge])
+        return end_times
+
+    def add_loads(self, loads: Mapping[str, CartridgeLoad]) -> None:
+        self.end_times.update(self._schedule_loads(loads, self._free_times))
+
+    def estimate_end(self, queued_cartridges: Iterable[str], new_loads: Mapping[str, CartridgeLoad]) -> float:
+        """Return when `queued_cartridges` and `new_loads` would all be read, or 0 if there are none."""
+        end_times = [self.end_times.get(cartridge, self.next_free_time) for cartridge in queued_cartridges]
+        return max([*end_times, *self._schedule_loads(new_loads, self._free_times.copy()).values()], default=0.0)
+
+
+class TapeQueue:
+    """Derived from the recall table and the movers' reports."""
+
+    def __init__(self, context: BrokerContext) -> None:
+        self._context = context
+        self._queues: dict[str, CartridgeQueue] = {}
+        self._queues_by_file: dict[int, CartridgeQueue] = {}
+        # Observers must not fail, and the catalog may be loading: new recalls are looked up at the next use.
+        self._new_recalls = dict(context.state.recalls)
+        self.mounted_cartridges: dict[str, str | None] = {}
+        """By mover, for the movers whose latest report showed a working drive."""
+        context.state.observers.append(self._observe_change)
+
+    def _observe_change(self, old: Change | None, new: Change | None) -> None:
+        if isinstance(old, Recall) and not self._new_recalls.pop(old.file_id, None):
+            queue = self._queues_by_file[old.file_id]
+            queue.file_counts[old.mover] -= 1
+            if isinstance(new, Recall):
+                queue.file_counts[new.mover] += 1
+                return
+            queue.size -= queue.files.pop(old.file_id).size
+            del self._queues_by_file[old.file_id]
+            if not queue.files:
+                del self._queues[queue.name]
+        elif isinstance(new, Recall):
+            self._new_recalls[new.file_id] = new
+
+    def list_queues(self) -> list[CartridgeQueue]:
+        """Return the cartridges that have unfinished recalls, the most urgent first."""
+        if self._new_recalls:
+            for file_id, file in self._context.namespace.get_files(self._new_recalls).items():
+                recall, name = self._new_recalls.pop(file_id), get_cartridge(file)
+                if name not in self._queues:
+                    self._queues[name] = CartridgeQueue(name, recall.requested_at)
+                queue = self._queues_by_file[file_id] = self._queues[name]
+                queue.files[file_id] = file
+                queue.size += file.size
+                queue.file_counts[recall.mover] += 1
+        return sorted(self._queues.values(), key=lambda queue: queue.requested_at)
+
+    def get_drives(self, now: float) -> dict[str, str | None]:
+        """Return the mounted cartridge of each mover that is reachable and has a working drive."""
+        return {
+            mover: cartridge
+            for mover, cartridge in self.mounted_cartridges.items()
+            if self._context.is_mover_reachable(now, mover)
+        }
+
+    def build_estimate(self, now: float) -> TapeEstimate:
+        return TapeEstimate(now, self._context.config.tape, self.get_drives(now), self.list_queues())
