@@ -227,9 +227,11 @@ def _generate_jobs(workload: Workload, generator: random.Random) -> list[Job]:
     popularities = [(rank + 1) ** -parameters.zipf_exponent for rank in range(parameters.dataset_count)]
     arrival_times = sorted(generator.uniform(0, parameters.arrival_period) for _ in range(parameters.job_count - 1))
     min_workers, max_workers = parameters.worker_counts
+    # Users, and so jobs, are spread over the sites in proportion to their slots.
+    users = [workload.topology.users[index * parameters.user_count // parameters.job_count] for index in range(parameters.job_count)]
+    generator.shuffle(users)
     jobs = []
-    for index, arrival_time in enumerate([0.0, *arrival_times]):
-        user = generator.choice(workload.topology.users)
+    for index, (user, arrival_time) in enumerate(zip(users, [0.0, *arrival_times], strict=True)):
         assert user.site is not None
         [dataset_index] = generator.choices(ranked_datasets, popularities)
         [pattern] = generator.choices(list(_PATTERN_WEIGHTS), list(_PATTERN_WEIGHTS.values()))
