@@ -27,6 +27,8 @@ class Report(msgspec.Struct, frozen=True):
     drive_use: float
     """The time spent mounting, seeking and streaming, over all drives' time until the last read."""
     streaming_use: float
+    drive_times: dict[str, float]
+    """The mean drive's seconds in each activity. They add up to the makespan, and so explain the gap to the bound."""
     turnarounds: list[float]
     wait_fractions: list[float]
     """The slowest worker's, for each job that ran."""
@@ -86,6 +88,9 @@ def build_report(record: RunRecord) -> Report:
     tape = summarize_tape_log(record.tape_events, topology.recall_window)
     tape_end_time = max((event["time"] for event in record.tape_events), default=math.inf)
     drive_time = topology.tape.drives * (tape_end_time - record.start_time)
+    total_times = {"streaming": tape.streaming_time, "mounts": tape.mount_time, "seeks": tape.seek_time}
+    total_times["idle"] = drive_time - sum(total_times.values())
+    total_times["after the last read"] = topology.tape.drives * makespan - drive_time
     starts = [(job, min(worker.start_time for worker in job.workers)) for job in record.jobs if job.workers]
     return Report(
         system=record.system,
@@ -98,6 +103,7 @@ def build_report(record: RunRecord) -> Report:
         tape=tape,
         drive_use=(tape.mount_time + tape.seek_time + tape.streaming_time) / drive_time,
         streaming_use=tape.streaming_time / drive_time,
+        drive_times={activity: time / topology.tape.drives for activity, time in total_times.items()},
         turnarounds=[job.end_time - job.submit_time for job in record.jobs],
         wait_fractions=[get_wait_fraction(job) for job, _ in starts],
         first_estimate_errors=[
@@ -136,6 +142,7 @@ def format_report(report: Report) -> str:
         "tape amplification": f"{tape.amplification:.3f} of {format_size(tape.distinct_size)}",
         "mounts": f"{tape.mount_count} of {tape.cartridge_count} cartridges, {tape.seek_count} seeks",
         "drive use": f"{report.drive_use:.0%} until the last read, {report.streaming_use:.0%} streaming",
+        "a drive's time": ", ".join(f"{activity} {time:.1f} s" for activity, time in report.drive_times.items()),
         "violations": "; ".join(report.violations[:5]) or "none",
         "bound": f"{bound.goodput / 1e6:.1f} MB/s ({bound.resource})",
         "fraction of the bound": f"{report.bound_fraction:.1%}",

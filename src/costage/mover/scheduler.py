@@ -212,8 +212,8 @@ class DriveScheduler:
         if has_lease and (order := self._choose_order(now, self._list_readable(now))):
             if self._needs_tape(order) and not (self._holds_cartridge and _get_cartridge(order) == self._cartridge):
                 return [messages.MountCartridge(_get_cartridge(order))]
-            if (commands := self._reserve_spool_space(order)) is not None:
-                return [*commands, self._start_read(now, order)]
+            deletions = self._reserve_spool_space(order)
+            return [] if deletions is None else [*deletions, self._start_read(now, order)]
         return [messages.CheckDrive()] if self._holds_cartridge or now >= self._check_time else []
 
     def _list_readable(self, now: float) -> list[RecallOrder]:

@@ -1,0 +1,123 @@
+import sys
+import time
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from costage.model.config import TapeConfig
+from costage.model.errors import UsageError
+from costage.tape.drive import CartridgeBusyError, DriveFailedError, TapeFile, TapeReadError, open_drive
+from costage.testbed.tape import CHUNK_SIZE, ArchiveFile, TapeLibrary
+from costage.testbed.tape_content import generate_content, matches_content
+from costage.testbed.tape_log import summarize_tape_log
+
+SIZE = 2 * CHUNK_SIZE + 4
+
+
+@pytest.fixture
+def library(tmp_path):
+    library = TapeLibrary(tmp_path / "tape")
+    library.add_files(ArchiveFile(f"/data/{index}", SIZE, "A") for index in range(3))
+    return library
+
+
+def mount_drive(library, name="drive-0", rate=1e12, mount_time=0.0, seek_time=0.001):
+    drive = open_drive(library.make_config(rate, mount_time, seek_time), name)
+    drive.mount_cartridge("A")
+    return drive
+
+
+def read_file(drive, file, offset=0):
+    chunks = []
+    drive.read_file(file, offset, chunks.append)
+    return b"".join(chunks)
+
+
+@given(st.integers(0, 2**45), st.integers(16, 2**19), st.data())
+def test_content_depends_on_path_and_offset(offset, length, data):
+    content, index = generate_content("/a", offset, length), data.draw(st.integers(0, length - 1))
+    assert content[index:] == generate_content("/a", offset + index, length - index)
+    assert matches_content("/a", offset, content)
+    assert not matches_content("/a", offset, content[:index] + bytes([content[index] ^ 1]) + content[index + 1 :])
+
+
+def test_blocks_of_different_files_and_offsets_differ():
+    blocks = [generate_content(path, index * CHUNK_SIZE, 16) for path in ("/a", "/b") for index in range(100)]
+    assert len(set(blocks)) == len(blocks)
+
+
+def test_drive_takes_the_mount_seek_and_streaming_time(library):
+    files, start_time = library.list_files(), time.monotonic()
+    drive = mount_drive(library, rate=SIZE / 0.05, mount_time=0.2, seek_time=0.1)
+    for file in (files[0], files[1], files[0]):
+        assert read_file(drive, file) == generate_content(file.path, 0, SIZE)
+    assert time.monotonic() - start_time >= 0.45
+    summary = summarize_tape_log(library.read_log())
+    assert (summary.mount_count, summary.seek_count, summary.amplification) == (1, 1, 1.5)
+    assert summary.repeated_paths == [files[0].path]
+    assert summarize_tape_log(library.read_log(), recall_window=0.01).repeated_paths == []
+
+
+def test_cartridge_is_exclusive_until_released(library):
+    first_drive = mount_drive(library)
+    with pytest.raises(CartridgeBusyError):
+        mount_drive(library, "drive-1")
+    first_drive.release_cartridge()
+    first_drive.mount_cartridge("A")
+    first_drive.release_cartridge()
+    mount_drive(library, "drive-1").release_cartridge()
+    first_drive.mount_cartridge("A")
+    assert [event["drive"] for event in library.read_log()] == ["drive-0", "drive-1", "drive-0"]
+
+
+def test_drive_failure_interrupts_a_read_and_releases_the_cartridge(library):
+    file = library.list_files()[0]
+    with pytest.raises(DriveFailedError):
+        mount_drive(library).read_file(file, 0, lambda _: library.set_drive_fault("drive-0", "failed"))
+    read_file(mount_drive(library, "drive-1"), file)
+    summary = summarize_tape_log(library.read_log())
+    assert (summary.read_size, summary.restarted_paths, summary.repeated_paths) == (SIZE + CHUNK_SIZE, [file.path], [])
+
+
+def test_transient_corruption_affects_the_given_number_of_reads(library):
+    drive, file = mount_drive(library), library.list_files()[0]
+    library.corrupt_file(file.path, 2)
+    assert [matches_content(file.path, 0, read_file(drive, file)) for _ in range(3)] == [False, False, True]
+
+
+def test_local_file_is_copied_and_duplicates_change_nothing(library, tmp_path):
+    (tmp_path / "local").write_bytes(b"abc")
+    [file] = library.add_files([ArchiveFile("/data/abc", cartridge="A", content=tmp_path / "local")])
+    (tmp_path / "local").unlink()
+    assert file == TapeFile("/data/abc", 3, "adler32:024d0127", "A", 3)
+    assert read_file(mount_drive(library), file, 1) == b"bc"
+    with pytest.raises(UsageError, match="/data/abc"):
+        library.add_files([ArchiveFile("/data/new"), ArchiveFile("/data/abc")])
+    assert len(library.list_files()) == 4
+
+
+def open_command_drive(script, *arguments):
+    return open_drive(TapeConfig("command", {"command": [sys.executable, "-c", script, *arguments]}), "drive-0")
+
+
+def test_command_backend_resumes_with_and_without_an_offset_argument():
+    file = TapeFile("/a b;$c", 7, "", "A", 0)
+    script = "import sys; sys.stdout.write(sys.argv[1][int(sys.argv[2]):])"
+    assert read_file(open_command_drive(script, "{path}", "0"), file, 2) == b" b;$c"
+    assert read_file(open_command_drive(script, "{path}", "{offset}"), file, 2) == b" b;$c"
+
+
+@pytest.mark.parametrize(("status", "error_type"), [(1, TapeReadError), (75, DriveFailedError)])
+def test_command_backend_reports_the_exit_status_and_message(status, error_type):
+    drive = open_command_drive(f"import sys; print('no medium', file=sys.stderr); sys.exit({status})")
+    with pytest.raises(error_type, match=f"status {status}: no medium"):
+        read_file(drive, TapeFile("/a", 1, "", "A", 0))
+
+
+@pytest.mark.parametrize(
+    "config", [TapeConfig("lto"), TapeConfig("command"), TapeConfig("command", {"command": ["cat", "{unknown}"]})]
+)
+def test_invalid_backend_is_a_usage_error(config):
+    with pytest.raises(UsageError):
+        open_drive(config, "drive-0")
