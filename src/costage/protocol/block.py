@@ -1,7 +1,9 @@
 """The frames and errors of the block protocol. `docs/block-protocol.md` describes the exchanges."""
 
+import contextlib
 import enum
 import itertools
+import socket
 import struct
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -124,6 +126,25 @@ STATUS_ERRORS: dict[int, type[CostageError]] = {
 
 def get_error_status(error: CostageError) -> int:
     return next(status for status, error_type in STATUS_ERRORS.items() if isinstance(error, error_type))
+
+
+def configure_wide_area_socket(connection: socket.socket) -> None:
+    """Prepare either end of a connection between sites."""
+    # Bytes that wait in the process, not in the kernel, can still be cancelled.
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, BLOCK_SIZE // 2)
+    # Loss-based congestion control collapses on lossy links. The kernel may lack BBR, or reserve it for root.
+    with contextlib.suppress(FileNotFoundError, PermissionError):
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
+
+
+def decode_hello(hello: Buffer) -> str:
+    """Return the client's site."""
+    magic, version, site = HELLO.unpack(hello)
+    if magic != MAGIC:
+        raise ProtocolError(f"the connection starts with {magic!r}: expected {MAGIC!r}")
+    if version != VERSION:
+        raise ProtocolError(f"unsupported block protocol version {version}: expected {VERSION}")
+    return bytes(site).rstrip(b"\0").decode(errors="replace")
 
 
 def encode_extents(extents: Sequence[Extent]) -> bytes:

@@ -37,6 +37,8 @@ class ServerStatus(msgspec.Struct, frozen=True):
     """The part of `sent_bytes` that link rate limits apply to."""
     throttled_sites: list[str]
     """Sites for which a read waited for the link rate limit within the last seconds."""
+    backlog_seconds: dict[str, float]
+    """By the client's site, the time since the start during which some connection's socket accepted no more bytes."""
     received_bytes: int
     service_rate: float
     """The send rate while requests were queued; the configured rate until one is measured."""
@@ -71,7 +73,7 @@ class CopyServer(msgspec.Struct, frozen=True):
 
 class CopyResult(msgspec.Struct, frozen=True):
     incomplete_servers: list[str]
-    """The destination servers that still lack blocks. The replica is readable without them."""
+    """The destination servers that may still lack blocks. The replica is readable nevertheless."""
 
 
 class _Request(msgspec.Struct, frozen=True, tag=True):
@@ -92,6 +94,8 @@ class DescribePieces(_Request, frozen=True):
 
 class DeletePieces(_Request, frozen=True):
     keys: PieceKeys
+    is_final: bool = True
+    """Whether the server refuses later writes to `keys`, also to those that it did not hold."""
 
 
 class VerifyPiece(_Request, frozen=True):

@@ -26,6 +26,7 @@ from costage.protocol.block import (
     ConnectionFailedError,
     Operation,
     PieceKey,
+    configure_wide_area_socket,
     encode_extents,
 )
 from costage.protocol.capabilities import compute_proof
@@ -195,6 +196,7 @@ class BlockConnection(asyncio.BufferedProtocol):
             return
         self._transport.write(HELLO.pack(MAGIC, VERSION, self._client_site.encode()))
         if self._tls_context is not None:
+            configure_wide_area_socket(transport.get_extra_info("socket"))
             # TLS hides the proof from everyone but the server, so it needs no challenge. That saves a round trip.
             self._authenticate(b"")
 

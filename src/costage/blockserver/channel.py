@@ -1,0 +1,129 @@
+"""A server-side socket. uvloop's transports offer no `sendfile`, and would queue ahead of the scheduler."""
+
+import asyncio
+import contextlib
+import fcntl
+import socket
+import ssl
+import struct
+import sys
+import termios
+from collections.abc import Callable
+
+_TLS_HANDSHAKE_BYTE = b"\x16"
+_RECEIVE_SIZE = 16384
+_KEEPALIVE_OPTIONS = {socket.TCP_KEEPIDLE: 30, socket.TCP_KEEPINTVL: 10, socket.TCP_KEEPCNT: 3}
+# tcpi_backoff, tcpi_snd_mss and tcpi_snd_wnd of Linux's struct tcp_info.
+_TCP_INFO = struct.Struct("=4xB11xI208xI")
+
+WOULD_BLOCK = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
+
+
+class Channel:
+    """One task receives. Senders use `socket` directly, and `wait_writable` when it would block."""
+
+    def __init__(self, client_socket: socket.socket) -> None:
+        self.socket = client_socket
+        self.is_encrypted = False
+        self.received_bytes = 0
+        self._descriptor = client_socket.fileno()
+        self._loop = asyncio.get_running_loop()
+        self._buffered = memoryview(b"")
+        self._read_waiter: asyncio.Future[None] | None = None
+        self._is_polling = False
+        client_socket.setblocking(False)
+        client_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, True)
+        for option, value in {socket.TCP_NODELAY: True, **_KEEPALIVE_OPTIONS}.items():
+            client_socket.setsockopt(socket.IPPROTO_TCP, option, value)
+
+    async def accept_tls(self, context: ssl.SSLContext) -> None:
+        """Complete a TLS handshake, if the client starts one."""
+        await self._wait_readable()
+        if self.socket.recv(1, socket.MSG_PEEK) != _TLS_HANDSHAKE_BYTE:
+            return
+        self.socket = tls_socket = context.wrap_socket(self.socket, server_side=True, do_handshake_on_connect=False)
+        while not self.is_encrypted:
+            try:
+                tls_socket.do_handshake()
+                self.is_encrypted = True
+            except ssl.SSLWantReadError:
+                await self._wait_readable()
+            except ssl.SSLWantWriteError:
+                writable = asyncio.Event()
+                self.wait_writable(writable.set)
+                await writable.wait()
+
+    async def receive(self, length: int) -> memoryview:
+        if length <= len(self._buffered):
+            result, self._buffered = self._buffered[:length], self._buffered[length:]
+        else:
+            result = memoryview(bytearray(length))
+            await self.receive_into(result)
+        return result
+
+    async def receive_into(self, target: memoryview) -> None:
+        """Fill `target`, or raise `EOFError`."""
+        while target:
+            if self._buffered:
+                count = min(len(target), len(self._buffered))
+                target[:count], self._buffered = self._buffered[:count], self._buffered[count:]
+                target = target[count:]
+                continue
+            await self._wait_readable()
+            # Each call has room for a whole TLS record, so OpenSSL retains no plaintext that polling would miss.
+            with contextlib.suppress(*WOULD_BLOCK):
+                while len(target) >= _RECEIVE_SIZE and (count := self.socket.recv_into(target)):
+                    self.received_bytes += count
+                    target = target[count:]
+                if target:
+                    self._fill_buffer()
+
+    def wait_writable(self, callback: Callable[[], None]) -> None:
+        def handle_writable() -> None:
+            self._loop.remove_writer(self._descriptor)
+            callback()
+
+        self._loop.add_writer(self._descriptor, handle_writable)
+
+    def measure_backlog(self) -> int:
+        """Return the unacknowledged bytes that wait for the network, and not for a stalled or unreachable client."""
+        if self.socket.fileno() < 0:
+            return 0
+        backlog = int.from_bytes(fcntl.ioctl(self._descriptor, termios.TIOCOUTQ, bytes(4)), sys.byteorder)
+        if not backlog:
+            return 0
+        tcp_info = self.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+        backoff_count, segment_size, receive_window = _TCP_INFO.unpack(tcp_info.ljust(_TCP_INFO.size, b"\xff"))
+        return 0 if backoff_count or receive_window < segment_size else min(backlog, int(receive_window))
+
+    def close(self) -> None:
+        self._loop.remove_reader(self._descriptor)
+        self._loop.remove_writer(self._descriptor)
+        self.socket.close()
+
+    def _fill_buffer(self) -> None:
+        data = self.socket.recv(_RECEIVE_SIZE)
+        if not data:
+            raise EOFError
+        if self.is_encrypted:
+            # A call returns one TLS record, which may be a single request. Cancellations must not wait for a poll each.
+            with contextlib.suppress(*WOULD_BLOCK):
+                while len(data) < _RECEIVE_SIZE and (record := self.socket.recv(_RECEIVE_SIZE)):
+                    data += record
+        self._buffered = memoryview(data)
+        self.received_bytes += len(data)
+
+    def _wait_readable(self) -> asyncio.Future[None]:
+        # The descriptor stays registered between waits, which saves two system calls a request.
+        if not self._is_polling:
+            self._is_polling = True
+            self._loop.add_reader(self._descriptor, self._handle_readable)
+        self._read_waiter = self._loop.create_future()
+        return self._read_waiter
+
+    def _handle_readable(self) -> None:
+        if self._read_waiter is not None and not self._read_waiter.done():
+            self._read_waiter.set_result(None)
+        else:
+            self._is_polling = False
+            self._loop.remove_reader(self._descriptor)

@@ -1,0 +1,141 @@
+"""Fills and repairs: reads verified blocks from any source, and writes those that a replica at this site lacks."""
+
+import asyncio
+import contextlib
+import ssl
+from collections.abc import AsyncIterator
+
+from costage.model.config import ServerConfig
+from costage.model.errors import UnavailableError
+from costage.model.layout import BLOCK_SIZE
+from costage.model.tags import TaggedBlock
+from costage.protocol.block import PieceKey
+from costage.protocol.block_admin import CopyFile, CopyResult, CopyServer
+from costage.protocol.capabilities import CapabilityAuthority, RequestClass
+from costage.transfer.admin import ServerAdmin
+from costage.transfer.pool import ConnectionPool
+from costage.transfer.reader import BlockReader
+from costage.transfer.sources import SourceFile
+from costage.transfer.writer import ReplicaWriter, StragglerSet
+
+MEMORY_BUDGET = 96 * BLOCK_SIZE
+# The windows of one copy's reader and writer hold about this much.
+_MEMORY_PER_COPY = 48 * BLOCK_SIZE
+# How long a fill waits for the last servers, before it leaves them to the background.
+_STRAGGLER_TIMEOUT = 0.1
+
+
+class _BlockSource:
+    """Answers the writer's calls from one stream while they ascend, and with single reads when they repeat."""
+
+    def __init__(self, reader: BlockReader, file: SourceFile, block_numbers: list[int]) -> None:
+        self._reader = reader
+        self._file = file
+        self._stream = reader.iterate_blocks(file, block_numbers)
+        self._next_number = 0
+        self._lock = asyncio.Lock()
+
+    async def read_block(self, number: int) -> TaggedBlock:
+        async with self._lock:
+            if number >= self._next_number:
+                async for block in self._stream:
+                    self._next_number = block.number + 1
+                    if block.number == number:
+                        return block
+        async with contextlib.aclosing(self._reader.iterate_blocks(self._file, [number])) as blocks:
+            return await anext(blocks)
+
+    async def close_stream(self) -> None:
+        async with self._lock:
+            await self._stream.aclose()
+
+
+class Copier:
+    def __init__(self, server: ServerConfig, authority: CapabilityAuthority, tls_context: ssl.SSLContext) -> None:
+        self._readers = {
+            request_class: BlockReader(
+                ConnectionPool(server.site, authority.issue_service_capability(server.name, request_class), tls_context)
+            )
+            for request_class in RequestClass
+        }
+        self._stragglers = StragglerSet()
+        self._free_memory = MEMORY_BUDGET
+        self._admission_lock = asyncio.Lock()
+        self._memory_released = asyncio.Event()
+
+    async def copy_file(self, request: CopyFile) -> CopyResult:
+        async with self._reserve_memory(min(request.size, _MEMORY_PER_COPY)):
+            reader, layout = self._readers[request.request_class], request.destination.layout
+            key = PieceKey(request.content_id, request.destination.generation)
+            servers = {server.name: server for server in request.servers}
+            missing_blocks, record = await _find_missing_blocks(reader.pool, request, servers)
+            numbers = [number for piece in missing_blocks.values() for number in piece]
+            source_numbers = {
+                operand
+                for name in missing_blocks.keys() & servers.keys()
+                for number in missing_blocks[name]
+                for operand in (
+                    [number] if number >= 0 else layout.get_data_blocks(request.size, layout.get_stripe_index(number))
+                )
+            }
+            file = SourceFile(request.content_id, request.size, b"", request.sources, servers)
+            source = _BlockSource(reader, file, sorted(source_numbers))
+            writer = ReplicaWriter(
+                reader.pool, layout, servers, key, request.size, source.read_block, b"", record, numbers
+            )
+            try:
+                if request.destination in request.sources:
+                    async with writer:
+                        return CopyResult(sorted(await writer.wait_until_finished()))
+                return CopyResult(sorted(writer.errors if await self._seal_fill(writer) else missing_blocks))
+            finally:
+                await source.close_stream()
+
+    async def aclose(self) -> None:
+        await self._stragglers.drain(0)
+        for reader in self._readers.values():
+            reader.pool.close()
+
+    async def _seal_fill(self, writer: ReplicaWriter) -> bool:
+        """Return whether the writer has also finished."""
+        finished = asyncio.Event()
+        await writer.seal(self._stragglers, finished.set)
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(finished.wait(), _STRAGGLER_TIMEOUT)
+        return finished.is_set()
+
+    @contextlib.asynccontextmanager
+    async def _reserve_memory(self, size: int) -> AsyncIterator[None]:
+        async with self._admission_lock:
+            while self._free_memory < size:
+                self._memory_released.clear()
+                await self._memory_released.wait()
+            self._free_memory -= size
+        try:
+            yield
+        finally:
+            self._free_memory += size
+            self._memory_released.set()
+
+
+async def _find_missing_blocks(
+    pool: ConnectionPool, request: CopyFile, servers: dict[str, CopyServer]
+) -> tuple[dict[str, list[int]], bytes]:
+    """Return, by server, the destination's blocks that are not known to be stored, and the record for new pieces."""
+    layout, content_id = request.destination.layout, request.content_id
+    missing_blocks = layout.map_blocks(content_id, request.size)
+    record = request.record
+
+    async def query_server(name: str) -> None:
+        nonlocal record
+        key = PieceKey(content_id, request.destination.generation)
+        with contextlib.suppress(UnavailableError):
+            for piece in await ServerAdmin(pool, servers[name]).describe_pieces([key]):
+                missing_blocks[name] = list(set(missing_blocks[name]).difference(piece.block_numbers))
+                record = record or piece.record
+
+    # Writing a stored block again is harmless, so a fill does not wait for a straggler's answer.
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(None if request.destination in request.sources else _STRAGGLER_TIMEOUT):
+            await asyncio.gather(*map(query_server, missing_blocks.keys() & servers.keys()))
+    return {name: numbers for name, numbers in missing_blocks.items() if numbers}, record

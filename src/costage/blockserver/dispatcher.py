@@ -1,0 +1,143 @@
+"""Sends replies in the scheduler's order, and keeps the queue in this process, where priorities apply to it."""
+
+import asyncio
+import math
+from collections import Counter, defaultdict
+from typing import Protocol
+
+from costage.blockserver.channel import Channel
+from costage.blockserver.scheduler import ACTIVITY_TIMEOUT, Flow, Priority, ReadScheduler
+from costage.model.layout import BLOCK_SIZE
+from costage.protocol.capabilities import Claims, RequestClass
+
+MIN_SEND_SIZE = 1 << 16
+# The kernel may hold this much of the server's time in unreserved bytes, ahead of a new reserved read.
+_WINDOW_TIME = 0.015
+_MIN_FULL_WINDOW = 2 * BLOCK_SIZE
+_SENDS_PER_ITERATION = 4
+_POLL_INTERVALS = (0.001, 0.02)
+_RATE_SAMPLE_TIME = 0.1
+
+
+class Sender(Protocol):
+    channel: Channel
+
+    def send_reply(self, limit: int, priority: Priority) -> int:
+        """Send up to `limit` bytes and return their count. A sender that cannot continue removes itself."""
+
+
+class Dispatcher:
+    """Bounds the bytes that the kernel holds for clients at this site, whatever the interface's real rate is.
+
+    Bytes for other sites are not counted, because a congested link must not delay local readers.
+    """
+
+    def __init__(self, site: str, rate: float, site_share: float) -> None:
+        self.scheduler: ReadScheduler[Sender] = ReadScheduler(site, rate, site_share)
+        self.queued_bytes = [0] * len(RequestClass)
+        """The requested bytes of unfinished replies, by request class."""
+        self.queued_extent_count = 0
+        self._site = site
+        self._configured_rate = self._measured_rate = rate
+        self._full_window = max(_MIN_FULL_WINDOW, int(rate * _WINDOW_TIME))
+        self._loop = asyncio.get_running_loop()
+        self._is_scheduled = False
+        self._timer: asyncio.TimerHandle | None = None
+        # An upper bound: the last measurement plus all later sends.
+        self._backlog = 0
+        self._backlog_channels: set[Channel] = set()
+        self._is_saturated = False
+        self._measure_time = self._rate_time = -math.inf
+        self._sample_bytes, self._sample_time = 0, 0.0
+        self._blocked_counts: Counter[str] = Counter()
+        # The sum of the finished intervals, minus the start of the current one.
+        self._blocked_times: defaultdict[str, float] = defaultdict(float)
+
+    def count_blocked_sender(self, site: str, change: int) -> None:
+        """Record that a socket to `site` has become full (`change` is 1), or is no longer full (-1)."""
+        was_blocked = bool(self._blocked_counts[site])
+        self._blocked_counts[site] += change
+        self._blocked_times[site] += (was_blocked - bool(self._blocked_counts[site])) * self._loop.time()
+
+    def measure_blocked_times(self) -> dict[str, float]:
+        now = self._loop.time()
+        return {site: time + now * bool(self._blocked_counts[site]) for site, time in self._blocked_times.items()}
+
+    def add_sender(self, sender: Sender, claims: Claims, site: str) -> None:
+        self.scheduler.add_connection(sender, claims, site)
+        self._schedule()
+
+    def get_service_rate(self) -> float:
+        is_current = self._loop.time() - self._rate_time < ACTIVITY_TIMEOUT
+        return self._measured_rate if is_current else self._configured_rate
+
+    def estimate_load(self, request_class: RequestClass, excluded_bytes: int = 0) -> tuple[float, float]:
+        """Return the queue delay of a new request, and the service rate."""
+        rate = self.get_service_rate()
+        byte_count = sum(self.queued_bytes[: request_class + 1]) - excluded_bytes + self._backlog * self._is_saturated
+        return byte_count / rate, rate
+
+    def _schedule(self) -> None:
+        if not self._is_scheduled:
+            self._is_scheduled = True
+            self._loop.call_soon(self._dispatch)
+
+    def _dispatch(self) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+            self._timer = None
+        delay = 0.0
+        try:
+            # Returning to the event loop after a few sends lets new requests of higher priority in.
+            for _ in range(_SENDS_PER_ITERATION):
+                if delay := self._send_next(self._loop.time()):
+                    break
+        finally:
+            self._is_scheduled = False
+            if not delay:
+                self._schedule()
+            elif delay < math.inf:
+                self._timer = self._loop.call_later(max(delay, _POLL_INTERVALS[0]), self._schedule)
+
+    def _send_next(self, now: float) -> float:
+        """Send to one connection and return 0, or return how long to wait."""
+        flow, release_time = self.scheduler.choose_flow(now)
+        if flow is None:
+            self._is_saturated = False
+            return release_time - now
+        window, limit = self._choose_window(now, flow)
+        if self._backlog >= window:
+            self._measure_backlog(now, window)
+            if self._is_saturated:
+                return min((self._backlog - window // 2) / self.get_service_rate(), _POLL_INTERVALS[1])
+        sender = next(iter(flow.connections))
+        if count := sender.send_reply(limit, flow.priority):
+            self.scheduler.charge_flow(now, flow, count)
+            self._backlog += count
+            if flow.site == self._site:
+                self._backlog_channels.add(sender.channel)
+        return 0
+
+    def _choose_window(self, now: float, flow: Flow[Sender]) -> tuple[int, int]:
+        """Return the backlog at which `flow` waits, and the most that it sends in one turn."""
+        if flow.priority != Priority.RESERVED and self.scheduler.has_link_limit(flow.site):
+            limit = 2 * MIN_SEND_SIZE
+        else:
+            limit = self._full_window
+        if flow.priority <= Priority.MARGIN or not self.scheduler.has_reserved_traffic(now):
+            return self._full_window, limit
+        window = max(2 * MIN_SEND_SIZE, int(self.get_service_rate() * _WINDOW_TIME))
+        return window, min(limit, window // 2)
+
+    def _measure_backlog(self, now: float, window: int) -> None:
+        backlogs = {channel: size for channel in self._backlog_channels if (size := channel.measure_backlog())}
+        backlog = sum(backlogs.values())
+        if self._is_saturated and backlog:
+            # The interface was busy since the previous measurement, so it ran at its real rate.
+            self._sample_bytes += self._backlog - backlog
+            self._sample_time += now - self._measure_time
+            if self._sample_time >= _RATE_SAMPLE_TIME and self._sample_bytes > 0:
+                self._measured_rate, self._rate_time = self._sample_bytes / self._sample_time, now
+                self._sample_bytes, self._sample_time = self._sample_bytes // 2, self._sample_time / 2
+        self._backlog, self._backlog_channels, self._measure_time = backlog, set(backlogs), now
+        self._is_saturated = backlog >= window

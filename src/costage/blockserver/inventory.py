@@ -1,0 +1,72 @@
+"""The in-memory list of a disk's pieces, and of the damage that the site agent has yet to hear of."""
+
+import bisect
+import secrets
+import threading
+import time
+from collections.abc import Iterable
+
+from costage.protocol.block import PieceKey
+
+MAX_DAMAGE_COUNT = 10_000
+_MASK = (1 << 64) - 1
+
+
+def _pack_entry(key: PieceKey, size: int) -> int:
+    return key.content_id << 128 | key.generation << 64 | size
+
+
+class Inventory:
+    """Thread-safe. A sorted list of packed integers takes 60 bytes a piece, under a third of a dictionary's."""
+
+    def __init__(self, sizes: Iterable[tuple[PieceKey, int]]) -> None:
+        self.inventory_id = secrets.token_hex(8)
+        self._lock = threading.Lock()
+        self._entries = sorted(_pack_entry(key, size) for key, size in sizes)
+        self.used_bytes = sum(entry & _MASK for entry in self._entries)
+        self._damage_cursors: dict[PieceKey, int] = {}
+        # Starting from the clock puts the cursors of earlier inventories outside this one's range.
+        self._cursor = self._reported_cursor = time.time_ns()
+
+    def __len__(self) -> int:
+        return len(self._entries)
+
+    def __contains__(self, key: PieceKey) -> bool:
+        with self._lock:
+            return bool(self._entries[self._find_entry(key)])
+
+    def set_size(self, key: PieceKey, size: int | None) -> None:
+        """Add or resize a piece, or remove it if `size` is None."""
+        with self._lock:
+            position = self._find_entry(key)
+            self.used_bytes += (size or 0) - sum(entry & _MASK for entry in self._entries[position])
+            self._entries[position] = [] if size is None else [_pack_entry(key, size)]
+
+    def list_keys(self, after_key: PieceKey | None, limit: int) -> list[PieceKey]:
+        with self._lock:
+            start = 0 if after_key is None else self._find_entry(after_key).stop
+            return [PieceKey(entry >> 128, entry >> 64 & _MASK) for entry in self._entries[start : start + limit]]
+
+    def report_damage(self, key: PieceKey) -> None:
+        with self._lock:
+            self._cursor += 1
+            self._damage_cursors.pop(key, None)
+            self._damage_cursors[key] = self._cursor
+            if len(self._damage_cursors) > MAX_DAMAGE_COUNT:
+                dropped_cursor = self._damage_cursors.pop(next(iter(self._damage_cursors)))
+                if dropped_cursor > self._reported_cursor:
+                    self.inventory_id = secrets.token_hex(8)
+
+    def list_damage(self, after_cursor: int) -> tuple[list[PieceKey], int]:
+        """Return the pieces reported since `after_cursor`, and the next cursor."""
+        with self._lock:
+            if after_cursor > self._cursor:
+                after_cursor = 0
+            self._reported_cursor = max(self._reported_cursor, after_cursor)
+            return [key for key, cursor in self._damage_cursors.items() if cursor > after_cursor], self._cursor
+
+    def _find_entry(self, key: PieceKey) -> slice:
+        return slice(
+            bisect.bisect_left(self._entries, _pack_entry(key, 0)),
+            bisect.bisect_right(self._entries, _pack_entry(key, _MASK)),
+        )

@@ -1,0 +1,85 @@
+"""Answers the management requests of `costage.protocol.block_admin`."""
+
+import asyncio
+
+import msgspec
+
+from costage.blockserver.copier import Copier
+from costage.blockserver.disk import Disk
+from costage.blockserver.dispatcher import MIN_SEND_SIZE, Dispatcher
+from costage.model.errors import ProtocolError
+from costage.protocol import block_admin
+from costage.protocol.block import MAX_MESSAGE_SIZE, PieceKey
+from costage.protocol.block_admin import MAX_PIECES_PER_REQUEST, InventoryPage, PieceInfo, ServerStatus
+
+_decoder: msgspec.msgpack.Decoder[block_admin.ManagementRequest] = msgspec.msgpack.Decoder(
+    block_admin.ManagementRequest
+)
+
+
+class Manager:
+    def __init__(self, disk: Disk, dispatcher: Dispatcher, copier: Copier) -> None:
+        self._disk = disk
+        self._store = disk.store
+        self._dispatcher = dispatcher
+        self._copier = copier
+
+    async def handle_request(self, body: memoryview) -> bytes:
+        try:
+            request = _decoder.decode(body)
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+            raise ProtocolError(f"malformed management request: {error}") from None
+        return msgspec.msgpack.encode(await self._execute(request))
+
+    async def _execute(self, request: block_admin.ManagementRequest) -> object:
+        match request:
+            case block_admin.GetStatus(damage_cursor):
+                return self._get_status(damage_cursor)
+            case block_admin.ListInventory(after_key):
+                return await self._disk.run(self._list_inventory, after_key)
+            case block_admin.DescribePieces(keys):
+                return await self._disk.run(lambda: list(filter(None, map(self._store.describe_piece, keys))))
+            case block_admin.DeletePieces(keys, is_final):
+                await self._disk.run(self._store.delete_pieces, keys, is_final)
+            case block_admin.VerifyPiece(key):
+                return await self._disk.run(self._store.verify_piece, key)
+            case block_admin.CopyFile():
+                return await self._copier.copy_file(request)
+            case block_admin.SetLinkRates(rates):
+                self._dispatcher.scheduler.set_link_rates(rates, minimum_rate=MIN_SEND_SIZE)
+        return None
+
+    def _get_status(self, damage_cursor: int) -> ServerStatus:
+        inventory, scheduler = self._store.inventory, self._dispatcher.scheduler
+        damaged_pieces, damage_cursor = inventory.list_damage(damage_cursor)
+        return ServerStatus(
+            disk_id=self._store.disk_id,
+            inventory_id=inventory.inventory_id,
+            capacity=self._store.capacity,
+            used_bytes=inventory.used_bytes,
+            free_bytes=self._store.free_bytes,
+            piece_count=len(inventory),
+            damaged_pieces=damaged_pieces,
+            damage_cursor=damage_cursor,
+            write_error=self._store.write_error,
+            sent_bytes=dict(scheduler.sent_bytes),
+            unreserved_sent_bytes=dict(scheduler.unreserved_sent_bytes),
+            throttled_sites=scheduler.list_throttled_sites(asyncio.get_running_loop().time()),
+            backlog_seconds=self._dispatcher.measure_blocked_times(),
+            received_bytes=self._store.received_bytes,
+            service_rate=self._dispatcher.get_service_rate(),
+        )
+
+    def _list_inventory(self, after_key: PieceKey | None) -> InventoryPage:
+        inventory = self._store.inventory
+        keys = inventory.list_keys(after_key, MAX_PIECES_PER_REQUEST)
+        pieces: list[PieceInfo] = []
+        next_key = keys[-1] if len(keys) == MAX_PIECES_PER_REQUEST else None
+        encoded_size = 0
+        for piece in filter(None, map(self._store.describe_piece, keys)):
+            pieces.append(piece)
+            encoded_size += len(msgspec.msgpack.encode(piece))
+            if encoded_size > MAX_MESSAGE_SIZE // 16:
+                next_key = piece.key
+                break
+        return InventoryPage(inventory.inventory_id, pieces, next_key)

@@ -1,0 +1,174 @@
+"""The send side of one connection: queued reads, which the dispatcher releases, and messages, which go at once."""
+
+import asyncio
+import contextlib
+import socket
+
+from costage.blockserver.channel import WOULD_BLOCK, Channel
+from costage.blockserver.disk import Disk
+from costage.blockserver.dispatcher import Dispatcher
+from costage.blockserver.reply import NotCachedError, ReadReply
+from costage.blockserver.scheduler import Priority
+from costage.model.errors import CostageError, ProtocolError
+from costage.protocol.block import (
+    MAX_MESSAGE_SIZE,
+    MAX_PENDING_REQUESTS,
+    REPLY_HEADER,
+    STATUS_OK,
+    BlockMissingError,
+    ServerBusyError,
+    get_error_status,
+)
+from costage.protocol.capabilities import Claims
+
+# A queued extent takes about 150 bytes. A connection with nothing queued is exempt from the server's limit.
+MAX_CONNECTION_EXTENTS = 1 << 15
+MAX_SERVER_EXTENTS = 1 << 18
+_MAX_UNSENT_USER_MESSAGES = 1 << 20
+
+
+class Outbox:
+    def __init__(self, channel: Channel, dispatcher: Dispatcher, disk: Disk) -> None:
+        self.channel = channel
+        self.claims = Claims("", 0)
+        self.site = ""
+        self._dispatcher = dispatcher
+        self._disk = disk
+        self._reads: dict[int, ReadReply] = {}
+        self._queued_bytes = self._extent_count = 0
+        self._messages = bytearray()
+        self._is_blocked = self._is_loading = self._is_closed = False
+
+    @property
+    def has_reads(self) -> bool:
+        return bool(self._reads)
+
+    def set_claims(self, claims: Claims) -> None:
+        self._dispatcher.queued_bytes[self.claims.request_class] -= self._queued_bytes
+        self._dispatcher.queued_bytes[claims.request_class] += self._queued_bytes
+        self.claims = claims
+        self._dispatcher.scheduler.remove_connection(self)
+        self._resume()
+
+    def add_read(self, reply: ReadReply) -> None:
+        if self._is_closed:
+            return
+        if reply.request_id in self._reads:
+            raise ProtocolError(f"request id {reply.request_id} is already pending")
+        if self._reads and (
+            len(self._reads) >= MAX_PENDING_REQUESTS
+            or self._extent_count >= MAX_CONNECTION_EXTENTS
+            or self._dispatcher.queued_extent_count >= MAX_SERVER_EXTENTS
+        ):
+            raise ServerBusyError(f"{len(self._reads)} reads with {self._extent_count} extents are already pending")
+        self._reads[reply.request_id] = reply
+        self._account_read(reply, 1)
+        if len(self._reads) == 1:
+            self._resume()
+
+    def cancel_read(self, request_id: int) -> None:
+        reply = self._reads.get(request_id)
+        if reply is not None and not reply.is_started:
+            self._remove_read(reply)
+            self._resume()
+
+    def send_message(self, request_id: int, metadata: bytes = b"", status: int = STATUS_OK) -> None:
+        if len(self._messages) > (MAX_MESSAGE_SIZE if self.claims.is_service else _MAX_UNSENT_USER_MESSAGES):
+            self.close()
+        if not self._is_closed:
+            load = self._dispatcher.estimate_load(self.claims.request_class)
+            self._messages += REPLY_HEADER.pack(status, len(metadata), request_id, 0, *load) + metadata
+            self._resume()
+
+    def send_error(self, request_id: int, error: CostageError) -> None:
+        self.send_message(request_id, str(error).encode(), get_error_status(error))
+
+    def send_reply(self, limit: int, priority: Priority) -> int:
+        reply = next(iter(self._reads.values()))
+        count = 0
+        try:
+            load = self._dispatcher.estimate_load(self.claims.request_class, reply.length)
+            count = reply.send(self._disk.store, self.channel, limit, *load)
+            if not reply.is_finished:
+                return count
+            self._remove_read(reply)
+        except WOULD_BLOCK:
+            self._wait_writable()
+        except NotCachedError:
+            self._is_loading = True
+            self._disk.load_reply(reply, priority).add_done_callback(lambda future: self._finish_load(reply, future))
+        except CostageError as error:
+            self._fail_read(reply, error)
+        except OSError:
+            self.close()
+        self._dispatcher.scheduler.remove_connection(self)
+        self._resume()
+        return count
+
+    def close(self) -> None:
+        """Drop everything unsent. The receiving task then sees the end of the stream, and closes the socket."""
+        self._is_closed = True
+        self._set_blocked(False)
+        self._messages.clear()
+        self._dispatcher.scheduler.remove_connection(self)
+        for reply in list(self._reads.values()):
+            self._remove_read(reply)
+        with contextlib.suppress(OSError):
+            # `SSLSocket.shutdown` would also switch the receiving task to the raw stream.
+            socket.socket.shutdown(self.channel.socket, socket.SHUT_RDWR)
+
+    def _resume(self) -> None:
+        if self._is_blocked or self._is_closed:
+            return
+        if self._messages and not (self._reads and next(iter(self._reads.values())).is_started):
+            try:
+                while self._messages:
+                    del self._messages[: self.channel.socket.send(self._messages)]
+            except WOULD_BLOCK:
+                self._wait_writable()
+            except OSError:
+                self.close()
+        if self._reads and not self._is_blocked and not self._is_loading:
+            self._dispatcher.add_sender(self, self.claims, self.site)
+        else:
+            self._dispatcher.scheduler.remove_connection(self)
+
+    def _wait_writable(self) -> None:
+        self._set_blocked(True)
+        self.channel.wait_writable(self._handle_writable)
+
+    def _handle_writable(self) -> None:
+        self._set_blocked(False)
+        self._resume()
+
+    def _set_blocked(self, is_blocked: bool) -> None:
+        if is_blocked != self._is_blocked:
+            self._is_blocked = is_blocked
+            self._dispatcher.count_blocked_sender(self.site, 1 if is_blocked else -1)
+
+    def _finish_load(self, reply: ReadReply, future: asyncio.Future[None]) -> None:
+        self._is_loading = False
+        error = future.exception()
+        if error is not None and self._reads.get(reply.request_id) is reply:
+            self._fail_read(reply, error if isinstance(error, CostageError) else CostageError(repr(error)))
+        self._resume()
+
+    def _fail_read(self, reply: ReadReply, error: CostageError) -> None:
+        if isinstance(error, BlockMissingError):
+            self._disk.store.inventory.report_damage(reply.key)
+        if reply.is_started:
+            self.close()
+        else:
+            self._remove_read(reply)
+            self.send_error(reply.request_id, error)
+
+    def _remove_read(self, reply: ReadReply) -> None:
+        del self._reads[reply.request_id]
+        self._account_read(reply, -1)
+
+    def _account_read(self, reply: ReadReply, sign: int) -> None:
+        length, extent_count = sign * reply.length, sign * reply.extent_count
+        self._queued_bytes += length
+        self._extent_count += extent_count
+        self._dispatcher.queued_bytes[self.claims.request_class] += length
+        self._dispatcher.queued_extent_count += extent_count

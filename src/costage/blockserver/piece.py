@@ -1,0 +1,150 @@
+"""The piece file: a header, the blocks, and an index of the blocks at the end.
+
+The index is only a cache. Each block carries its number and tags, so `scan_blocks` rebuilds the index after a crash
+in an append, a truncation or corruption. Stored blocks never move.
+"""
+
+import os
+import struct
+from pathlib import Path
+
+from xxhash import xxh3_64_intdigest
+
+from costage.model.layout import BLOCK_SIZE, PAGE_SIZE
+from costage.model.tags import TAGS_SIZE, Buffer, TaggedBlock, count_pages, verify_block
+from costage.protocol.block import MAX_RECORD_SIZE, PieceKey
+
+FORMAT_VERSION = 1
+
+PIECE_HEADER = struct.Struct("<4sH2xQQIQ")
+"""Magic, version, content id, generation, record length, record hash. The record follows."""
+BLOCK_HEADER = struct.Struct("<4sIq")
+"""Magic, data length, block number. The tags follow, then the data, which starts on a page boundary."""
+INDEX_ENTRY = struct.Struct("<qQI")
+"""Block number, data offset, data length."""
+INDEX_FOOTER = struct.Struct("<QQ")
+"""The index's offset, and the hash of its entries."""
+
+_PIECE_MAGIC = b"CSTP"
+_BLOCK_MAGIC = b"CSTB"
+_BLOCK_PREFIX_SIZE = BLOCK_HEADER.size + TAGS_SIZE
+MAX_BLOCK_COUNT = 1 << 20
+
+
+def _get_data_offset(previous_end: int) -> int:
+    return count_pages(previous_end + _BLOCK_PREFIX_SIZE) * PAGE_SIZE
+
+
+class PieceFile:
+    """An open piece file. All methods block. Reads may run concurrently with one writer."""
+
+    def __init__(self, path: Path, key: PieceKey, *, create: bool = False) -> None:
+        self.descriptor = -1
+        self.descriptor = os.open(path, os.O_RDWR | (os.O_CREAT | os.O_EXCL if create else 0), 0o600)
+        self.key = key
+        self.blocks: dict[int, tuple[int, int]] = {}
+        """The data offset and length of each block, by number."""
+        self.end_offset = PIECE_HEADER.size
+        """The end of the last block, where the index starts."""
+
+    def __del__(self) -> None:
+        # Replies in progress keep the file open through their references, also after its deletion.
+        if self.descriptor >= 0:
+            os.close(self.descriptor)
+
+    def get_size(self) -> int:
+        return os.fstat(self.descriptor).st_size
+
+    def write_header(self, record: bytes) -> None:
+        header = PIECE_HEADER.pack(_PIECE_MAGIC, FORMAT_VERSION, *self.key, len(record), self._hash(record))
+        self._write(header + record, 0)
+        self.end_offset = max(self.end_offset, len(header) + len(record))
+
+    def has_space_for(self, record: bytes) -> bool:
+        """Return whether `record` fits in the padding before a first block that was appended without a header."""
+        return _get_data_offset(PIECE_HEADER.size + len(record)) == PAGE_SIZE
+
+    def read_record(self) -> bytes:
+        """Return the record, or no bytes if it is corrupt."""
+        header = os.pread(self.descriptor, PIECE_HEADER.size, 0).ljust(PIECE_HEADER.size, b"\0")
+        *_, length, expected_hash = PIECE_HEADER.unpack(header)
+        record = os.pread(self.descriptor, min(length, MAX_RECORD_SIZE), PIECE_HEADER.size)
+        return record if self._hash(record) == expected_hash else b""
+
+    def append_block(self, block: TaggedBlock) -> None:
+        """Write `block` over the index. The file needs `write_index` afterwards."""
+        offset = _get_data_offset(self.end_offset)
+        prefix = BLOCK_HEADER.pack(_BLOCK_MAGIC, len(block.data), block.number) + block.tags
+        self._write(prefix, offset - len(prefix))
+        self._write(block.data, offset)
+        self.blocks[block.number] = offset, len(block.data)
+        self.end_offset = offset + len(block.data)
+
+    def read_block(self, number: int) -> TaggedBlock | None:
+        """Return a verified block, or None if it is absent, unreadable or corrupt."""
+        return self._read_block(number, *self.blocks[number]) if number in self.blocks else None
+
+    def write_index(self) -> None:
+        """Write the index, and make the whole file durable."""
+        entries = b"".join(INDEX_ENTRY.pack(number, *position) for number, position in self.blocks.items())
+        index = entries + INDEX_FOOTER.pack(self.end_offset, self._hash(entries))
+        self._write(index, self.end_offset)
+        os.ftruncate(self.descriptor, self.end_offset + len(index))
+        os.fsync(self.descriptor)
+
+    def load_index(self) -> bool:
+        """Set `blocks` from the index, and return whether it is intact."""
+        footer_offset = self.get_size() - INDEX_FOOTER.size
+        try:
+            offset, expected_hash = INDEX_FOOTER.unpack(os.pread(self.descriptor, INDEX_FOOTER.size, footer_offset))
+            if not 0 <= footer_offset - offset <= MAX_BLOCK_COUNT * INDEX_ENTRY.size:
+                return False
+            entries = os.pread(self.descriptor, footer_offset - offset, offset)
+        except (OSError, struct.error):
+            return False
+        if self._hash(entries) != expected_hash:
+            return False
+        self.blocks = {number: (start, length) for number, start, length in INDEX_ENTRY.iter_unpack(entries)}
+        self.end_offset = offset
+        return True
+
+    def scan_blocks(self) -> None:
+        """Set `blocks` to the intact blocks, including those that the index omits after a transient read error."""
+        if not self.load_index():
+            self.end_offset = max(self.end_offset, self.get_size())
+        indexed = {offset: (number, length) for number, (offset, length) in self.blocks.items()}
+        self.blocks = {}
+        offset = PAGE_SIZE
+        while offset < self.end_offset:
+            number, length = indexed.get(offset) or self._read_block_header(offset)
+            if length and self._read_block(number, offset, length):
+                self.blocks[number] = offset, length
+                offset = _get_data_offset(offset + length)
+            else:
+                offset += PAGE_SIZE
+
+    def _read_block_header(self, data_offset: int) -> tuple[int, int]:
+        """Return the number and length of the block at `data_offset`; the length is 0 if there is none."""
+        try:
+            header = os.pread(self.descriptor, BLOCK_HEADER.size, data_offset - _BLOCK_PREFIX_SIZE)
+            magic, length, number = BLOCK_HEADER.unpack(header)
+        except (OSError, struct.error):
+            return 0, 0
+        return number, length if magic == _BLOCK_MAGIC and length <= BLOCK_SIZE else 0
+
+    def _read_block(self, number: int, offset: int, length: int) -> TaggedBlock | None:
+        try:
+            content = os.pread(self.descriptor, TAGS_SIZE + length, offset - TAGS_SIZE)
+        except OSError:
+            return None
+        block = TaggedBlock(number, memoryview(content)[TAGS_SIZE:], content[:TAGS_SIZE])
+        return block if verify_block(self.key.content_id, block) else None
+
+    def _hash(self, content: bytes) -> int:
+        return xxh3_64_intdigest(content, self.key.content_id)
+
+    def _write(self, content: Buffer, offset: int) -> None:
+        view = memoryview(content)
+        while view:
+            count = os.pwrite(self.descriptor, view, offset)
+            view, offset = view[count:], offset + count

@@ -1,0 +1,168 @@
+"""The sans-I/O choice of which connection a block server sends to next."""
+
+import enum
+import itertools
+import math
+from collections import Counter
+from collections.abc import Mapping
+from typing import Generic, TypeVar
+
+from costage.model.layout import BLOCK_SIZE
+from costage.protocol.capabilities import Claims, RequestClass
+
+RESERVED_FACTOR = 1.1
+"""A job's allowance relative to its rate times the server's share of the site."""
+MARGIN_FACTOR = 0.5
+"""The further rate that precedes fills: reads that avoid a slow server add to the other servers' shares."""
+ACTIVITY_TIMEOUT = 2.0
+_ALLOWANCE_BURST_TIME = 2.0
+_LINK_BURST_TIME = 0.05
+# One turn in this many ignores priorities, so that no reply stalls until its connection times out.
+_AGING_PERIOD = 32
+
+Connection = TypeVar("Connection")
+
+
+class Priority(enum.IntEnum):
+    RESERVED = 0
+    MARGIN = 1
+    FILL = 2
+    REPAIR = 3
+    BEST_EFFORT = 4
+
+
+_BASE_PRIORITIES = {RequestClass.RESERVED_WRITE: Priority.FILL, RequestClass.REPAIR: Priority.REPAIR}
+
+
+class TokenBucket:
+    """Tokens are available from `ready_time`. A send may overdraw the bucket, and so postpone that time."""
+
+    def __init__(self, rate: float, burst_time: float) -> None:
+        self.rate = rate
+        self.ready_time = -math.inf
+        self._burst_time = burst_time
+
+    def consume(self, now: float, byte_count: int) -> None:
+        self.ready_time = max(self.ready_time, now - self._burst_time) + byte_count / self.rate
+
+
+class Flow(Generic[Connection]):
+    """The connections of one job, or of one user's best-effort reads, from one site. They take turns."""
+
+    def __init__(self, claims: Claims, site: str, rate: float) -> None:
+        self.site = site
+        self.admission_order = claims.admission_order
+        self.connections: dict[Connection, None] = {}
+        self.last_turn = 0
+        self.priority = self._base_priority = _BASE_PRIORITIES.get(claims.request_class, Priority.BEST_EFFORT)
+        self.allowances: dict[Priority, TokenBucket] = {}
+        if claims.request_class == RequestClass.RESERVED_READ and rate > 0:
+            # A slow job's share of one server is less than a block a second, and its requests arrive in clusters.
+            burst_time = max(_ALLOWANCE_BURST_TIME, 8 * BLOCK_SIZE / rate)
+            self.allowances[Priority.RESERVED] = TokenBucket(rate * RESERVED_FACTOR, burst_time)
+            self.allowances[Priority.MARGIN] = TokenBucket(rate * MARGIN_FACTOR, burst_time)
+
+    def update_priority(self, now: float) -> None:
+        for priority, bucket in self.allowances.items():
+            if bucket.ready_time <= now:
+                self.priority = priority
+                return
+        self.priority = self._base_priority
+
+
+class ReadScheduler(Generic[Connection]):
+    """Orders flows by priority; reserved flows by admission; and flows of equal rank round robin."""
+
+    def __init__(self, site: str, rate: float, site_share: float) -> None:
+        """`site_share` is the fraction of a file's reads that this server gets."""
+        self.sent_bytes: Counter[str] = Counter()
+        self.unreserved_sent_bytes: Counter[str] = Counter()
+        self._site = site
+        self._site_share = site_share
+        self._server_bucket = TokenBucket(rate, _LINK_BURST_TIME)
+        self._link_buckets: dict[str, TokenBucket] = {}
+        self._throttle_times: dict[str, float] = {}
+        self._flows: dict[tuple[object, ...], Flow[Connection]] = {}
+        self._ready_flows: dict[Flow[Connection], None] = {}
+        self._connection_flows: dict[Connection, Flow[Connection]] = {}
+        self._turns = itertools.count(1)
+        self._last_turn = self._expiry_turn = 0
+        self._reserved_time = -math.inf
+
+    def add_connection(self, connection: Connection, claims: Claims, site: str) -> None:
+        """Queue a connection that has something to send, unless it is queued."""
+        if connection in self._connection_flows:
+            return
+        key = claims.user, claims.job_id, claims.request_class, claims.rate, claims.admission_order, site
+        flow = self._flows.get(key)
+        if flow is None:
+            flow = self._flows[key] = Flow(claims, site, claims.rate * self._site_share)
+        flow.connections[connection] = self._ready_flows[flow] = None
+        self._connection_flows[connection] = flow
+
+    def remove_connection(self, connection: Connection) -> None:
+        flow = self._connection_flows.pop(connection, None)
+        if flow is not None:
+            del flow.connections[connection]
+            if not flow.connections:
+                del self._ready_flows[flow]
+
+    def choose_flow(self, now: float) -> tuple[Flow[Connection] | None, float]:
+        """Return the flow whose first connection sends next, and the time when a rate limit next releases a flow."""
+        best_flow, best_rank, release_time = None, (math.inf, 0, 0), math.inf
+        is_aging_turn = self._last_turn % _AGING_PERIOD == _AGING_PERIOD - 1
+        for flow in self._ready_flows:
+            flow.update_priority(now)
+            if flow.site != self._site and flow.priority != Priority.RESERVED:
+                ready_time = self._get_ready_time(now, flow.site)
+                if ready_time > now:
+                    release_time = min(release_time, ready_time)
+                    continue
+            order = flow.admission_order if flow.priority == Priority.RESERVED else 0
+            rank = (0, 0, flow.last_turn) if is_aging_turn else (flow.priority, order, flow.last_turn)
+            if rank < best_rank:
+                best_flow, best_rank = flow, rank
+        return best_flow, release_time
+
+    def charge_flow(self, now: float, flow: Flow[Connection], byte_count: int) -> None:
+        """Account for a send to the flow that `choose_flow` returned."""
+        flow.last_turn = self._last_turn = next(self._turns)
+        self.sent_bytes[flow.site] += byte_count
+        if self._server_bucket.ready_time < now + _LINK_BURST_TIME:
+            self._server_bucket.consume(now, byte_count)
+        if flow.priority in flow.allowances:
+            flow.allowances[flow.priority].consume(now, byte_count)
+            self._reserved_time = now
+        if flow.priority != Priority.RESERVED:
+            self.unreserved_sent_bytes[flow.site] += byte_count
+            if flow.site in self._link_buckets:
+                self._link_buckets[flow.site].consume(now, byte_count)
+
+    def has_reserved_traffic(self, now: float) -> bool:
+        return now - self._reserved_time < ACTIVITY_TIMEOUT
+
+    def has_link_limit(self, site: str) -> bool:
+        return site in self._link_buckets
+
+    def set_link_rates(self, rates: Mapping[str, float], minimum_rate: float) -> None:
+        buckets = {site: self._link_buckets.get(site) or TokenBucket(0, _LINK_BURST_TIME) for site in rates}
+        for site, bucket in buckets.items():
+            bucket.rate = max(rates[site], minimum_rate)
+        self._link_buckets = buckets
+
+    def list_throttled_sites(self, now: float) -> list[str]:
+        return [site for site, time in self._throttle_times.items() if now - time < ACTIVITY_TIMEOUT]
+
+    def expire_flows(self) -> None:
+        """Forget the flows that were idle since the previous call."""
+        self._flows = {
+            key: flow for key, flow in self._flows.items() if flow.connections or flow.last_turn > self._expiry_turn
+        }
+        self._expiry_turn = self._last_turn
+
+    def _get_ready_time(self, now: float, site: str) -> float:
+        link_time = self._link_buckets[site].ready_time if site in self._link_buckets else now
+        if link_time > now:
+            self._throttle_times[site] = now
+        # The send window does not see remote connections, so the configured rate keeps them from filling the interface.
+        return max(link_time, self._server_bucket.ready_time) if self.has_reserved_traffic(now) else link_time

@@ -1,0 +1,51 @@
+"""Reads every stored block again at a limited rate, to find corruption before a reader or a second failure does."""
+
+import asyncio
+import contextlib
+import os
+import secrets
+
+from costage.blockserver.disk import Disk
+from costage.blockserver.piece import PieceFile
+from costage.blockserver.reply import is_cached
+from costage.blockserver.store import PieceStore
+from costage.model.errors import UnavailableError
+from costage.protocol.block import PieceKey
+
+SCRUB_FRACTION = 0.03
+"""The scrubber's part of the server's rate."""
+PASS_INTERVAL = 10.0
+# The time charged for opening a piece, which bounds the seek rate on small pieces.
+_PIECE_INTERVAL = 0.1
+
+
+async def run_scrubber(disk: Disk, rate: float) -> None:
+    # A random start lets a server that restarts often reach all pieces, without a stored position.
+    after_key: PieceKey | None = PieceKey(secrets.randbits(64), 0)
+    while True:
+        await scrub_pieces(disk, rate, after_key)
+        after_key = None
+        await asyncio.sleep(PASS_INTERVAL)
+
+
+async def scrub_pieces(disk: Disk, rate: float, after_key: PieceKey | None = None) -> None:
+    while keys := disk.store.inventory.list_keys(after_key, 1):
+        (after_key,) = keys
+        await asyncio.sleep(_PIECE_INTERVAL)
+        with contextlib.suppress(UnavailableError):  # The piece was deleted, or the next pass tries again.
+            piece = await disk.run(disk.store.load_piece, after_key)
+            for number, (_, length) in piece.blocks.items():
+                if not await disk.run(_scrub_block, disk.store, piece, number):
+                    break
+                await asyncio.sleep(length / rate)
+
+
+def _scrub_block(store: PieceStore, piece: PieceFile, number: int) -> bool:
+    offset, length = piece.blocks[number]
+    # Without read-ahead and with the final advice, scrubbing displaces nothing from the page cache.
+    os.posix_fadvise(piece.descriptor, 0, 0, os.POSIX_FADV_RANDOM)
+    was_cached = is_cached(piece.descriptor, offset)
+    is_intact = store.check_block(piece, number)
+    if not was_cached:
+        os.posix_fadvise(piece.descriptor, offset, length, os.POSIX_FADV_DONTNEED)
+    return is_intact

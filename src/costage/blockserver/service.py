@@ -1,0 +1,144 @@
+"""The block server process."""
+
+import asyncio
+import contextlib
+import fcntl
+import logging
+import math
+import os
+import resource
+import socket
+from collections.abc import Awaitable, Callable, Iterator
+from pathlib import Path
+
+from costage.blockserver.copier import Copier
+from costage.blockserver.disk import Disk
+from costage.blockserver.dispatcher import Dispatcher
+from costage.blockserver.management import Manager
+from costage.blockserver.scrubber import SCRUB_FRACTION, run_scrubber
+from costage.blockserver.session import ServerContext, Session
+from costage.blockserver.store import PieceStore
+from costage.model.config import ClusterConfig, ServerConfig, load_config, split_address
+from costage.model.errors import UsageError
+from costage.model.layout import MAX_SERVER_COUNT
+from costage.protocol import tls
+from costage.protocol.block import KEEPALIVE_INTERVAL
+from costage.protocol.capabilities import load_authority
+
+logger = logging.getLogger(__name__)
+
+MAX_CONNECTIONS = 16384
+_DISK_CHECK_INTERVAL = 2.0
+_FLOW_EXPIRY_INTERVAL = 60.0
+_TOMBSTONE_EXPIRY_INTERVAL = 3600.0
+
+
+async def run_service(config_path: Path, name: str) -> None:
+    config = load_config(config_path)
+    server = next((server for server in config.servers if server.name == name), None)
+    if server is None:
+        raise UsageError(f"{config_path} has no block server named {name!r}")
+    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    host, port = split_address(server.address)
+    try:
+        family = socket.AF_INET6 if ":" in host else socket.AF_INET
+        listener = socket.create_server((host, port), family=family, backlog=socket.SOMAXCONN)
+    except OSError as error:
+        raise UsageError(f"block server {name} cannot listen on {server.address}: {error.strerror}") from None
+    site_names = frozenset(site.name for site in config.sites)
+    await run_server(listener, server, config.security_directory, site_names, compute_site_share(config, server))
+
+
+def compute_site_share(config: ClusterConfig, server: ServerConfig) -> float:
+    """Return the server's part of a file at its site. Layouts weight servers by capacity, up to one block a stripe."""
+    capacities = [other.capacity for other in config.servers if other.site == server.site]
+    layout_count = math.ceil(len(capacities) / MAX_SERVER_COUNT)
+    return layout_count * max(server.capacity / max(1, sum(capacities)), 1 / len(capacities))
+
+
+async def run_server(
+    listener: socket.socket,
+    server: ServerConfig,
+    security_directory: str | Path,
+    site_names: frozenset[str],
+    site_share: float,
+) -> None:
+    """Serve the connections of `listener` until cancellation, then close it."""
+    with listener, _lock_directory(Path(server.data_directory)):
+        authority = load_authority(security_directory)
+        disk = Disk(PieceStore(Path(server.data_directory), server.capacity))
+        dispatcher = Dispatcher(server.site, server.rate, site_share)
+        copier = Copier(server, authority, tls.create_client_context(security_directory))
+        manager = Manager(disk, dispatcher, copier)
+        tls_context = tls.create_server_context(security_directory)
+        context = ServerContext(
+            server.name, server.site, site_names, authority, tls_context, disk, dispatcher, manager.handle_request
+        )
+        logger.info("serving %d pieces of disk %s", len(disk.store.inventory), disk.store.disk_id)
+        with contextlib.closing(disk):
+            async with contextlib.aclosing(copier), asyncio.TaskGroup() as tasks:
+                tasks.create_task(run_scrubber(disk, server.rate * SCRUB_FRACTION))
+                tasks.create_task(_repeat(_DISK_CHECK_INTERVAL, lambda: disk.run(disk.store.check_disk)))
+                tasks.create_task(_repeat(_TOMBSTONE_EXPIRY_INTERVAL, lambda: disk.run(disk.store.expire_tombstones)))
+                tasks.create_task(_repeat(_FLOW_EXPIRY_INTERVAL, dispatcher.scheduler.expire_flows))
+                await _accept_connections(listener, context, tasks)
+
+
+async def _accept_connections(listener: socket.socket, context: ServerContext, tasks: asyncio.TaskGroup) -> None:
+    sessions: set[Session] = set()
+    # Half of the descriptors remain for pieces, writes and copies.
+    connection_limit = min(MAX_CONNECTIONS, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2)
+
+    def tick_sessions() -> None:
+        for session in sessions:
+            session.handle_tick()
+
+    async def run_session(session: Session) -> None:
+        try:
+            await session.run()
+        except Exception:
+            logger.exception("a connection failed")
+        finally:
+            sessions.remove(session)
+
+    tasks.create_task(_repeat(KEEPALIVE_INTERVAL, tick_sessions))
+    listener.setblocking(False)
+    while True:
+        try:
+            client_socket, _ = await asyncio.get_running_loop().sock_accept(listener)
+            session = Session(context, client_socket)
+        except OSError as error:
+            logger.warning("cannot accept a connection: %s", error)
+            await asyncio.sleep(KEEPALIVE_INTERVAL)
+            continue
+        if len(sessions) < connection_limit:
+            sessions.add(session)
+            tasks.create_task(run_session(session))
+        else:
+            client_socket.close()
+
+
+async def _repeat(interval: float, function: Callable[[], Awaitable[None] | None]) -> None:
+    while True:
+        await asyncio.sleep(interval)
+        try:
+            if (result := function()) is not None:
+                await result
+        except OSError as error:
+            logger.warning("disk maintenance failed: %s", error)
+
+
+@contextlib.contextmanager
+def _lock_directory(directory: Path) -> Iterator[None]:
+    with contextlib.ExitStack() as stack:
+        try:
+            directory.mkdir(parents=True, exist_ok=True)
+            descriptor = os.open(directory, os.O_RDONLY)
+            stack.callback(os.close, descriptor)
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise UsageError(f"another block server uses data_directory {directory}") from None
+        except OSError as error:
+            raise UsageError(f"cannot use data_directory {directory}: {error.strerror}") from None
+        yield

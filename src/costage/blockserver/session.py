@@ -1,0 +1,267 @@
+"""The receive side of one connection: the handshake, authorization, and the handling of each request."""
+
+import asyncio
+import logging
+import secrets
+import socket
+import ssl
+import time
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from datetime import UTC, datetime
+from typing import NamedTuple
+
+from costage.blockserver.channel import Channel
+from costage.blockserver.disk import Disk
+from costage.blockserver.dispatcher import Dispatcher
+from costage.blockserver.outbox import Outbox
+from costage.blockserver.reply import ReadReply
+from costage.blockserver.store import PendingWrite
+from costage.model.errors import AccessDeniedError, AuthenticationError, CostageError, ProtocolError
+from costage.model.layout import BLOCK_SIZE
+from costage.model.tags import TAGS_SIZE, TaggedBlock
+from costage.protocol.block import (
+    BODY_LENGTHS,
+    CHALLENGE_SIZE,
+    CONNECTION_REQUEST_ID,
+    HELLO,
+    KEEPALIVE_INTERVAL,
+    REQUEST_HEADER,
+    WRITE_PREFIX,
+    Operation,
+    PieceKey,
+    ServerBusyError,
+    configure_wide_area_socket,
+    decode_extents,
+    decode_hello,
+)
+from costage.protocol.capabilities import PROOF_SIZE, CapabilityAuthority
+
+logger = logging.getLogger(__name__)
+
+HANDSHAKE_TIMEOUT = 10.0
+STALLED_WRITE_TIMEOUT = 3.0
+"""A client that stops in the middle of a block for this long is disconnected, if others wait for its buffer."""
+MAX_OPEN_WRITES = 256
+MAX_TASKS = 1024
+_MAX_CACHED_GRANTS = 16
+
+
+@dataclass(frozen=True)
+class ServerContext:
+    """What the sessions of one server share."""
+
+    name: str
+    site: str
+    site_names: frozenset[str]
+    authority: CapabilityAuthority
+    tls_context: ssl.SSLContext
+    disk: Disk
+    dispatcher: Dispatcher
+    handle_management: Callable[[memoryview], Awaitable[bytes]]
+
+
+class _Request(NamedTuple):
+    operation: int
+    body_length: int
+    request_id: int
+    content_id: int
+    generation: int
+    block_number: int
+    grant: bytes
+
+    @property
+    def key(self) -> PieceKey:
+        return PieceKey(self.content_id, self.generation)
+
+
+class Session:
+    def __init__(self, server: ServerContext, client_socket: socket.socket) -> None:
+        self._server = server
+        self._disk = server.disk
+        self._channel = Channel(client_socket)
+        self._outbox = Outbox(self._channel, server.dispatcher, server.disk)
+        self._challenge = b""
+        self._valid_grants: set[tuple[int, bytes, bool]] = set()
+        self._writes: dict[int, PendingWrite] = {}
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._cancellable_tasks: dict[int, asyncio.Task[None]] = {}
+        self._is_in_request = False
+        # While a block is arriving: the channel's byte count at the last tick, and the time since it changed.
+        self._block_progress: tuple[int, float] | None = None
+
+    async def run(self) -> None:
+        try:
+            async with asyncio.timeout(HANDSHAKE_TIMEOUT):
+                await self._perform_handshake()
+            while True:
+                request = _parse_header(await self._channel.receive(REQUEST_HEADER.size))
+                self._is_in_request = True
+                await self._receive_request(request)
+                self._is_in_request = False
+        except CostageError as error:
+            self._outbox.send_error(CONNECTION_REQUEST_ID, error)
+        except (EOFError, OSError):
+            pass  # The client has gone, failed the TLS handshake or timed out.
+        finally:
+            self._outbox.close()
+            self._channel.close()
+            for task in self._cancellable_tasks.values():
+                task.cancel()
+            discards = [self._disk.run(self._disk.store.discard_write, write) for write in self._writes.values()]
+            await asyncio.gather(*discards, *self._tasks, return_exceptions=True)
+
+    def handle_tick(self) -> None:
+        """Call this every `KEEPALIVE_INTERVAL`."""
+        if self._block_progress is not None:
+            received_bytes, stall_time = self._block_progress
+            stall_time = stall_time + KEEPALIVE_INTERVAL if received_bytes == self._channel.received_bytes else 0
+            self._block_progress = self._channel.received_bytes, stall_time
+            if stall_time >= STALLED_WRITE_TIMEOUT and self._disk.is_out_of_buffers:
+                self._outbox.close()
+            if stall_time:
+                return  # A client whose bytes do not arrive, as in a one-way partition, must time out.
+        if self._is_in_request or self._tasks or self._outbox.has_reads:
+            self._outbox.send_message(CONNECTION_REQUEST_ID)
+
+    async def _perform_handshake(self) -> None:
+        await self._channel.accept_tls(self._server.tls_context)
+        site = self._outbox.site = decode_hello(await self._channel.receive(HELLO.size))
+        if site not in self._server.site_names:
+            raise ProtocolError(f"unknown client site {site!r}")
+        if site != self._server.site:
+            if not self._channel.is_encrypted:
+                raise ProtocolError(f"a client at site {site!r} must use TLS to reach site {self._server.site!r}")
+            configure_wide_area_socket(self._channel.socket)
+        if not self._channel.is_encrypted:
+            self._challenge = secrets.token_bytes(CHALLENGE_SIZE)
+            self._outbox.send_message(CONNECTION_REQUEST_ID, self._challenge)
+        request = _parse_header(await self._channel.receive(REQUEST_HEADER.size))
+        if request.operation != Operation.AUTHENTICATE:
+            raise AuthenticationError(f"operation {Operation(request.operation).name} before AUTHENTICATE")
+        self._authenticate(await self._channel.receive(request.body_length))
+
+    def _authenticate(self, body: memoryview) -> None:
+        proof, encoded_claims = bytes(body[:PROOF_SIZE]), bytes(body[PROOF_SIZE:])
+        claims = self._server.authority.check_proof(encoded_claims, proof, self._server.name, self._challenge)
+        self._valid_grants.clear()
+        self._outbox.set_claims(claims)
+
+    def _authorize(self, request: _Request, *, write: bool = False) -> None:
+        claims = self._outbox.claims
+        if claims.expires_at < time.time():
+            expiry = datetime.fromtimestamp(claims.expires_at, UTC).isoformat(timespec="seconds")
+            raise AuthenticationError(f"the capability of user {claims.user!r} expired at {expiry}")
+        if (request.content_id, request.grant, write) not in self._valid_grants:
+            self._server.authority.check_grant(claims, request.content_id, request.grant, write=write)
+            if len(self._valid_grants) >= _MAX_CACHED_GRANTS:
+                self._valid_grants.clear()
+            self._valid_grants.add((request.content_id, request.grant, write))
+
+    async def _receive_request(self, request: _Request) -> None:
+        """Consume the request's body, and handle it. An exception ends the connection."""
+        if request.operation == Operation.WRITE_BLOCK:
+            await self._receive_block(request)
+            return
+        if request.operation == Operation.MANAGE and not self._outbox.claims.is_service:
+            raise AccessDeniedError(f"user {self._outbox.claims.user!r} may not manage block servers")
+        body = await self._channel.receive(request.body_length)
+        if request.operation == Operation.AUTHENTICATE:
+            self._authenticate(body)
+        elif request.operation == Operation.ABORT_WRITE:
+            if write := self._writes.pop(WRITE_PREFIX.unpack(body)[0], None):
+                await self._disk.run(self._disk.store.discard_write, write)
+        else:
+            try:
+                self._handle_request(request, body)
+            except CostageError as error:
+                self._outbox.send_error(request.request_id, error)
+            if len(self._tasks) >= MAX_TASKS:
+                await asyncio.wait(self._tasks, return_when=asyncio.FIRST_COMPLETED)
+
+    def _handle_request(self, request: _Request, body: memoryview) -> None:
+        request_id = request.request_id
+        match request.operation:
+            case Operation.READ_BLOCK:
+                self._authorize(request)
+                self._outbox.add_read(ReadReply(request_id, request.key, request.block_number, None, BLOCK_SIZE))
+            case Operation.READ_PAGES:
+                self._authorize(request)
+                self._outbox.add_read(ReadReply(request_id, request.key, 0, *decode_extents(body)))
+            case Operation.CANCEL:
+                self._outbox.cancel_read(request_id)
+                if task := self._cancellable_tasks.get(request_id):
+                    task.cancel()
+            case Operation.REPORT_CORRUPTION:
+                self._authorize(request)
+                self._start_task(request_id, lambda: self._disk.run(self._check_block, request))
+            case Operation.COMMIT_WRITE:
+                write_id = WRITE_PREFIX.unpack_from(body)[0]
+                arguments = self._get_write(request, write_id), request.block_number, bytes(body[WRITE_PREFIX.size :])
+                del self._writes[write_id]
+                self._start_task(request_id, lambda: self._disk.run(self._disk.store.commit_write, *arguments))
+            case Operation.MANAGE:
+                self._authorize(request)
+                task = self._start_task(request_id, lambda: self._server.handle_management(body))
+                self._cancellable_tasks[request_id] = task
+                task.add_done_callback(lambda _: self._cancellable_tasks.pop(request_id, None))
+
+    async def _receive_block(self, request: _Request) -> None:
+        # The next request is read only after this block is written, which orders a commit after its blocks and
+        # passes the disk's backpressure on to the client.
+        self._block_progress = -1, 0
+        prefix = bytes(await self._channel.receive(WRITE_PREFIX.size + TAGS_SIZE))
+        self._block_progress = None
+        async with self._disk.acquire_buffer() as buffer:
+            data = buffer[: request.body_length - len(prefix)]
+            self._block_progress = -1, 0
+            await self._channel.receive_into(data)
+            self._block_progress = None
+            try:
+                write = self._get_write(request, WRITE_PREFIX.unpack_from(prefix)[0])
+                block = TaggedBlock(request.block_number, data, prefix[WRITE_PREFIX.size :])
+                await self._disk.run(self._disk.store.write_block, write, block)
+                self._outbox.send_message(request.request_id)
+            except CostageError as error:
+                self._outbox.send_error(request.request_id, error)
+
+    def _get_write(self, request: _Request, write_id: int) -> PendingWrite:
+        self._authorize(request, write=True)
+        if write_id not in self._writes:
+            if len(self._writes) >= MAX_OPEN_WRITES:
+                raise ServerBusyError(f"the connection already has {MAX_OPEN_WRITES} open writes")
+            self._writes[write_id] = PendingWrite(request.key)
+        write = self._writes[write_id]
+        if write.key != request.key:
+            raise ProtocolError(f"write {write_id} belongs to piece {write.key}, not {request.key}")
+        return write
+
+    def _check_block(self, request: _Request) -> None:
+        self._disk.store.check_block(self._disk.store.open_piece(request.key), request.block_number)
+
+    def _start_task(self, request_id: int, operation: Callable[[], Awaitable[bytes | None]]) -> asyncio.Task[None]:
+        task = asyncio.create_task(self._send_result(request_id, operation))
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+        return task
+
+    async def _send_result(self, request_id: int, operation: Callable[[], Awaitable[bytes | None]]) -> None:
+        try:
+            self._outbox.send_message(request_id, await operation() or b"")
+        except CostageError as error:
+            self._outbox.send_error(request_id, error)
+        except Exception as error:
+            logger.exception("request %d failed", request_id)
+            self._outbox.send_error(request_id, CostageError(f"internal error: {error!r}"))
+
+
+def _parse_header(header: memoryview) -> _Request:
+    request = _Request._make(REQUEST_HEADER.unpack(header))
+    lengths = BODY_LENGTHS.get(request.operation)
+    if lengths is None:
+        raise ProtocolError(f"unknown operation {request.operation}")
+    if request.body_length not in lengths:
+        raise ProtocolError(
+            f"{Operation(request.operation).name} body of {request.body_length} bytes is not in {lengths}"
+        )
+    return request

@@ -1,0 +1,367 @@
+"""The crash-safe store of one disk's pieces.
+
+disk.json           the format version and the disk id
+pieces/KEY          one file a piece
+incoming/RANDOM     uncommitted writes, removed at each start
+deleted/KEY         empty tombstones, which refuse late writes
+"""
+
+import contextlib
+import errno
+import logging
+import os
+import re
+import secrets
+import shutil
+import threading
+import time
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+import msgspec
+
+from costage.blockserver.inventory import Inventory
+from costage.blockserver.piece import FORMAT_VERSION, MAX_BLOCK_COUNT, PieceFile
+from costage.model.errors import CostageError, IntegrityError, ProtocolError, UsageError
+from costage.model.layout import BLOCK_SIZE, get_stored_size
+from costage.model.tags import TaggedBlock, verify_block
+from costage.protocol.block import BlockMissingError, DiskError, DiskFullError, PieceDeletedError, PieceKey
+from costage.protocol.block_admin import PieceInfo
+
+logger = logging.getLogger(__name__)
+
+MAX_OPEN_PIECES = 1024
+TOMBSTONE_LIFETIME = 7 * 86400.0
+# The broker allocates the capacity. The server's own limit leaves room for retried writes and pending deletions.
+_CAPACITY_SLACK = 1.1
+_FULL_ERRNOS = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
+
+
+class _DiskLabel(msgspec.Struct, frozen=True):
+    version: int
+    disk_id: str
+
+
+class PendingWrite:
+    """The uncommitted blocks of one write. One thread uses it at a time."""
+
+    def __init__(self, key: PieceKey) -> None:
+        self.key = key
+        self.name = secrets.token_hex(8)
+        self.file: PieceFile | None = None
+        self.block_count = 0
+        self.reserved_bytes = 0
+        self.error: CostageError | None = None
+
+
+def parse_piece_name(name: str) -> PieceKey | None:
+    match = re.fullmatch(r"([0-9a-f]{16})-(0|[1-9][0-9]{0,19})", name)
+    return PieceKey(int(match[1], 16), int(match[2])) if match else None
+
+
+def _sync_path(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def _convert_error(error: OSError, action: str) -> DiskError:
+    error_type = DiskFullError if error.errno in _FULL_ERRNOS else DiskError
+    return error_type(f"cannot {action}: {errno.errorcode.get(error.errno or 0)} ({error.strerror})")
+
+
+class PieceStore:
+    """Thread-safe. Every method except `get_open_piece` may wait for the disk."""
+
+    def __init__(self, directory: Path, capacity: int) -> None:
+        self.directory = directory
+        self.capacity = capacity
+        self.write_error: str | None = None
+        self.received_bytes = 0
+        self._label_path = directory / "disk.json"
+        self._pieces_directory = directory / "pieces"
+        self._incoming_directory = directory / "incoming"
+        self._deleted_directory = directory / "deleted"
+        self._condition = threading.Condition()
+        self._locked_keys: set[PieceKey] = set()
+        self._open_pieces: dict[PieceKey, PieceFile] = {}
+        self._reserved_bytes = 0
+        shutil.rmtree(self._incoming_directory, ignore_errors=True)
+        self._load_directory()
+        self.check_disk()
+
+    @property
+    def free_bytes(self) -> int:
+        return max(0, min(self.capacity - self.inventory.used_bytes, self._file_system_free_bytes))
+
+    def get_open_piece(self, key: PieceKey) -> PieceFile | None:
+        return self._open_pieces.get(key)
+
+    def open_piece(self, key: PieceKey) -> PieceFile:
+        """Open a piece for serving, and keep it open for later requests."""
+        with self._lock_piece(key):
+            piece = self._open_pieces.get(key) or self._load_piece(key)
+            with self._condition:
+                self._open_pieces[key] = piece
+                if len(self._open_pieces) > MAX_OPEN_PIECES:
+                    del self._open_pieces[next(iter(self._open_pieces))]
+            return piece
+
+    def load_piece(self, key: PieceKey) -> PieceFile:
+        """Open a piece as it is on the disk now."""
+        with self._lock_piece(key):
+            return self._load_piece(key)
+
+    def describe_piece(self, key: PieceKey) -> PieceInfo | None:
+        try:
+            piece = self.load_piece(key)
+            return PieceInfo(key, sorted(piece.blocks), piece.get_size(), piece.read_record())
+        except BlockMissingError:
+            return None
+        except OSError as error:
+            raise _convert_error(error, f"read piece {key}") from error
+
+    def write_block(self, write: PendingWrite, block: TaggedBlock) -> None:
+        """Verify `block` and add it to `write`. A failure discards the write, and fails its later calls too."""
+        with self._guard_write(write):
+            if not verify_block(write.key.content_id, block):
+                raise IntegrityError(f"received block {block.number} of piece {write.key} does not match its tag")
+            if write.block_count >= MAX_BLOCK_COUNT:
+                raise ProtocolError(f"piece {write.key} exceeds the limit of {MAX_BLOCK_COUNT} blocks")
+            self._reserve_space(write, get_stored_size(len(block.data)))
+            self._open_incoming(write).append_block(block)
+            write.block_count += 1
+
+    def commit_write(self, write: PendingWrite, block_count: int, record: bytes) -> None:
+        """Return once the blocks of `write` and the piece's directory entry are durable."""
+        with self._guard_write(write), self._lock_piece(write.key):
+            if block_count != write.block_count:
+                raise ProtocolError(f"commit of {block_count} blocks to {write.key}, but {write.block_count} arrived")
+            self._check_tombstone(write.key)
+            incoming = self._open_incoming(write)
+            try:
+                piece = self._load_piece(write.key)
+            except BlockMissingError:
+                piece = self._publish_piece(write, incoming, record)
+            else:
+                self._merge_blocks(incoming, piece)
+            self._update_piece(write.key, piece.get_size())
+            _sync_path(self._pieces_directory)
+        self.discard_write(write)
+
+    def discard_write(self, write: PendingWrite) -> None:
+        with self._condition:
+            self._reserved_bytes -= write.reserved_bytes
+        write.reserved_bytes, write.file = 0, None
+        with contextlib.suppress(OSError):  # The next start removes what a failing disk keeps.
+            (self._incoming_directory / write.name).unlink()
+
+    def delete_pieces(self, keys: Sequence[PieceKey], is_final: bool = True) -> None:
+        try:
+            for key in keys:
+                with self._lock_piece(key):
+                    # Unlinking first frees the space and the inode that the tombstone needs on a full disk.
+                    (self._pieces_directory / str(key)).unlink(missing_ok=True)
+                    self._update_piece(key, None)
+                    if is_final:
+                        (self._deleted_directory / str(key)).touch()
+            _sync_path(self._deleted_directory)
+            _sync_path(self._pieces_directory)
+        except OSError as error:
+            raise _convert_error(error, "delete pieces") from error
+
+    def check_block(self, piece: PieceFile, number: int) -> bool:
+        """Return whether a block is intact. If it is not, quarantine all corrupt blocks of its piece."""
+        if piece.read_block(number) is not None:
+            return True
+        # Many readers report the same block; only the first causes a scan.
+        if number in self.open_piece(piece.key).blocks:
+            self.verify_piece(piece.key)
+        return False
+
+    def verify_piece(self, key: PieceKey) -> list[int]:
+        """Remove the corrupt blocks from a piece's index, and return the intact ones. No data is erased."""
+        with self._lock_piece(key), contextlib.suppress(BlockMissingError):
+            piece = self._load_piece(key)
+            indexed_blocks = piece.blocks
+            piece.scan_blocks()
+            if piece.blocks != indexed_blocks:
+                numbers = sorted(indexed_blocks.keys() - piece.blocks.keys())
+                logger.warning("piece %s: quarantined %d blocks, starting with %s", key, len(numbers), numbers[:10])
+                self._save_scanned_index(piece)
+            self._update_piece(key, piece.get_size())
+            return sorted(piece.blocks)
+        return []
+
+    def check_disk(self) -> None:
+        """Notice a directory that was emptied or replaced, and the end of a write error."""
+        try:
+            if self._read_identity() != self._identity:
+                logger.warning("%s was emptied or replaced; listing it again", self.directory)
+                self._load_directory()
+            self._file_system_free_bytes = shutil.disk_usage(self.directory).free
+            if self.write_error is not None:
+                probe_path = self._incoming_directory / "probe"
+                try:
+                    probe_path.write_bytes(bytes(2 * BLOCK_SIZE))
+                    _sync_path(probe_path)
+                finally:
+                    probe_path.unlink(missing_ok=True)
+                self.write_error = None
+        except OSError as error:
+            self.write_error = str(_convert_error(error, f"write to {self.directory}"))
+
+    def expire_tombstones(self) -> None:
+        with os.scandir(self._deleted_directory) as entries:
+            for entry in entries:
+                if time.time() - entry.stat().st_ctime > TOMBSTONE_LIFETIME:
+                    os.unlink(entry)
+
+    def _load_directory(self) -> None:
+        is_empty = not (self._label_path.exists() and self._pieces_directory.exists())
+        for directory in (self._pieces_directory, self._incoming_directory, self._deleted_directory):
+            directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        if is_empty:
+            temporary_path = self._incoming_directory / self._label_path.name
+            temporary_path.write_bytes(msgspec.json.encode(_DiskLabel(FORMAT_VERSION, secrets.token_hex(8))))
+            _sync_path(temporary_path)
+            temporary_path.rename(self._label_path)
+        try:
+            label = msgspec.json.decode(self._label_path.read_bytes(), type=_DiskLabel)
+        except msgspec.DecodeError as error:
+            raise UsageError(f"{self._label_path} is corrupt ({error}): remove it to get a new disk id") from None
+        if label.version != FORMAT_VERSION:
+            raise UsageError(f"{self.directory} has format version {label.version}: expected {FORMAT_VERSION}")
+        # A killed predecessor may have renamed a piece without syncing the directory, and the parents may be new.
+        _sync_path(self._pieces_directory)
+        for directory in self._pieces_directory.absolute().parents:
+            if os.access(directory, os.R_OK | os.W_OK):
+                _sync_path(directory)
+        with self._condition, os.scandir(self._pieces_directory) as entries:
+            self._condition.wait_for(lambda: not self._locked_keys)
+            self._open_pieces.clear()
+            self.inventory = Inventory(
+                (key, entry.stat().st_size) for entry in entries if (key := parse_piece_name(entry.name))
+            )
+        self.disk_id = label.disk_id
+        self._identity = self._read_identity()
+
+    def _read_identity(self) -> tuple[int, int] | None:
+        try:
+            return self._label_path.stat().st_ctime_ns, self._pieces_directory.stat().st_ino
+        except FileNotFoundError:
+            return None
+
+    @contextlib.contextmanager
+    def _lock_piece(self, key: PieceKey) -> Iterator[None]:
+        with self._condition:
+            self._condition.wait_for(lambda: key not in self._locked_keys)
+            self._locked_keys.add(key)
+        try:
+            yield
+        finally:
+            with self._condition:
+                self._locked_keys.remove(key)
+                self._condition.notify_all()
+
+    @contextlib.contextmanager
+    def _guard_write(self, write: PendingWrite) -> Iterator[None]:
+        if write.error is not None:
+            raise write.error.with_traceback(None)
+        try:
+            yield
+            return
+        except OSError as error:
+            write.error = _convert_error(error, f"write piece {write.key}")
+            self.write_error = str(write.error)
+        except CostageError as error:
+            write.error = error
+        self.discard_write(write)
+        raise write.error
+
+    def _reserve_space(self, write: PendingWrite, size: int) -> None:
+        with self._condition:
+            used_bytes = self.inventory.used_bytes + self._reserved_bytes
+            if used_bytes + size > self.capacity * _CAPACITY_SLACK:
+                raise DiskFullError(
+                    f"cannot write piece {write.key}: ENOSPC ({used_bytes} bytes used, capacity {self.capacity})"
+                )
+            self._reserved_bytes += size
+            self.received_bytes += size
+            write.reserved_bytes += size
+
+    def _check_tombstone(self, key: PieceKey) -> None:
+        if (self._deleted_directory / str(key)).exists():
+            raise PieceDeletedError(f"piece {key} was deleted")
+
+    def _open_incoming(self, write: PendingWrite) -> PieceFile:
+        if write.file is None:
+            self._check_tombstone(write.key)
+            write.file = PieceFile(self._incoming_directory / write.name, write.key, create=True)
+        return write.file
+
+    def _publish_piece(self, write: PendingWrite, incoming: PieceFile, record: bytes) -> PieceFile:
+        path = self._incoming_directory / write.name
+        if incoming.has_space_for(record):
+            piece = incoming
+            piece.write_header(record)
+            piece.write_index()
+        else:
+            path.unlink()
+            piece = PieceFile(path, write.key, create=True)
+            piece.write_header(record)
+            self._merge_blocks(incoming, piece)
+        path.rename(self._pieces_directory / str(write.key))
+        return piece
+
+    def _merge_blocks(self, source: PieceFile, piece: PieceFile) -> None:
+        """Append the blocks of `source` that `piece` does not hold intact."""
+        previous_state = dict(piece.blocks), piece.end_offset
+        try:
+            for number in source.blocks:
+                if piece.read_block(number) is None:
+                    block = source.read_block(number)
+                    if block is None:
+                        raise OSError(errno.EIO, f"block {number} changed on the disk")
+                    piece.append_block(block)
+            # The index must not reach the disk before the blocks that it lists.
+            os.fdatasync(piece.descriptor)
+            piece.write_index()
+        except OSError:
+            piece.blocks, piece.end_offset = previous_state
+            with contextlib.suppress(OSError):  # Without an index, the next load scans the piece.
+                piece.write_index()
+            raise
+
+    def _load_piece(self, key: PieceKey) -> PieceFile:
+        try:
+            piece = PieceFile(self._pieces_directory / str(key), key)
+            if not piece.load_index():
+                piece.scan_blocks()
+                logger.warning("piece %s: rebuilt a corrupt index, with %d intact blocks", key, len(piece.blocks))
+                self._save_scanned_index(piece)
+                self._update_piece(key, piece.get_size())
+        except FileNotFoundError:
+            if key in self.inventory:
+                logger.warning("piece %s has disappeared", key)
+                self._update_piece(key, None)
+                self.inventory.report_damage(key)
+            raise BlockMissingError(f"piece {key} is not stored") from None
+        except OSError as error:
+            raise _convert_error(error, f"open piece {key}") from error
+        return piece
+
+    def _save_scanned_index(self, piece: PieceFile) -> None:
+        try:
+            piece.write_index()
+        except OSError as error:
+            self.write_error = str(_convert_error(error, f"write the index of piece {piece.key}"))
+        self.inventory.report_damage(piece.key)
+
+    def _update_piece(self, key: PieceKey, size: int | None) -> None:
+        """Record a change of the piece's file, which the next read opens again."""
+        with self._condition:
+            self._open_pieces.pop(key, None)
+        self.inventory.set_size(key, size)
