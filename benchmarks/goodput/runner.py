@@ -25,6 +25,8 @@ SAMPLE_INTERVAL = 2.0
 START_DELAY = 2.0
 """Time for the submitter's interpreter to start before the first arrival."""
 
+FaultInjector = Callable[[Testbed, Fault], Callable[[], None]]
+
 
 def _find_active_broker(testbed: Testbed) -> str:
     config, token = testbed.config, testbed.issue_token(Identity("admin", is_admin=True))
@@ -39,7 +41,7 @@ def _find_active_broker(testbed: Testbed) -> str:
     return testbed.run_function(ARCHIVE_SITE, wait_until, probe_brokers)
 
 
-def _inject_fault(testbed: Testbed, fault: Fault) -> Callable[[], None]:
+def inject_fault(testbed: Testbed, fault: Fault) -> Callable[[], None]:
     """Return the function that undoes the fault."""
     faults = testbed.faults
     match fault.kind, fault.targets:
@@ -59,7 +61,7 @@ def _inject_fault(testbed: Testbed, fault: Fault) -> Callable[[], None]:
             return partial(faults.restart_process, process)
 
 
-def _run_faults(testbed: Testbed, run: Run, finished: threading.Event) -> None:
+def _run_faults(testbed: Testbed, inject: FaultInjector, run: Run, finished: threading.Event) -> None:
     faults = run.workload.faults
     steps = [(fault.end_time, fault) for fault in faults] + [(fault.start_time, fault) for fault in faults]
     undo_functions: dict[Fault, Callable[[], None]] = {}
@@ -69,7 +71,7 @@ def _run_faults(testbed: Testbed, run: Run, finished: threading.Event) -> None:
         if fault in undo_functions:
             undo_functions.pop(fault)()
         else:
-            undo_functions[fault] = _inject_fault(testbed, fault)
+            undo_functions[fault] = inject(testbed, fault)
 
 
 def _measure_directory(path: str) -> int:
@@ -82,7 +84,7 @@ def _measure_directory(path: str) -> int:
     return size
 
 
-def _collect_samples(testbed: Testbed, finished: threading.Event) -> list[Sample]:
+def _collect_samples(testbed: Testbed, cache_sites: dict[str, str], finished: threading.Event) -> list[Sample]:
     samples: list[Sample] = []
     while not finished.wait(SAMPLE_INTERVAL):
         status, now = testbed.get_status(), time.time()
@@ -90,9 +92,8 @@ def _collect_samples(testbed: Testbed, finished: threading.Event) -> list[Sample
         cache_sizes: Counter[str] = Counter()
         for link in status.links:
             received_sizes[link.destination] += link.byte_count
-        for process in status.processes:
-            if process.role == "blockserver":
-                cache_sizes[process.site] += _measure_directory(process.data_directory)
+        for directory, site in cache_sites.items():
+            cache_sizes[site] += _measure_directory(directory)
         samples.append(Sample(now, dict(received_sizes), dict(cache_sizes), psutil.cpu_percent() / 100))
     return samples
 
@@ -107,15 +108,21 @@ def start_testbed(workload: Workload, directory: Path) -> Testbed:
 
 
 def measure_run(
-    testbed: Testbed, workload: Workload, system: str, run_jobs: Callable[[Run], list[JobResult]]
+    testbed: Testbed,
+    workload: Workload,
+    system: str,
+    run_jobs: Callable[[Run], list[JobResult]],
+    cache_sites: dict[str, str],
+    inject: FaultInjector = inject_fault,
 ) -> RunRecord:
+    """`cache_sites` has the site of each cache directory."""
     tokens = {user.name: testbed.issue_token(Identity(user.name)) for user in workload.topology.users}
     run = Run(workload, tokens, testbed.directory / "jobs", time.time() + START_DELAY)
     run.job_directory.mkdir()
     finished = threading.Event()
     with ThreadPoolExecutor() as pool:
-        faults = pool.submit(_run_faults, testbed, run, finished)
-        samples = pool.submit(_collect_samples, testbed, finished)
+        faults = pool.submit(_run_faults, testbed, inject, run, finished)
+        samples = pool.submit(_collect_samples, testbed, cache_sites, finished)
         try:
             results = run_jobs(run)
         finally:
@@ -128,4 +135,5 @@ def run_workload(
     workload: Workload, directory: Path, system: str = "costage", submit: Callable[[Run], list[JobResult]] = submit_jobs
 ) -> RunRecord:
     with start_testbed(workload, directory) as testbed:
-        return measure_run(testbed, workload, system, partial(testbed.run_function, ARCHIVE_SITE, submit))
+        cache_sites = {server.data_directory: server.site for server in testbed.config.servers}
+        return measure_run(testbed, workload, system, partial(testbed.run_function, ARCHIVE_SITE, submit), cache_sites)

@@ -1,0 +1,1 @@
+"""Jobs finished an hour: costage against XCache and against stage-then-run, on the main workload."""
