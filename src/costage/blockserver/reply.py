@@ -98,6 +98,8 @@ class ReadReply:
             self._header = REPLY_HEADER.pack(
                 STATUS_OK, self._tags_length, self.request_id, data_length, queue_delay, service_rate
             )
+        if not self._extents and not self._is_cached:
+            self._probe_block(piece.descriptor)
         if self._extents or channel.is_encrypted:
             return self._send_copy(piece.descriptor, channel, limit)
         return self._send_file(piece.descriptor, channel, limit)
@@ -127,15 +129,17 @@ class ReadReply:
             data_segments.append((block_offset + offset, length))
         self._segments = data_segments + tag_segments
 
+    def _probe_block(self, descriptor: int) -> None:
+        # `sendfile` has no non-blocking mode for the file. Three samples miss only a block that page reads have
+        # cached at exactly these offsets, and that costs one disk wait on the event loop.
+        offset, length = self._segments[0]
+        for probe_offset in (offset + length - 1, offset + length // 2, offset):
+            if not is_cached(descriptor, probe_offset):
+                raise NotCachedError
+        self._is_cached = True
+
     def _send_file(self, descriptor: int, channel: Channel, limit: int) -> int:
         offset, length = self._segments[0]
-        if not self._is_cached:
-            # `sendfile` has no non-blocking mode for the file. Three samples miss only a block that page reads have
-            # cached at exactly these offsets, and that costs one disk wait on the event loop.
-            for probe_offset in (offset + length - 1, offset + length // 2, offset):
-                if not is_cached(descriptor, probe_offset):
-                    raise NotCachedError
-            self._is_cached = True
         while self._header:
             self._advance(channel.socket.send(self._header, socket.MSG_MORE))
         count = os.sendfile(channel.socket.fileno(), descriptor, offset, min(length, limit))
