@@ -145,3 +145,5 @@ def relay_logs(chunks: Iterable[LogChunk], *, prefix_lines: bool) -> None:
     finally:
         for key, data in sorted(partial_lines.items()):
             write_lines(*key, data)
+        if "stderr" in unterminated_workers:
+            print(file=sys.stderr)

@@ -1,8 +1,10 @@
 """Writable files, which are spooled to local scratch space and saved at two sites."""
 
+import dis
 import io
 import os
 import shutil
+import sys
 import tempfile
 import warnings
 from collections.abc import Callable
@@ -10,13 +12,28 @@ from pathlib import Path
 from types import TracebackType
 from typing import Any
 
+from costage.client.reading import open_input
 from costage.client.session import Session
 from costage.client.upload import Uploader
-from costage.model.errors import UsageError
+from costage.model.errors import PathNotFoundError, UsageError
+from costage.model.layout import BLOCK_SIZE
 from costage.model.paths import normalize_path
 from costage.model.records import Output
 
-OUTPUT_MODES = ("wb", "w+b", "wb+", "xb", "x+b", "xb+")
+OUTPUT_MODES = ("wb", "w+b", "wb+", "xb", "x+b", "xb+", "ab", "a+b", "ab+", "r+b", "rb+")
+
+
+def _find_unwinding_error() -> BaseException | None:
+    """Return the exception that is leaving a `with` block, if the caller runs below that block's `__exit__`.
+
+    `fsspec.open`, `uproot.recreate` and `io.TextIOWrapper` call a plain `close` from `__exit__`. Only the instruction
+    that handles the exception distinguishes that from a deliberate `close` in an `except` clause.
+    """
+    error = sys.exception()
+    if error is None or error.__traceback__ is None:
+        return None
+    frame = error.__traceback__.tb_frame
+    return error if dis.opname[frame.f_code.co_code[frame.f_lasti]] == "WITH_EXCEPT_START" else None
 
 
 class OutputFile(io.BufferedIOBase):
@@ -30,6 +47,7 @@ class OutputFile(io.BufferedIOBase):
         self._uploader = uploader
         self.name = uploader.path
         self.mode = mode
+        self._error_at_open = _find_unwinding_error()
 
     def readable(self) -> bool:
         return True
@@ -50,6 +68,8 @@ class OutputFile(io.BufferedIOBase):
         return self._spool.seek(offset, whence)
 
     def write(self, data: Any) -> int:
+        if "a" in self.mode:
+            self._modify_spool(lambda offset: self.seek(offset, os.SEEK_END), 0)
         return self._modify_spool(self._spool.write, data)
 
     def truncate(self, size: int | None = None) -> int:
@@ -69,6 +89,13 @@ class OutputFile(io.BufferedIOBase):
 
     def close(self) -> None:
         """Save the file at two sites. The return is the acknowledgement."""
+        error = _find_unwinding_error()
+        if error is not None and error is not self._error_at_open and not self.closed:
+            self.abort()
+            raise error
+        self._complete()
+
+    def _complete(self) -> None:
         if not self.closed:
             self._save(is_complete=True)
             self.abort()
@@ -87,7 +114,7 @@ class OutputFile(io.BufferedIOBase):
         self, error_type: type[BaseException] | None, error: BaseException | None, traceback: TracebackType | None
     ) -> None:
         if error_type is None:
-            self.close()
+            self._complete()
         else:
             self.abort()
 
@@ -104,9 +131,32 @@ class OutputFile(io.BufferedIOBase):
 def open_output(session: Session, path: str, mode: str = "wb", timeout: float | None = None) -> OutputFile:
     if mode not in OUTPUT_MODES:
         raise UsageError(f"invalid output mode {mode!r}: expected one of {', '.join(OUTPUT_MODES)}")
-    uploader = Uploader(session, normalize_path(path), overwrite="w" in mode, timeout=timeout)
+    uploader = Uploader(session, normalize_path(path), overwrite="x" not in mode, timeout=timeout)
     uploader.prepare_upload()
-    return OutputFile(uploader, mode)
+    file = OutputFile(uploader, mode)
+    if mode[0] in "ra":
+        try:
+            _load_content(session, file, timeout)
+        except BaseException:
+            file.abort()
+            raise
+    return file
+
+
+def _load_content(session: Session, file: OutputFile, timeout: float | None) -> None:
+    try:
+        source = open_input(session, file.name, timeout=timeout)
+    except PathNotFoundError:
+        if "r" in file.mode:
+            raise
+        return
+    with source:
+        shutil.copyfileobj(source, file, BLOCK_SIZE)
+    if "r" in file.mode:
+        file.seek(0)
+        # uproot saves an empty file before it opens it for update, which must not stay complete if the writer dies.
+        if source.size == 0:
+            file.fsync()
 
 
 def upload_file(

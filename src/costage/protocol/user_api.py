@@ -2,12 +2,11 @@
 
 import msgspec
 
-from costage.model.records import Capability, ClusterMap, Dataset, FileLocation, Output, ReplicaLocation
+from costage.model.records import Capability, ClusterMap, Dataset, FileLocation
 from costage.protocol.rpc_base import BrokerRequest, Request
 
 MAX_LOCATE_PATH_COUNT = 4096
 MAX_LISTING_ENTRY_COUNT = 10_000
-MAX_PROVISIONAL_UPLOAD_SIZE = 1 << 20
 
 
 class Entry(msgspec.Struct, frozen=True):
@@ -76,55 +75,6 @@ class ReportCorruption(Request[None], frozen=True):
     server: str
     content_id: int
     generation: int
-
-
-class UploadSpec(msgspec.Struct, frozen=True):
-    upload_id: str
-    """Random, and chosen by the client, so that every request about the upload can be retried."""
-    path: str
-    size: int
-    overwrite: bool
-    site: str | None
-    """The writer's site."""
-
-
-class UploadReservation(msgspec.Struct, frozen=True):
-    content_id: int
-    replicas: tuple[ReplicaLocation, ...]
-    cluster_map: ClusterMap
-
-
-class ReserveUpload(BrokerRequest[UploadReservation], frozen=True):
-    """Open or renew an upload, with space at two sites. A committed upload has no replicas left to write."""
-
-    spec: UploadSpec
-    excluded_sites: tuple[str, ...] = ()
-
-
-class UploadTicket(msgspec.Struct, frozen=True):
-    location: FileLocation
-    cluster_map: ClusterMap
-    capability: Capability
-
-
-class OpenUpload(Request[UploadTicket], frozen=True):
-    """`ReserveUpload`, plus the credentials to write the replicas."""
-
-    reservation: ReserveUpload
-    is_retry: bool = False
-    """Rules out a provisional generation."""
-
-
-class CommitUpload(BrokerRequest[Output], frozen=True):
-    spec: UploadSpec
-    checksum: str
-    is_complete: bool
-    replicas: tuple[ReplicaLocation, ...]
-    """The replicas that are sealed and fsynced."""
-
-
-class AbortUpload(BrokerRequest[None], frozen=True):
-    upload_id: str
 
 
 class RemoveOutput(BrokerRequest[None], frozen=True):

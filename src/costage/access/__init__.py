@@ -1,0 +1,1 @@
+"""Interfaces for unmodified programs, as thin layers on the client."""

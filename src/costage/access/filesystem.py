@@ -1,0 +1,176 @@
+"""The fsspec file system for `costage://` URLs."""
+
+import os
+from collections import defaultdict
+from pathlib import Path
+from typing import Any
+
+from fsspec import AbstractFileSystem
+from fsspec.callbacks import DEFAULT_CALLBACK, Callback
+from fsspec.utils import isfilelike, stringify_path
+
+from costage.client.client import Client
+from costage.client.copying import download_file
+from costage.client.output import upload_file
+from costage.model.errors import PathIsDirectoryError, PathNotFoundError, UsageError
+from costage.model.paths import URL_PREFIX, normalize_path
+from costage.protocol.user_api import Entry
+
+_Bounds = int | list[int | None] | None
+
+
+def _convert_entry(entry: Entry) -> dict[str, Any]:
+    # fsspec and Dask hash this for their cache keys, so it omits where the file is cached.
+    return {
+        "name": entry.path,
+        "type": "directory" if entry.is_directory else "file",
+        "size": entry.size,
+        "checksum": entry.checksum,
+        "mtime": entry.saved_at,
+        "is_complete": entry.is_complete,
+    }
+
+
+def _convert_range(start: int | None, end: int | None, size: int) -> tuple[int, int]:
+    """Return the (offset, length) of slice bounds."""
+    offset, end_offset, _ = slice(start, end).indices(size)
+    return offset, max(end_offset - offset, 0)
+
+
+class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
+    """`config`, `site` and `token` are the arguments of `costage.Client`.
+
+    `wait_timeout` limits each wait for data, in seconds. `timeout` is accepted and ignored: coffea passes 60 s, which
+    is shorter than a tape recall. There is no `close`, because uproot would call it when it closes any one file.
+    """
+
+    protocol = "costage"
+    root_marker = "/"
+    # Instances share their connections anyway, and a cached one would keep an earlier environment's token.
+    cachable = False
+
+    def __init__(
+        self,
+        config: str | None = None,
+        site: str | None = None,
+        token: str | None = None,
+        wait_timeout: float | None = None,
+        **options: Any,
+    ) -> None:
+        super().__init__(**options)
+        self._client = Client(config, site, token)
+        self._wait_timeout = wait_timeout
+
+    @classmethod
+    def _strip_protocol(cls, path: Any) -> Any:
+        if isinstance(path, list):
+            return [cls._strip_protocol(item) for item in path]
+        return normalize_path("/" + stringify_path(path).removeprefix(URL_PREFIX))
+
+    def info(self, path: str, **options: Any) -> dict[str, Any]:
+        return _convert_entry(self._client.stat(self._strip_protocol(path)))
+
+    def ls(self, path: str, detail: bool = True, **options: Any) -> list[Any]:
+        entries = self._client.list_directory(self._strip_protocol(path))
+        return [_convert_entry(entry) if detail else entry.path for entry in entries]
+
+    # The inherited `exists` and `isfile` report a file as missing after any error, such as an expired token.
+
+    def exists(self, path: str, **options: Any) -> bool:
+        return self._find_type(path) is not None
+
+    def isfile(self, path: str) -> bool:
+        return self._find_type(path) == "file"
+
+    def _find_type(self, path: str) -> str | None:
+        try:
+            return str(self.info(path)["type"])
+        except PathNotFoundError:
+            return None
+
+    def _open(self, path: str, mode: str = "rb", autocommit: bool = True, **options: Any) -> Any:
+        if mode != "rb" and not autocommit:
+            raise UsageError(f"{path}: fsspec transactions are not supported: each output is saved when it is closed")
+        return self._client.open(self._strip_protocol(path), mode, timeout=self._wait_timeout)
+
+    def cat_file(self, path: str, start: int | None = None, end: int | None = None, **options: Any) -> bytes:
+        return self._read_ranges(path, [(start, end)])[0]
+
+    def cat_ranges(
+        self,
+        paths: list[str],
+        starts: _Bounds,
+        ends: _Bounds,
+        max_gap: int | None = None,
+        on_error: str = "raise",
+        **options: Any,
+    ) -> list[bytes | Exception]:
+        """Make one vector read a file. Unlike fsspec's default, errors are raised: older uproot would parse them."""
+        starts, ends = (bounds if isinstance(bounds, list) else [bounds] * len(paths) for bounds in (starts, ends))
+        bounds_by_path: dict[str, dict[int, tuple[int | None, int | None]]] = defaultdict(dict)
+        for index, (path, start, end) in enumerate(zip(paths, starts, ends, strict=True)):
+            bounds_by_path[path][index] = start, end
+        results: dict[int, bytes | Exception] = {}
+        for path, bounds in bounds_by_path.items():
+            try:
+                results.update(zip(bounds, self._read_ranges(path, list(bounds.values())), strict=True))
+            except Exception as error:
+                if on_error != "return":
+                    raise
+                results.update(dict.fromkeys(bounds, error))
+        return [results[index] for index in range(len(paths))]
+
+    def _read_ranges(self, path: str, bounds: list[tuple[int | None, int | None]]) -> list[bytes]:
+        with self._open(path) as file:
+            return list(map(bytes, file.read_ranges([_convert_range(start, end, file.size) for start, end in bounds])))
+
+    def get_file(self, rpath: str, lpath: Any = None, callback: Callback = DEFAULT_CALLBACK, **options: Any) -> None:
+        info = self.info(rpath)
+        if lpath is None or isfilelike(lpath) or "outfile" in options or info["type"] == "directory":
+            super().get_file(rpath, lpath, callback, **options)
+            return
+        callback.set_size(info["size"])
+        download_file(self._client, info["name"], Path(lpath), callback.relative_update, self._wait_timeout)
+
+    def put_file(
+        self, lpath: str, rpath: str, callback: Callback = DEFAULT_CALLBACK, mode: str = "overwrite", **options: Any
+    ) -> None:
+        if os.path.isdir(lpath):
+            return
+        callback.set_size(os.path.getsize(lpath))
+        upload_file(
+            self._client.session,
+            lpath,
+            self._strip_protocol(rpath),
+            overwrite=mode == "overwrite",
+            timeout=self._wait_timeout,
+            on_progress=callback.relative_update,
+        )
+
+    def pipe_file(self, path: str, value: bytes, mode: str = "overwrite", **options: Any) -> None:
+        with self._open(path, "wb" if mode == "overwrite" else "xb") as file:
+            file.write(value)
+
+    def cp_file(self, path1: str, path2: str, **options: Any) -> None:
+        if not self.isdir(path1):
+            with self._open(path2, "wb") as target:
+                super().get_file(path1, outfile=target)
+
+    def mv(self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None, **options: Any) -> None:
+        is_single_pair = isinstance(path1, str) and isinstance(path2, str) and not path2.endswith("/")
+        if is_single_pair and self.isfile(path1) and not self.isdir(path2):
+            self._client.rename_output(self._strip_protocol(path1), self._strip_protocol(path2), overwrite=True)
+        else:
+            super().mv(path1, path2, recursive, maxdepth, **options)
+
+    def rm_file(self, path: str) -> None:
+        self._client.remove_output(self._strip_protocol(path))
+
+    def rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None) -> None:
+        entries = [self._client.stat(item) for item in self.expand_path(path, recursive=recursive, maxdepth=maxdepth)]
+        for entry in entries:
+            if entry.is_directory and not recursive:
+                raise PathIsDirectoryError(f"{entry.path} is a directory: pass recursive=True to remove its files")
+        for entry in entries:
+            if not entry.is_directory:
+                self.rm_file(entry.path)
