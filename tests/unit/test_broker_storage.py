@@ -1,0 +1,265 @@
+import random
+from collections import Counter
+
+import pytest
+
+from costage.broker.core import BrokerCore
+from costage.model.config import ClusterConfig, ServerConfig, SiteConfig, TapeConfig
+from costage.model.errors import (
+    AccessDeniedError,
+    ConflictError,
+    PathExistsError,
+    PathIsDirectoryError,
+    QuotaExceededError,
+    UnavailableError,
+    UploadExpiredError,
+)
+from costage.model.identity import Identity
+from costage.model.layout import BLOCK_SIZE, get_stored_size
+from costage.model.records import (
+    PROVISIONAL_GENERATION_BASE,
+    FileInfo,
+    ReplicaLocation,
+    ReplicaState,
+    ServerState,
+    UserPolicy,
+)
+from costage.model.state import ClusterState
+from costage.protocol.admin_api import SetDraining, SetUserPolicy
+from costage.protocol.service_api import AgentReport, ReplicaKey, ServerHeartbeat
+from costage.protocol.upload_api import AbortUpload, CommitUpload, ReserveUpload, UploadSpec
+from costage.protocol.user_api import RemoveOutput, RenameOutput
+from costage.store.catalog import Catalog
+from costage.store.namespace import Namespace
+
+SITES = ("archive", "east", "west")
+SERVICE = Identity("service", is_service=True)
+USER = Identity("ada")
+PATH = "/outputs/ada/result"
+CHECKSUM = "adler32:00000001"
+LOST_TIMEOUT = 20
+
+
+class Cluster:
+    """A broker core whose agents report every server that is not `stopped`."""
+
+    def __init__(self, servers_per_site=4):
+        servers = tuple(
+            ServerConfig(f"{site}-{index}", site, f"{site}:{index}", "", 10**9, 1e8)
+            for site in SITES
+            for index in range(servers_per_site)
+        )
+        self.config = ClusterConfig(
+            version=1,
+            security_directory="",
+            sites=tuple(map(SiteConfig, SITES)),
+            etcd=(),
+            brokers=(),
+            agents=(),
+            servers=servers,
+            tape=TapeConfig("none"),
+            server_lost_timeout=LOST_TIMEOUT,
+            upload_timeout=30,
+        )
+        self.now = 1000.0
+        self.state = ClusterState()
+        self.stopped = set()
+        self.stopped_agents = set()
+        self.restart_broker()
+        self.advance_time(4)
+
+    def restart_broker(self):
+        self.state.observers.clear()
+        self.core = BrokerCore(self.config, self.state, Namespace(Catalog(), self.state), b"key", self.now)
+
+    def call(self, request, identity=USER):
+        return self.core.handle_request(self.now, identity, request)
+
+    def advance_time(self, seconds):
+        for _ in range(int(seconds * 2)):
+            self.now += 0.5
+            for site in sorted(set(SITES) - self.stopped_agents):
+                heartbeats = tuple(
+                    ServerHeartbeat(server.name, server.address, server.capacity, server.rate, "disk")
+                    for server in self.config.servers
+                    if server.site == site and server.name not in self.stopped
+                )
+                probes = {
+                    server.name: server.name not in self.stopped
+                    for server in self.config.servers
+                    if server.site != site
+                }
+                self.call(AgentReport(site, self.state.sequence, heartbeats, probes), SERVICE)
+            self.core.handle_tick(self.now)
+            self.state.sequence += 1
+
+    def stop_site(self, site):
+        self.stopped_agents.add(site)
+        self.stopped.update(server.name for server in self.config.servers if server.site == site)
+
+    def reserve_upload(self, upload_id="first", path=PATH, size=20 * BLOCK_SIZE, overwrite=False):
+        spec = UploadSpec(upload_id, path, size, overwrite, "east")
+        return CommitUpload(spec, CHECKSUM, True, self.call(ReserveUpload(spec)).replicas)
+
+    def get_states(self, file_id):
+        return {replica.site: replica.state.name for replica in self.state.files.list_replicas(file_id)}
+
+
+@pytest.fixture
+def cluster():
+    return Cluster()
+
+
+def test_space_ledger_matches_block_placement_also_after_a_restart():
+    cluster = Cluster(servers_per_site=12)
+    (layout,) = cluster.core.context.servers.list_active_layouts("east")
+    generator = random.Random(1)
+    sizes = [0, 1, BLOCK_SIZE, 8 * BLOCK_SIZE - 1, 8 * BLOCK_SIZE, 2 * 10**9, *generator.sample(range(10**8), 30)]
+    used_sizes = Counter()
+    for file_id, size in enumerate(sizes):
+        file = FileInfo(file_id, "/file", size, generator.getrandbits(63), CHECKSUM)
+        cluster.core.context.create_replica(file, layout)
+        for server, numbers in layout.map_blocks(file.content_id, size).items():
+            used_sizes[server] += sum(get_stored_size(layout.get_block_length(size, number)) for number in numbers)
+    expected = {server: 10**9 - size for server, size in used_sizes.items()}
+    assert cluster.core.context.space.get_free_sizes(layout, for_output=True) == expected
+    cluster.restart_broker()
+    assert cluster.core.context.space.get_free_sizes(layout, for_output=True) == expected
+
+
+def test_retried_commit_is_idempotent_and_other_content_conflicts(cluster):
+    commit = cluster.reserve_upload()
+    output = cluster.call(commit)
+    cluster.restart_broker()
+    assert cluster.call(commit) == output
+    with pytest.raises(ConflictError):
+        cluster.call(CommitUpload(commit.spec, "adler32:00000002", True, commit.replicas))
+    with pytest.raises(PathExistsError):
+        cluster.reserve_upload("second")
+    assert cluster.core.take_changes() == []
+    assert cluster.get_states(output.file_id) == {"archive": "SEALED", "east": "SEALED"}
+
+
+def test_delayed_duplicates_do_not_affect_a_newer_version(cluster):
+    first_commit = cluster.reserve_upload()
+    first = cluster.call(first_commit)
+    cluster.call(removal := RemoveOutput(PATH, "removal"))
+    second = cluster.call(cluster.reserve_upload("second"))
+    cluster.call(removal)
+    cluster.call(first_commit)
+    assert cluster.state.outputs[PATH] == second
+    assert set(cluster.get_states(first.file_id).values()) == {"DELETING"}
+    assert set(cluster.get_states(second.file_id).values()) == {"SEALED"}
+
+
+def test_rename_replaces_the_target(cluster):
+    old = cluster.call(cluster.reserve_upload())
+    new = cluster.call(cluster.reserve_upload("second", f"{PATH}.tmp"))
+    cluster.call(RenameOutput(new.path, PATH, True, "rename"))
+    assert {path: output.file_id for path, output in cluster.state.outputs.items()} == {PATH: new.file_id}
+    assert set(cluster.get_states(old.file_id).values()) == {"DELETING"}
+
+
+@pytest.mark.parametrize(
+    ("path", "error_type"),
+    [
+        ("/outputs/bob/x", AccessDeniedError),
+        ("/data/x", AccessDeniedError),
+        ("/outputs/ada", PathIsDirectoryError),
+        (f"{PATH}/x", PathExistsError),
+    ],
+)
+def test_invalid_names_are_refused(cluster, path, error_type):
+    cluster.call(cluster.reserve_upload())
+    with pytest.raises(error_type):
+        cluster.reserve_upload("second", path)
+
+
+@pytest.mark.parametrize("is_explicit", [True, False])
+def test_aborted_upload_is_tombstoned_and_cannot_commit(cluster, is_explicit):
+    commit = cluster.reserve_upload()
+    if is_explicit:
+        cluster.call(AbortUpload("first"))
+    else:
+        cluster.advance_time(32)
+    assert set(cluster.get_states(0).values()) == {"DELETING"}
+    with pytest.raises(UploadExpiredError):
+        cluster.call(commit)
+
+
+def test_provisional_generation_commits_only_before_it_expires(cluster):
+    generation = PROVISIONAL_GENERATION_BASE + int(cluster.now) + 5
+    layouts = cluster.core.context.servers.list_output_layouts(cluster.config, "east", 0)[:2]
+    replicas = tuple(ReplicaLocation(layout.site, generation, layout.layout_id) for layout in layouts)
+    output = cluster.call(CommitUpload(UploadSpec("first", PATH, 10, True, "east"), CHECKSUM, True, replicas))
+    cluster.advance_time(5)
+    with pytest.raises(UploadExpiredError):
+        cluster.call(CommitUpload(UploadSpec("second", PATH, 10, True, "east"), CHECKSUM, True, replicas))
+    assert cluster.state.outputs[PATH] == output
+
+
+def test_quota_and_site_limit(cluster):
+    with pytest.raises(QuotaExceededError, match="output_fraction"):
+        cluster.reserve_upload(size=3 * 10**9)
+    cluster.call(SetUserPolicy(UserPolicy("ada", output_quota=30 * BLOCK_SIZE)), SERVICE)
+    cluster.call(cluster.reserve_upload())
+    with pytest.raises(QuotaExceededError, match="quota of ada"):
+        cluster.reserve_upload("second", f"{PATH}2")
+
+
+def test_one_site_cannot_take_an_output(cluster):
+    cluster.stop_site("archive")
+    cluster.stop_site("west")
+    cluster.advance_time(5)
+    with pytest.raises(UnavailableError, match="found 1"):
+        cluster.reserve_upload()
+
+
+def test_agent_outage_loses_no_server(cluster):
+    cluster.stopped_agents.add("east")
+    cluster.advance_time(2 * LOST_TIMEOUT)
+    assert {server.state for server in cluster.state.servers.values()} == {ServerState.UP}
+
+
+def test_lost_site_is_replaced_but_its_replica_is_kept(cluster):
+    output = cluster.call(cluster.reserve_upload())
+    layouts = dict(cluster.state.layouts)
+    cluster.stop_site("east")
+    cluster.advance_time(LOST_TIMEOUT - 1)
+    assert cluster.get_states(output.file_id) == {"archive": "SEALED", "east": "SEALED"}
+    cluster.advance_time(5)
+    assert cluster.get_states(output.file_id) == {"archive": "SEALED", "east": "DAMAGED", "west": "FILLING"}
+    generation = cluster.state.files.get_replica(output.file_id, "west").generation
+    cluster.call(AgentReport("west", 0, sealed=(ReplicaKey(output.file_id, generation),)), SERVICE)
+    cluster.advance_time(1)
+    assert [replica.site for replica in cluster.state.files.list_replicas(output.file_id) if replica.is_durable] == [
+        "archive",
+        "west",
+    ]
+    assert cluster.state.layouts == layouts
+
+
+def test_damaged_replica_is_kept_while_no_other_copy_is_reachable(cluster):
+    output = cluster.call(cluster.reserve_upload())
+    cluster.stopped.update({"east-0", "east-1", "archive-0", "archive-1"})
+    cluster.advance_time(2 * LOST_TIMEOUT)
+    states = cluster.get_states(output.file_id)
+    assert (states["archive"], states["east"]) == ("DAMAGED", "DAMAGED")
+
+
+def test_lost_server_is_replaced_in_every_row():
+    cluster = Cluster(servers_per_site=12)
+    output = cluster.call(cluster.reserve_upload())
+    cluster.stopped.add("east-3")
+    cluster.advance_time(LOST_TIMEOUT + 5)
+    replica = cluster.state.files.get_replica(output.file_id, "east")
+    assert replica.state is ReplicaState.SEALED
+    assert "east-3" not in cluster.state.layouts[replica.layout_id].servers
+
+
+def test_drain_is_unsafe_while_an_output_depends_on_the_servers(cluster):
+    cluster.call(cluster.reserve_upload())
+    for servers, expected in [(("east-0",), []), (("east-0", "east-1"), ["1 outputs would be unreadable at east"])]:
+        assert cluster.call(SetDraining(servers, True), SERVICE)
+        cluster.advance_time(5)
+        assert cluster.call(SetDraining(servers, True), SERVICE) == expected
