@@ -35,7 +35,8 @@ class _ProcessState:
     def get_context(self, session: Session) -> tuple[ReadContext, ReadAhead]:
         with self._lock:
             self._read_ahead = self._read_ahead or ReadAhead()
-            context = self._contexts[session.key] = self._contexts.pop(session.key, None) or ReadContext(session)
+            context = self._contexts[session.key] = self._contexts.get(session.key) or ReadContext(session)
+            self._contexts.move_to_end(session.key)
             if len(self._contexts) > _MAX_CONTEXT_COUNT:
                 self._contexts.popitem(last=False)
             return context, self._read_ahead

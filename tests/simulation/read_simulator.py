@@ -1,0 +1,140 @@
+"""Runs the real read planner against modelled servers, with real bytes and a virtual clock."""
+
+import heapq
+import itertools
+import math
+import random
+from dataclasses import dataclass, field
+from functools import cache
+
+from costage.model.layout import BLOCK_SIZE, PAGE_SIZE, build_layout
+from costage.model.tags import TAG_SIZE, count_pages
+from costage.protocol.block import BlockMissingError, ConnectionFailedError
+from costage.transfer.connection import SILENCE_TIMEOUT
+from costage.transfer.parts import Read
+from costage.transfer.planner import ReadPlanner, ReadPolicy
+from costage.transfer.sources import SourceFile, SourceReplica
+from tests.striping import stripe_content
+
+CONTENT_ID = 12345
+CONTENT = random.Random(0).randbytes(20 * BLOCK_SIZE + 5000)
+ROUND_TRIPS = {"east": 0.0002, "west": 0.03}
+
+
+@dataclass
+class SimulatedServer:
+    name: str
+    site: str
+    blocks: dict
+    address: str = ""
+    rate: float = 100e6
+    fault: str | None = None
+    """`killed`, `mute`, `erased` or `corrupt`"""
+    idle_at: float = 0.0
+    sent_bytes: int = 0
+    corruption_reports: list = field(default_factory=list)
+
+
+@cache
+def build_replica(site, server_count):
+    layout = build_layout(server_count, site, {f"{site}{index}": 1 for index in range(server_count)})
+    return layout, stripe_content(layout, CONTENT_ID, CONTENT)
+
+
+def get_expected_data(block_number, runs):
+    block = CONTENT[block_number * BLOCK_SIZE : (block_number + 1) * BLOCK_SIZE]
+    return b"".join(block[offset : offset + length] for offset, length in runs) if runs else block
+
+
+class ReadSimulator:
+    def __init__(self, server_counts, **policy):
+        self.now = 0.0
+        self.planner = ReadPlanner({"west": ROUND_TRIPS["west"]}, ReadPolicy(**policy))
+        self.servers = {}
+        self.file = SourceFile(CONTENT_ID, len(CONTENT), b"", [], self.servers)
+        for generation, (site, server_count) in enumerate(server_counts.items()):
+            layout, pieces = build_replica(site, server_count)
+            self.servers |= {name: SimulatedServer(name, site, pieces.get(name, {})) for name in layout.servers}
+            self.file.replicas.append(SourceReplica(generation, layout))
+        self.active_fetches = set()
+        self._events = []
+        self._sequence = itertools.count()
+
+    def get_server(self, block_number, replica_index=0):
+        return self.servers[self.file.replicas[replica_index].layout.get_server(CONTENT_ID, block_number)]
+
+    def create_read(self):
+        """Return a read, and the set of its delivered part keys. Each delivery is compared with the content."""
+        delivered = set()
+
+        def check_part(part):
+            assert bytes(part.data) == get_expected_data(part.block_number, part.runs)
+            delivered.add((part.block_number, part.runs))
+
+        def raise_error(error):
+            raise error
+
+        return Read(self.file, check_part, raise_error), delivered
+
+    def read_parts(self, keys, timeout=60.0):
+        """Return how long a blocking read takes, or infinity if it times out."""
+        started_at = self.now
+        read, delivered = self.create_read()
+        self.planner.request_parts(self.now, read, [(key, self.now) for key in keys])
+        is_complete = self.run_until(lambda: delivered == set(keys), timeout)
+        self.planner.close_read(read)
+        return self.now - started_at if is_complete else math.inf
+
+    def run_until(self, condition, timeout):
+        deadline = self.now + timeout
+        while True:
+            self._execute_commands()
+            if condition():
+                return True
+            event_at = self._events[0][0] if self._events else math.inf
+            self.now = max(self.now, min(event_at, self.planner.next_tick_at, deadline))
+            if self.now >= event_at:
+                *_, fetch, handler, arguments = heapq.heappop(self._events)
+                if fetch in self.active_fetches:
+                    self.active_fetches.remove(fetch)
+                    handler(self.now, fetch, *arguments)
+            elif self.now >= deadline:
+                return False
+            else:
+                self.planner.handle_tick(self.now)
+
+    def _execute_commands(self):
+        commands = self.planner.take_commands()
+        for fetch in commands.fetches:
+            if fetch.parts:
+                self.active_fetches.add(fetch)
+                self._serve_fetch(fetch)
+        self.active_fetches -= set(commands.cancellations)
+        for _, server, _, block_number in commands.corruption_reports:
+            server.corruption_reports.append(block_number)
+
+    def _schedule_event(self, delay, fetch, handler, *arguments):
+        heapq.heappush(self._events, (self.now + delay, next(self._sequence), fetch, handler, arguments))
+
+    def _serve_fetch(self, fetch):
+        server = fetch.server
+        delay = ROUND_TRIPS[server.site]
+        if server.fault in ("killed", "mute", "erased"):
+            error_type = BlockMissingError if server.fault == "erased" else ConnectionFailedError
+            error = error_type(f"block server {server.name} is {server.fault}")
+            delay = SILENCE_TIMEOUT if server.fault == "mute" else delay
+            self._schedule_event(delay, fetch, self.planner.handle_failure, error)
+            return
+        data, tags = bytearray(), b""
+        for part in fetch.parts:
+            block = server.blocks[part.block_number]
+            for offset, length in part.runs or [(0, part.length)]:
+                data += block.data[offset : offset + length]
+                page_tags = block.tags[offset // PAGE_SIZE * TAG_SIZE : count_pages(offset + length) * TAG_SIZE]
+                tags += page_tags if part.runs else block.tags
+        if server.fault == "corrupt":
+            data[-1] ^= 1
+        server.sent_bytes += len(data)
+        server.idle_at = max(server.idle_at, self.now) + len(data) / server.rate
+        delay += server.idle_at - self.now
+        self._schedule_event(delay, fetch, self.planner.handle_reply, memoryview(data), tags, 0.0, server.rate)

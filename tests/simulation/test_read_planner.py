@@ -1,0 +1,111 @@
+import math
+import random
+
+import pytest
+
+from costage.client.ranges import iterate_batches, plan_parts
+from costage.model.layout import BLOCK_SIZE, PAGE_SIZE, count_blocks
+from costage.transfer.parts import WHOLE_BLOCK
+from tests.simulation.read_simulator import CONTENT, ReadSimulator
+
+ALL_BLOCKS = [(number, WHOLE_BLOCK) for number in range(count_blocks(len(CONTENT)))]
+PAGES = (3, ((0, PAGE_SIZE), (8 * PAGE_SIZE, 2 * PAGE_SIZE)))
+FAULTS = ["killed", "mute", "erased", "corrupt"]
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+@pytest.mark.parametrize("key", [ALL_BLOCKS[3], ALL_BLOCKS[-1], PAGES, (16, PAGES[1]), (20, ((4096, 904),))])
+def test_one_faulty_server_costs_under_100_ms(fault, key):
+    simulator = ReadSimulator({"east": 12})
+    simulator.get_server(key[0]).fault = fault
+    assert simulator.read_parts([key]) < 0.1
+    assert simulator.get_server(key[0]).corruption_reports == ([key[0]] if fault == "corrupt" else [])
+
+
+def test_corrupt_parity_pages_are_reported_and_never_returned():
+    simulator = ReadSimulator({"east": 12})
+    simulator.get_server(3).fault = "killed"
+    simulator.get_server(-1).fault = "corrupt"
+    assert simulator.read_parts([PAGES], timeout=1) == math.inf
+    assert simulator.get_server(-1).corruption_reports == [-1]
+
+
+def test_two_damaged_replicas_complete_each_other():
+    simulator = ReadSimulator({"east": 12, "west": 4})
+    for replica_index, block_number in [(0, 0), (0, 1), (1, 0), (1, 2)]:
+        simulator.get_server(block_number, replica_index).fault = "erased"
+    assert simulator.read_parts(ALL_BLOCKS[:1]) < 1
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_read_blocks_until_any_copy_returns(fault):
+    simulator = ReadSimulator({"east": 4, "west": 4})
+    for server in simulator.servers.values():
+        server.fault = fault
+    read, delivered = simulator.create_read()
+    simulator.planner.request_parts(0.0, read, [(PAGES, 0.0)])
+    assert not simulator.run_until(lambda: delivered, timeout=100)
+    assert simulator.get_server(3).name in simulator.planner.describe_delay(simulator.now, simulator.file)
+    simulator.get_server(3, replica_index=1).fault = None
+    assert simulator.run_until(lambda: delivered, timeout=8)
+
+
+def test_slow_server_is_avoided_without_extra_bytes_and_used_again_after_recovery():
+    simulator = ReadSimulator({"east": 9})
+    straggler = simulator.get_server(3)
+    straggler.rate /= 10
+    durations = [simulator.read_parts(ALL_BLOCKS[:8]) for _ in range(30)]
+    assert max(durations[2:]) < 1.1 * BLOCK_SIZE / 100e6
+    assert sum(server.sent_bytes for server in simulator.servers.values()) < 1.02 * 240 * BLOCK_SIZE
+    straggler.rate *= 10
+    simulator.run_until(lambda: False, timeout=10)
+    straggler.sent_bytes = 0
+    for _ in range(10):
+        simulator.read_parts(ALL_BLOCKS[:8])
+    assert straggler.sent_bytes >= 9 * BLOCK_SIZE
+
+
+def test_uniform_slowdown_does_not_multiply_the_load():
+    simulator = ReadSimulator({"east": 12})
+    for server in simulator.servers.values():
+        server.rate = 1e6
+    for key in ALL_BLOCKS[:20] * 15:
+        assert simulator.read_parts([key]) < 5
+    assert sum(server.sent_bytes for server in simulator.servers.values()) < 1.2 * 300 * BLOCK_SIZE
+
+
+def draw_keys(generator):
+    if generator.random() < 0.3:
+        first = generator.randrange(len(ALL_BLOCKS))
+        return ALL_BLOCKS[first : first + generator.randint(1, 4)]
+    offsets = [generator.randrange(len(CONTENT)) for _ in range(generator.randint(1, 20))] + [len(CONTENT) - 10]
+    (fragments,) = iterate_batches([(offset, min(30000, len(CONTENT) - offset)) for offset in offsets])
+    return plan_parts(fragments, len(CONTENT))[0]
+
+
+@pytest.mark.parametrize("seed", range(100))
+def test_random_faults_delay_reads_but_leave_no_wrong_byte_and_no_state(seed):
+    generator = random.Random(seed)
+    server_counts = generator.choice([{"east": 1}, {"east": 2}, {"east": 12}, {"east": 4, "west": 12}])
+    simulator = ReadSimulator(server_counts)
+    planner, reads = simulator.planner, []
+    for _ in range(15):
+        server = generator.choice(list(simulator.servers.values()))
+        server.fault, server.rate = generator.choice([None, None, *FAULTS]), generator.choice([2e6, 100e6])
+        read, delivered = simulator.create_read()
+        keys = draw_keys(generator)
+        if keys[0][1] == WHOLE_BLOCK:
+            planner.set_window(read, range(keys[0][0], keys[0][0] + generator.randint(4, 12)))
+        planner.request_parts(simulator.now, read, [(key, simulator.now + generator.choice([0, 2])) for key in keys])
+        reads.append((read, delivered, set(keys)))
+        simulator.run_until(lambda: False, timeout=generator.choice([0.001, 0.02, 0.1, 1.0]))
+        if generator.random() < 0.2:
+            planner.close_read(reads.pop(generator.randrange(len(reads)))[0])
+    for server in simulator.servers.values():
+        server.fault = None
+    assert simulator.run_until(lambda: all(delivered == keys for _, delivered, keys in reads), timeout=60)
+    for read, *_ in reads:
+        planner.close_read(read)
+        assert not read.parts
+    assert simulator.run_until(lambda: not simulator.active_fetches and planner.next_tick_at == math.inf, timeout=60)
+    assert not any(estimate.pending_bytes for estimate in planner.routes.estimates.values())

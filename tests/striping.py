@@ -1,0 +1,19 @@
+"""Splits test content into the tagged blocks of a replica."""
+
+from costage.model.layout import BLOCK_SIZE
+from costage.model.tags import compute_parity, tag_block
+
+
+def stripe_content(layout, content_id, content):
+    """Return the blocks of each piece, by server name and block number."""
+    pieces = {}
+    for stripe_index in range(layout.count_stripes(len(content))):
+        blocks = [
+            tag_block(content_id, number, memoryview(content)[number * BLOCK_SIZE : (number + 1) * BLOCK_SIZE])
+            for number in layout.get_data_blocks(len(content), stripe_index)
+        ]
+        if layout.parity_count:
+            blocks.append(compute_parity(content_id, stripe_index, blocks))
+        for block in blocks:
+            pieces.setdefault(layout.get_server(content_id, block.number), {})[block.number] = block
+    return pieces

@@ -1,0 +1,261 @@
+"""Input files on real block servers. Only the agent is a mock."""
+
+import asyncio
+import gc
+import io
+import itertools
+import random
+import threading
+import time
+import types
+from concurrent.futures import ThreadPoolExecutor
+
+import psutil
+import pytest
+from hypothesis import given, settings, strategies
+from tests.block_servers import BlockServers, write_piece
+
+from costage.client.reading import open_input
+from costage.model.errors import ConflictError, CostageTimeoutError, IntegrityError, PathNotFoundError, UnavailableError
+from costage.model.layout import BLOCK_SIZE, build_layout
+from costage.model.records import ClusterMap, FileLocation, ReplicaLocation, Server
+from costage.protocol import tls
+from costage.protocol.block import MAX_EXTENT_COUNT, MAX_READ_SIZE, PieceKey
+from costage.protocol.user_api import LocatedFile, Locations
+from tests.striping import stripe_content
+
+CONTENT = random.Random(1).randbytes(40 * BLOCK_SIZE + 777)
+LAYOUT = build_layout(1, "east", {f"server{index}": 1 for index in range(4)})
+
+
+class MockSession:
+    site = "east"
+    job_id = None
+    config = types.SimpleNamespace(links=())
+
+    def __init__(self, servers, loop):
+        self.key = object()
+        self.servers = servers
+        self.files = {}
+        self.capability_lifetime = 60
+        self.is_reachable = True
+        self._loop = loop
+        self._numbers = itertools.count(1)
+
+    def run_coroutine(self, coroutine):
+        return asyncio.run_coroutine_threadsafe(coroutine, self._loop).result()
+
+    def start_servers(self, names):
+        async def start_all():
+            for name in names:
+                self.servers.start_server(name)
+
+        self.run_coroutine(start_all())
+
+    def store_file(self, path, content, content_id=None):
+        key = PieceKey(content_id or next(self._numbers), next(self._numbers))
+
+        async def write_pieces():
+            for name, blocks in stripe_content(LAYOUT, key.content_id, content).items():
+                await write_piece(self.servers.get_connection(name), key, blocks.values())
+
+        self.run_coroutine(write_pieces())
+        self.set_location(path, key.content_id, len(content), (ReplicaLocation("east", key.generation, 1),))
+        return key
+
+    def delete_pieces(self, key):
+        for name in LAYOUT.servers:
+            self.run_coroutine(self.servers.get_admin(name).delete_pieces([key]))
+
+    def set_location(self, path, content_id, size, replicas=(), **fields):
+        grant = self.servers.authority.issue_grant("demo", content_id)
+        self.files[path] = LocatedFile(path, "", FileLocation(content_id, size, grant, replicas), **fields)
+
+    def get_ssl_context(self):
+        return tls.create_client_context(self.servers.security_directory)
+
+    def call(self, request, timeout):
+        if not self.is_reachable:
+            time.sleep(min(timeout, 0.1))
+            raise UnavailableError("LocateFiles to agent-east: connection refused")
+        for path in set(request.paths) - set(self.files):
+            raise PathNotFoundError(f"{path}: no such file")
+        servers = {name: Server(name, "east", each.address, 1, 1, "") for name, each in self.servers.servers.items()}
+        capability = self.servers.issue_capability("demo", self.capability_lifetime)
+        return Locations([self.files[path] for path in request.paths], ClusterMap({1: LAYOUT}, servers), capability)
+
+
+@pytest.fixture(scope="module")
+def session(tmp_path_factory):
+    loop = asyncio.new_event_loop()
+    threading.Thread(target=loop.run_forever, daemon=True).start()
+    session = MockSession(BlockServers(tmp_path_factory.mktemp("servers")), loop)
+    session.start_servers(LAYOUT.servers)
+    session.store_file("/data/large", CONTENT)
+    yield session
+    session.run_coroutine(session.servers.__aexit__())
+    loop.call_soon_threadsafe(loop.stop)
+
+
+def count_sent_bytes(session):
+    statuses = [session.run_coroutine(session.servers.get_admin(name).get_status()) for name in LAYOUT.servers]
+    return sum(sum(status.sent_bytes.values()) for status in statuses)
+
+
+@pytest.mark.parametrize("size", [0, 1, BLOCK_SIZE - 1, BLOCK_SIZE, BLOCK_SIZE + 1, 2 * BLOCK_SIZE + 4, len(CONTENT)])
+def test_reads_to_across_and_from_the_end_are_exact(session, size):
+    expected = CONTENT[:size]
+    session.store_file(f"/data/size{size}", expected)
+    with open_input(session, f"/data/size{size}") as file:
+        assert (file.read() == expected, file.read(1), file.tell()) == (True, b"", size)
+        offset = file.seek(max(0, size - 3))
+        buffer = bytearray(10)
+        assert buffer[: file.readinto(buffer)] == expected[offset:]
+        assert file.read_ranges([(offset, 10), (size, 1), (size + 5, 1)]) == [expected[offset:], b"", b""]
+        file.seek(100, io.SEEK_END)
+        assert file.read() == b""
+
+
+LENGTHS = strategies.sampled_from([0, 1, 100, 4095, 4096, 70000, BLOCK_SIZE, 3 * BLOCK_SIZE + 1])
+OFFSETS = strategies.builds(
+    lambda block, delta: max(0, block * BLOCK_SIZE + delta),
+    strategies.integers(0, 41),
+    strategies.integers(-9000, 9000),
+)
+
+
+@settings(deadline=None, max_examples=60)
+@given(
+    strategies.lists(strategies.tuples(strategies.sampled_from(["read", "readline", "skip", "seek"]), LENGTHS, OFFSETS))
+)
+def test_file_behaves_like_a_local_one(session, operations):
+    with open_input(session, "/data/large") as remote_file:
+        results = [], []
+        for file, file_results in zip((remote_file, io.BytesIO(CONTENT)), results, strict=True):
+            for name, length, offset in operations:
+                if name in ("skip", "seek"):
+                    file_results.append(file.seek(length, io.SEEK_CUR) if name == "skip" else file.seek(offset))
+                else:
+                    file_results += [hash(getattr(file, name)(length)) for _ in range(3)]
+        assert results[0] == results[1]
+
+
+@settings(deadline=None, max_examples=60)
+@given(strategies.lists(strategies.tuples(OFFSETS, LENGTHS)))
+def test_unsorted_overlapping_and_empty_ranges_return_in_request_order(session, ranges):
+    with open_input(session, "/data/large") as file:
+        assert file.read_ranges(ranges) == [CONTENT[offset : offset + length] for offset, length in ranges]
+
+
+@pytest.mark.parametrize(
+    ("count", "length"), [(5 * MAX_EXTENT_COUNT, 10), (40, BLOCK_SIZE - 5000), (9, MAX_READ_SIZE + 1)]
+)
+def test_vector_reads_beyond_the_request_limits_are_split(session, count, length):
+    ranges = [(index * (len(CONTENT) // count), length) for index in range(count)]
+    with open_input(session, "/data/large", timeout=20) as file:
+        assert file.read_ranges(ranges) == [CONTENT[offset : offset + length] for offset, length in ranges]
+
+
+def test_threads_share_one_handle(session):
+    offsets = list(range(0, len(CONTENT), 300_000)) * 3
+    with open_input(session, "/data/large") as file, ThreadPoolExecutor(8) as pool:
+        assert all(pool.map(lambda offset: file.pread(offset, 300_000) == CONTENT[offset : offset + 300_000], offsets))
+
+
+def test_random_reads_cause_no_read_ahead(session):
+    offsets = random.Random(2).sample(range(len(CONTENT) - 30000), 200)
+    initial_bytes = count_sent_bytes(session)
+    with open_input(session, "/data/large") as file:
+        for offset in offsets:
+            file.seek(offset)
+            assert file.read(100) + file.read(29900) == CONTENT[offset : offset + 30000]
+    assert count_sent_bytes(session) - initial_bytes < 1.35 * 200 * 30000
+
+
+def test_timeout_names_the_servers_and_the_read_resumes_when_they_return(session):
+    names = LAYOUT.servers[:2]
+    for name in names:
+        session.run_coroutine(session.servers.stop_server(name))
+    with ThreadPoolExecutor(1) as pool:
+        blocked_read = pool.submit(open_input(session, "/data/large").read)
+        try:
+            with pytest.raises(CostageTimeoutError, match=r"/data/large.*0.5 s.*server[01] at 127.*connect") as raised:
+                open_input(session, "/data/large", timeout=0.5).read()
+            assert not isinstance(raised.value, OSError) and raised.value.__cause__ is None
+            assert not blocked_read.done()
+        finally:
+            session.start_servers(names)
+        assert blocked_read.result(timeout=20) == CONTENT
+
+
+def test_agent_outage_delays_only_new_lookups(session, monkeypatch):
+    session.store_file("/data/new", b"abc")
+    open_input(session, "/data/large").close()
+    monkeypatch.setattr(session, "is_reachable", False)
+    assert open_input(session, "/data/large").read(10) == CONTENT[:10]
+    with pytest.raises(CostageTimeoutError, match=r"/data/new.*agent-east: connection refused"):
+        open_input(session, "/data/new", timeout=0.5)
+    threading.Timer(0.3, monkeypatch.undo).start()
+    assert open_input(session, "/data/new").read() == b"abc"
+
+
+def test_cold_file_is_announced_once_and_read_when_it_arrives(session, caplog):
+    session.set_location("/data/cold", 9001, 3, wait_reason="waiting for tape", estimated_wait=90)
+    threading.Timer(1.3, session.store_file, ("/data/cold", b"abc", 9001)).start()
+    assert open_input(session, "/data/cold").read() == b"abc"
+    assert caplog.text.count("/data/cold is not available yet: waiting for tape (about 90 s)") == 1
+
+
+def test_failed_recall_ends_a_blocked_read(session):
+    session.set_location("/data/bad", 9002, 3)
+    file = open_input(session, "/data/bad", timeout=20)
+    session.set_location("/data/bad", 9002, 3, failure="checksum mismatch on tape")
+    with pytest.raises(IntegrityError, match="/data/bad: checksum mismatch on tape"):
+        file.read()
+
+
+def test_open_file_follows_a_refill_but_never_a_replacement(session):
+    key = session.store_file("/outputs/demo/a", CONTENT[:50000])
+    file = open_input(session, "/outputs/demo/a", timeout=20)
+    refilled_key = session.store_file("/outputs/demo/a", CONTENT[:50000], key.content_id)
+    session.delete_pieces(key)
+    assert file.read(10000) == CONTENT[:10000]
+    session.store_file("/outputs/demo/a", bytes(50000))
+    assert open_input(session, "/outputs/demo/a").read() == bytes(50000)
+    session.delete_pieces(refilled_key)
+    with pytest.raises(ConflictError, match="removed or replaced"):
+        file.read()
+
+
+def test_expired_capability_is_renewed(session, monkeypatch):
+    monkeypatch.setattr(session, "capability_lifetime", -3600)
+    session.store_file("/data/expiry", b"abc")
+    file = open_input(session, "/data/expiry", timeout=20)
+    threading.Timer(0.3, monkeypatch.undo).start()
+    assert file.read() == b"abc"
+
+
+def test_open_read_and_close_cycles_leak_nothing(session):
+    def run_cycles(count):
+        for index in range(count):
+            with pytest.raises(FileNotFoundError):
+                open_input(session, f"/data/missing{index}")
+            file = open_input(session, "/data/large")
+            file.read(2 * BLOCK_SIZE if index % 10 == 0 else 100)
+            if index % 3:
+                file.close()
+        gc.collect()
+        process = psutil.Process()
+        return process.num_fds(), process.num_threads(), process.memory_info().rss
+
+    initial, final = run_cycles(100), run_cycles(1000)
+    assert all(after - before <= limit for before, after, limit in zip(initial, final, (8, 4, 40e6), strict=True))
+
+
+def test_invalid_arguments_are_refused(session):
+    with open_input(session, "/data/large") as file:
+        for call in (lambda: file.seek(-1), lambda: file.read_ranges([(-1, 5)]), lambda: file.pread(0, -5)):
+            with pytest.raises(ValueError, match="/data/large: invalid"):
+                call()
+    with pytest.raises(ValueError, match="closed file"):
+        file.read(1)

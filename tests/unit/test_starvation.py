@@ -1,0 +1,53 @@
+import pytest
+
+from costage.client.starvation import RateMeter
+from costage.model.jobs import NoticeKind
+
+RATE = 50e6
+STEP = 0.1
+
+
+def find_first_notice(phases):
+    """Play `(duration, fraction of RATE received, fraction of time waited)` phases; return the time and the notice."""
+    meter, now = RateMeter(0.0), 0.0
+    for duration, rate_fraction, wait_fraction in phases:
+        for _ in range(round(duration / STEP)):
+            now += STEP
+            meter.record_wait(now - wait_fraction * STEP, now)
+            meter.record_bytes(now, int(rate_fraction * RATE * STEP))
+            if notice := meter.find_violation(RATE):
+                return now, notice
+    return None, None
+
+
+@pytest.mark.parametrize(
+    ("phases", "starved_at"),
+    [([(30, 1, 0), (30, 0, 1)], 35), ([(30, 0, 1)], 10), ([(30, 0, 0), (30, 0, 1)], 35), ([(30, 0.4, 0.6)], 10)],
+)
+def test_starvation_is_detected_within_half_a_second(phases, starved_at):
+    noticed_at, notice = find_first_notice(phases)
+    assert notice.kind is NoticeKind.REVOKED
+    assert starved_at - STEP <= noticed_at <= starved_at + 0.5
+    assert "of its reserved 50 MB/s" in notice.reason
+
+
+@pytest.mark.parametrize(
+    "phases", [[(200, 0.01, 0.01)], [(200, 3, 1)], [(200, 0.93, 0.07)], [(70, 1, 0), (4.5, 0, 1), (70, 1, 0)]]
+)
+def test_slow_consumer_greedy_reader_and_short_stall_get_no_notice(phases):
+    assert find_first_notice(phases) == (None, None)
+
+
+def test_lasting_shortfall_lowers_the_rate_to_the_sustainable_one():
+    noticed_at, notice = find_first_notice([(200, 0.7, 0.3)])
+    assert notice.kind is NoticeKind.RATE_REDUCED
+    assert noticed_at == pytest.approx(60, abs=0.5)
+    assert notice.rate == pytest.approx(0.7 * RATE, rel=0.01)
+
+
+def test_overlapping_waits_of_threads_count_once():
+    meter = RateMeter(0.0)
+    for index in range(200):
+        for _ in range(8):
+            meter.record_wait(index * STEP, (index + 0.3) * STEP)
+        assert meter.find_violation(RATE) is None
