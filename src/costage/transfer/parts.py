@@ -5,6 +5,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from costage.model.errors import CostageError
+from costage.model.layout import PAGE_SIZE
 from costage.model.tags import (
     TAG_SIZE,
     Buffer,
@@ -123,7 +124,12 @@ class Fetch:
 
 
 def clip_runs(runs: PageRuns, block_length: int) -> PageRuns:
-    return tuple((offset, min(length, block_length - offset)) for offset, length in runs if offset < block_length)
+    """Return the same pages in a block of `block_length` bytes. A partial last page can grow or shrink."""
+    return tuple(
+        (offset, min(count_pages(length) * PAGE_SIZE, block_length - offset))
+        for offset, length in runs
+        if offset < block_length
+    )
 
 
 def get_part_length(runs: PageRuns, block_length: int) -> int:

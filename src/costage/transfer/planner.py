@@ -270,8 +270,12 @@ class ReadPlanner:
         if service_rate > 0:
             estimate.rate = service_rate
         delay = now - fetch.sent_at - (fetch.preceding_bytes + fetch.length) / estimate.rate
-        smoothed_delay = delay if fetch.is_probe else (estimate.delay + delay) / 2
-        estimate.record_delay(now, max(smoothed_delay, estimate.round_trip + queue_delay))
+        if fetch.is_probe:
+            estimate.record_probe(now, now - fetch.sent_at)
+        else:
+            estimate.probe_at = estimate.probe_interval = 0.0
+            delay = (estimate.delay + delay) / 2
+        estimate.delay = max(delay, estimate.round_trip + queue_delay)
 
     def _detach_fetch(self, fetch: Fetch) -> list[Part]:
         parts, fetch.parts = fetch.parts, []
@@ -307,7 +311,7 @@ class ReadPlanner:
             part.read.on_part(part)
         for fetch in part.fetches:
             # The reply that would have measured this slower server is about to be cancelled.
-            fetch.estimate.record_delay(now, max(fetch.estimate.delay, 2 * (now - fetch.expected_at)))
+            fetch.estimate.delay = max(fetch.estimate.delay, 2 * (now - fetch.expected_at))
         self._withdraw_part(part)
         for dependent in list(part.dependents):
             self._finish_reconstruction(now, dependent)

@@ -12,7 +12,6 @@ from costage.transfer.connection import ServerEndpoint
 _INITIAL_RATE = 200e6
 _MIN_RETRY_DELAY = 0.05
 _MAX_RETRY_DELAY = 1.0
-_MIN_PROBE_INTERVAL = 1.0
 _MAX_PROBE_INTERVAL = 10.0
 _MAX_BLOCK_FAILURE_COUNT = 1024
 
@@ -70,6 +69,7 @@ class ServerEstimate:
     progress_at: float = 0.0
     """The time of the last reply, or of the request that ended an idle period."""
     probe_at: float = 0.0
+    probe_interval: float = 0.0
     error: CostageError | None = None
     """While it is set, the server receives only probes."""
     retry_delay: float = _MIN_RETRY_DELAY
@@ -93,10 +93,10 @@ class ServerEstimate:
         self.error = None
         self.retry_delay = _MIN_RETRY_DELAY
 
-    def record_delay(self, now: float, delay: float) -> None:
-        self.delay = max(delay, self.round_trip)
-        # A longer queue gets fewer probes, so that the probes of many clients do not keep a slow server overloaded.
-        self.probe_at = now + min(max(10 * self.delay, _MIN_PROBE_INTERVAL), _MAX_PROBE_INTERVAL)
+    def record_probe(self, now: float, duration: float) -> None:
+        """Back off, so that one slow reply is checked at once, but probes do not keep a slow server overloaded."""
+        self.probe_interval = min(4 * max(self.probe_interval, duration), _MAX_PROBE_INTERVAL)
+        self.probe_at = now + self.probe_interval
 
     def record_failure(self, now: float, error: CostageError) -> None:
         if self.error is not None and now >= self.probe_at:
