@@ -1,8 +1,8 @@
 """`costage ls`"""
 
-import fnmatch
-import re
-from collections.abc import Iterable, Iterator
+import glob
+import posixpath
+from collections.abc import Iterator
 
 import click
 
@@ -14,25 +14,20 @@ from costage.model.paths import normalize_path
 from costage.model.units import format_size
 from costage.protocol.user_api import Entry
 
-_GLOB_CHARACTER = re.compile(r"[*?[]")
-
 
 def _expand_glob(client: Client, pattern: str) -> Iterator[Entry]:
-    parent, _, name_pattern = pattern.rpartition("/")
-    directories: Iterable[str] = [parent or "/"]
-    if _GLOB_CHARACTER.search(parent):
-        directories = (entry.path for entry in _expand_glob(client, parent) if entry.is_directory)
-    for directory in directories:
-        for entry in client.list_directory(directory):
-            if entry.path != directory and fnmatch.fnmatchcase(entry.path.rpartition("/")[2], name_pattern):
-                yield entry
+    from costage.access.filesystem import CostageFileSystem  # Deferred: it imports the data path.
+
+    paths = set(CostageFileSystem().glob(pattern))
+    for directory in sorted({posixpath.dirname(path) for path in paths}):
+        yield from (entry for entry in client.list_directory(directory) if entry.path in paths)
 
 
 def _list_entries(client: Client, path: str, recursive: bool) -> Iterator[Entry]:
     try:
         yield from client.list_directory(path, recursive=recursive)
     except PathNotFoundError:
-        matches = list(_expand_glob(client, normalize_path(path))) if _GLOB_CHARACTER.search(path) else []
+        matches = list(_expand_glob(client, normalize_path(path))) if glob.has_magic(path) else []
         if not matches:
             raise
         for entry in matches:
