@@ -32,7 +32,7 @@ class Disk:
         return path.exists() and min(path.stat().st_size, path.stat().st_blocks * 512) >= file.size
 
     def allocate_file(self, file: TapeFile) -> None:
-        """Evict unpinned files to make room. If pinned ones leave none, the disk exceeds its limit: a gain for the peer."""
+        """Evict unpinned files for it. If that is not enough, the disk exceeds its limit, in the peer's favor."""
         self._sizes.pop(file.path, None)
         excess = sum(self._sizes.values()) + file.size - self.capacity
         for path in list(self._sizes):
