@@ -2,10 +2,12 @@
 
 import asyncio
 import contextlib
+import os
 import random
 import socket
 import time
 
+from costage.blockserver.piece import PieceFile
 from costage.blockserver.service import run_server
 from costage.model.config import ServerConfig, split_address
 from costage.model.layout import BLOCK_SIZE
@@ -74,6 +76,13 @@ class BlockServers:
 
 def create_block(key, number, length=BLOCK_SIZE):
     return tag_block(key.content_id, number, random.Random(f"{key.content_id} {number}").randbytes(length))
+
+
+def flip_byte(path, key, number):
+    piece = PieceFile(path, key)
+    assert piece.load_index()
+    offset = piece.blocks[number][0] + 17
+    os.pwrite(piece.descriptor, bytes([os.pread(piece.descriptor, 1, offset)[0] ^ 1]), offset)
 
 
 async def write_piece(connection, key, blocks, grant=b"", record=b""):

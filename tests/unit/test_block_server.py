@@ -5,7 +5,6 @@ import shutil
 
 import pytest
 
-from costage.blockserver.piece import PieceFile
 from costage.model.errors import AccessDeniedError, AuthenticationError, IntegrityError, ProtocolError
 from costage.model.layout import BLOCK_SIZE, PAGE_SIZE, build_layout
 from costage.model.tags import find_corrupt_extents, verify_block
@@ -19,7 +18,7 @@ from costage.protocol.block import (
 from costage.protocol.block_admin import CopyFile, CopyReplica, CopyServer
 from costage.transfer.admin import ServerAdmin
 from costage.transfer.writer import ReplicaWriter
-from tests.block_servers import BlockServers, create_block, read_block, read_pages, write_piece
+from tests.block_servers import BlockServers, create_block, flip_byte, read_block, read_pages, write_piece
 
 KEY = PieceKey(2**64 - 5, 2**63 + 1)
 BLOCKS = [create_block(KEY, number) for number in range(4)] + [create_block(KEY, 4, 5000)]
@@ -36,13 +35,6 @@ async def cluster(tmp_path):
 @pytest.fixture(params=["east", "west"], ids=["cleartext", "tls"])
 async def connection(request, cluster):
     return cluster.create_pool(cluster.pool.capability, request.param).get_connection(cluster.servers["a"])
-
-
-def flip_byte(path, key, number):
-    piece = PieceFile(path, key)
-    assert piece.load_index()
-    offset = piece.blocks[number][0] + 17
-    os.pwrite(piece.descriptor, bytes([os.pread(piece.descriptor, 1, offset)[0] ^ 1]), offset)
 
 
 def evict_from_page_cache(path):
@@ -120,11 +112,28 @@ async def test_grants_scope_a_user_to_one_file_and_mode(cluster):
             await read_block(connection, KEY, 0, grant=wrong_grant)
         with pytest.raises(AccessDeniedError):
             await read_pages(connection, KEY, [(0, 0, PAGE_SIZE)], wrong_grant)
-    with pytest.raises(AccessDeniedError, match="no write grant"):
-        await write_piece(connection, KEY, [create_block(KEY, 8)], grant)
     with pytest.raises(AccessDeniedError, match="may not manage"):
         await ServerAdmin(pool, cluster.servers["a"]).delete_pieces([KEY])
     assert (await cluster.get_admin("a").describe_pieces([KEY]))[0].block_numbers == [0, 1, 2, 3, 4]
+
+
+async def test_write_grants_limit_the_generation_and_the_size(cluster):
+    connection = cluster.create_pool(cluster.issue_capability("alice")).get_connection(cluster.servers["a"])
+    key = KEY._replace(generation=3)
+    grants = cluster.authority.issue_write_grants("alice", key.content_id, BLOCK_SIZE + 1, [2, 3])
+    for wrong_key, blocks, wrong_grants in [
+        (KEY, BLOCKS[:1], grants),
+        (PieceKey(1, 3), [], grants),
+        (key, [], cluster.authority.issue_write_grants("bob", key.content_id, BLOCK_SIZE, [3])),
+        (key, BLOCKS[2:3], grants),
+        (key, BLOCKS[:1] * 3, grants),
+    ]:
+        with pytest.raises(AccessDeniedError):
+            await write_piece(connection, wrong_key, blocks, wrong_grants)
+    assert (await cluster.get_admin("a").get_status()).piece_count == 1
+    await write_piece(connection, key, BLOCKS[:2], grants)
+    with pytest.raises(AccessDeniedError):
+        await read_block(connection, key, 0, grant=grants[-16:])
 
 
 async def test_expired_capability_is_renewed_on_the_same_connection(cluster):

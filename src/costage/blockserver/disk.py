@@ -3,13 +3,15 @@
 import asyncio
 import contextlib
 import itertools
+import math
 import mmap
 import os
 import queue
+import time
 from collections.abc import AsyncIterator, Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
-from typing import TypeVar, TypeVarTuple
+from typing import Any, TypeVar, TypeVarTuple
 
 from costage.blockserver.reply import ReadReply
 from costage.blockserver.store import PieceStore
@@ -17,6 +19,7 @@ from costage.model.layout import BLOCK_SIZE
 
 HARD_DISK_READ_AHEAD = 8 * BLOCK_SIZE
 WRITE_BUFFER_COUNT = 48
+HUNG_DISK_TIMEOUT = 120.0
 
 _Arguments = TypeVarTuple("_Arguments")
 _Result = TypeVar("_Result")
@@ -42,20 +45,27 @@ class Disk:
         self._load_numbers = itertools.count()
         self._buffer_semaphore = asyncio.Semaphore(WRITE_BUFFER_COUNT)
         self._free_buffers: list[memoryview] = []
+        self._start_times: dict[asyncio.Future[Any], float] = {}
 
     @property
     def is_out_of_buffers(self) -> bool:
         return self._buffer_semaphore.locked()
 
+    def get_write_error(self) -> str | None:
+        duration = time.monotonic() - next(iter(self._start_times.values()), math.inf)
+        if duration > HUNG_DISK_TIMEOUT:
+            return f"a disk operation has not returned for {duration:.0f} s"
+        return self.store.write_error
+
     def run(self, function: Callable[[*_Arguments], _Result], *arguments: *_Arguments) -> asyncio.Future[_Result]:
-        return asyncio.get_running_loop().run_in_executor(self._write_executor, function, *arguments)
+        return self._track_operation(self._write_executor.submit(function, *arguments))
 
     def load_reply(self, reply: ReadReply, priority: int) -> asyncio.Future[None]:
         """Read the reply's bytes into the page cache, before those of replies with a higher `priority` value."""
         future: Future[None] = Future()
         self._loads.put((priority, next(self._load_numbers), reply, future))
         self._read_executor.submit(self._load_next)
-        return asyncio.wrap_future(future)
+        return self._track_operation(future)
 
     @contextlib.asynccontextmanager
     async def acquire_buffer(self) -> AsyncIterator[memoryview]:
@@ -69,6 +79,12 @@ class Disk:
     def close(self) -> None:
         self._read_executor.shutdown(cancel_futures=True)
         self._write_executor.shutdown()
+
+    def _track_operation(self, operation: Future[_Result]) -> asyncio.Future[_Result]:
+        future = asyncio.wrap_future(operation)
+        self._start_times[future] = time.monotonic()
+        future.add_done_callback(self._start_times.pop)
+        return future
 
     def _load_next(self) -> None:
         *_, reply, future = self._loads.get_nowait()

@@ -61,7 +61,7 @@ class Manager:
             piece_count=len(inventory),
             damaged_pieces=damaged_pieces,
             damage_cursor=damage_cursor,
-            write_error=self._store.write_error,
+            write_error=self._disk.get_write_error(),
             sent_bytes=dict(scheduler.sent_bytes),
             unreserved_sent_bytes=dict(scheduler.unreserved_sent_bytes),
             throttled_sites=scheduler.list_throttled_sites(asyncio.get_running_loop().time()),

@@ -55,6 +55,15 @@ class PieceFile:
     def get_size(self) -> int:
         return os.fstat(self.descriptor).st_size
 
+    def has_quarantined_space(self) -> bool:
+        """Return whether there is room for a block before or after those that the index lists."""
+        end_offset = PIECE_HEADER.size + len(self.read_record())
+        for offset, length in sorted(self.blocks.values()):
+            if offset != _get_data_offset(end_offset):
+                return True
+            end_offset = offset + length
+        return end_offset != self.end_offset
+
     def write_header(self, record: bytes) -> None:
         header = PIECE_HEADER.pack(_PIECE_MAGIC, FORMAT_VERSION, *self.key, len(record), self._hash(record))
         self._write(header + record, 0)

@@ -32,8 +32,13 @@ async def scrub_pieces(disk: Disk, rate: float, after_key: PieceKey | None = Non
     while keys := disk.store.inventory.list_keys(after_key, 1):
         (after_key,) = keys
         await asyncio.sleep(_PIECE_INTERVAL)
-        with contextlib.suppress(UnavailableError):  # The piece was deleted, or the next pass tries again.
+        with contextlib.suppress(UnavailableError, OSError):  # The piece was deleted, or the next pass tries again.
             piece = await disk.run(disk.store.load_piece, after_key)
+            if await disk.run(piece.has_quarantined_space):
+                # A full scan also restores the blocks that a transient read error put into quarantine.
+                await disk.run(disk.store.verify_piece, after_key)
+                await asyncio.sleep(piece.end_offset / rate)
+                continue
             for number, (_, length) in piece.blocks.items():
                 if not await disk.run(_scrub_block, disk.store, piece, number):
                     break

@@ -24,6 +24,7 @@ from costage.model.layout import MAX_SERVER_COUNT
 from costage.protocol import tls
 from costage.protocol.block import KEEPALIVE_INTERVAL
 from costage.protocol.capabilities import load_authority
+from costage.store.durable import create_directory
 
 logger = logging.getLogger(__name__)
 
@@ -133,7 +134,7 @@ async def _repeat(interval: float, function: Callable[[], Awaitable[None] | None
 def _lock_directory(directory: Path) -> Iterator[None]:
     with contextlib.ExitStack() as stack:
         try:
-            directory.mkdir(parents=True, exist_ok=True)
+            create_directory(directory)
             descriptor = os.open(directory, os.O_RDONLY)
             stack.callback(os.close, descriptor)
             fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)

@@ -82,7 +82,7 @@ class Session:
         self._channel = Channel(client_socket)
         self._outbox = Outbox(self._channel, server.dispatcher, server.disk)
         self._challenge = b""
-        self._valid_grants: set[tuple[int, bytes, bool]] = set()
+        self._valid_grants: set[tuple[int, bytes]] = set()
         self._writes: dict[int, PendingWrite] = {}
         self._tasks: set[asyncio.Task[None]] = set()
         self._cancellable_tasks: dict[int, asyncio.Task[None]] = {}
@@ -147,16 +147,19 @@ class Session:
         self._valid_grants.clear()
         self._outbox.set_claims(claims)
 
-    def _authorize(self, request: _Request, *, write: bool = False) -> None:
+    def _check_expiry(self) -> None:
         claims = self._outbox.claims
         if claims.expires_at < time.time():
             expiry = datetime.fromtimestamp(claims.expires_at, UTC).isoformat(timespec="seconds")
             raise AuthenticationError(f"the capability of user {claims.user!r} expired at {expiry}")
-        if (request.content_id, request.grant, write) not in self._valid_grants:
-            self._server.authority.check_grant(claims, request.content_id, request.grant, write=write)
+
+    def _authorize_read(self, request: _Request) -> None:
+        self._check_expiry()
+        if (request.content_id, request.grant) not in self._valid_grants:
+            self._server.authority.check_grant(self._outbox.claims, request.content_id, request.grant)
             if len(self._valid_grants) >= _MAX_CACHED_GRANTS:
                 self._valid_grants.clear()
-            self._valid_grants.add((request.content_id, request.grant, write))
+            self._valid_grants.add((request.content_id, request.grant))
 
     async def _receive_request(self, request: _Request) -> None:
         """Consume the request's body, and handle it. An exception ends the connection."""
@@ -183,17 +186,17 @@ class Session:
         request_id = request.request_id
         match request.operation:
             case Operation.READ_BLOCK:
-                self._authorize(request)
+                self._authorize_read(request)
                 self._outbox.add_read(ReadReply(request_id, request.key, request.block_number, None, BLOCK_SIZE))
             case Operation.READ_PAGES:
-                self._authorize(request)
+                self._authorize_read(request)
                 self._outbox.add_read(ReadReply(request_id, request.key, 0, *decode_extents(body)))
             case Operation.CANCEL:
                 self._outbox.cancel_read(request_id)
                 if task := self._cancellable_tasks.get(request_id):
                     task.cancel()
             case Operation.REPORT_CORRUPTION:
-                self._authorize(request)
+                self._authorize_read(request)
                 self._start_task(request_id, lambda: self._disk.run(self._check_block, request))
             case Operation.COMMIT_WRITE:
                 write_id = WRITE_PREFIX.unpack_from(body)[0]
@@ -201,7 +204,7 @@ class Session:
                 del self._writes[write_id]
                 self._start_task(request_id, lambda: self._disk.run(self._disk.store.commit_write, *arguments))
             case Operation.MANAGE:
-                self._authorize(request)
+                self._check_expiry()
                 task = self._start_task(request_id, lambda: self._server.handle_management(body))
                 self._cancellable_tasks[request_id] = task
                 task.add_done_callback(lambda _: self._cancellable_tasks.pop(request_id, None))
@@ -226,15 +229,18 @@ class Session:
                 self._outbox.send_error(request.request_id, error)
 
     def _get_write(self, request: _Request, write_id: int) -> PendingWrite:
-        self._authorize(request, write=True)
-        if write_id not in self._writes:
-            if len(self._writes) >= MAX_OPEN_WRITES:
-                raise ServerBusyError(f"the connection already has {MAX_OPEN_WRITES} open writes")
-            self._writes[write_id] = PendingWrite(request.key)
-        write = self._writes[write_id]
+        """Authorize a block or a commit, and return its write."""
+        self._check_expiry()
+        write = self._writes.get(write_id) or PendingWrite(request.key)
         if write.key != request.key:
             raise ProtocolError(f"write {write_id} belongs to piece {write.key}, not {request.key}")
-        return write
+        implied_block_count = 0
+        if request.operation == Operation.WRITE_BLOCK:
+            implied_block_count = max(request.block_number + 1, -request.block_number, write.block_count + 1)
+        self._server.authority.check_write_grant(self._outbox.claims, write.key, request.grant, implied_block_count)
+        if write_id not in self._writes and len(self._writes) >= MAX_OPEN_WRITES:
+            raise ServerBusyError(f"the connection already has {MAX_OPEN_WRITES} open writes")
+        return self._writes.setdefault(write_id, write)
 
     def _check_block(self, request: _Request) -> None:
         self._disk.store.check_block(self._disk.store.open_piece(request.key), request.block_number)

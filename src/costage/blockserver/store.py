@@ -1,10 +1,4 @@
-"""The crash-safe store of one disk's pieces.
-
-disk.json           the format version and the disk id
-pieces/KEY          one file a piece
-incoming/RANDOM     uncommitted writes, removed at each start
-deleted/KEY         empty tombstones, which refuse late writes
-"""
+"""The crash-safe store of one disk's pieces. `docs/block-protocol.md` describes its directory."""
 
 import contextlib
 import errno
@@ -27,6 +21,7 @@ from costage.model.layout import BLOCK_SIZE, get_stored_size
 from costage.model.tags import TaggedBlock, verify_block
 from costage.protocol.block import BlockMissingError, DiskError, DiskFullError, PieceDeletedError, PieceKey
 from costage.protocol.block_admin import PieceInfo
+from costage.store.durable import create_directory, sync_directory, write_file
 
 logger = logging.getLogger(__name__)
 
@@ -59,14 +54,6 @@ def parse_piece_name(name: str) -> PieceKey | None:
     return PieceKey(int(match[1], 16), int(match[2])) if match else None
 
 
-def _sync_path(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
-
-
 def _convert_error(error: OSError, action: str) -> DiskError:
     error_type = DiskFullError if error.errno in _FULL_ERRNOS else DiskError
     return error_type(f"cannot {action}: {errno.errorcode.get(error.errno or 0)} ({error.strerror})")
@@ -87,6 +74,8 @@ class PieceStore:
         self._condition = threading.Condition()
         self._locked_keys: set[PieceKey] = set()
         self._open_pieces: dict[PieceKey, PieceFile] = {}
+        # The offsets of quarantined blocks that an index still lists, because the disk refused to write it.
+        self._unsaved_quarantine: dict[PieceKey, set[int]] = {}
         self._reserved_bytes = 0
         shutil.rmtree(self._incoming_directory, ignore_errors=True)
         self._load_directory()
@@ -103,6 +92,8 @@ class PieceStore:
         """Open a piece for serving, and keep it open for later requests."""
         with self._lock_piece(key):
             piece = self._open_pieces.get(key) or self._load_piece(key)
+            # The kernel's read-ahead would multiply the disk traffic of page reads. Block reads request their own.
+            os.posix_fadvise(piece.descriptor, 0, 0, os.POSIX_FADV_RANDOM)
             with self._condition:
                 self._open_pieces[key] = piece
                 if len(self._open_pieces) > MAX_OPEN_PIECES:
@@ -146,9 +137,11 @@ class PieceStore:
             except BlockMissingError:
                 piece = self._publish_piece(write, incoming, record)
             else:
+                if record and not piece.read_record() and piece.has_space_for(record):
+                    piece.write_header(record)
                 self._merge_blocks(incoming, piece)
             self._update_piece(write.key, piece.get_size())
-            _sync_path(self._pieces_directory)
+            sync_directory(self._pieces_directory)
         self.discard_write(write)
 
     def discard_write(self, write: PendingWrite) -> None:
@@ -167,8 +160,8 @@ class PieceStore:
                     self._update_piece(key, None)
                     if is_final:
                         (self._deleted_directory / str(key)).touch()
-            _sync_path(self._deleted_directory)
-            _sync_path(self._pieces_directory)
+            sync_directory(self._deleted_directory)
+            sync_directory(self._pieces_directory)
         except OSError as error:
             raise _convert_error(error, "delete pieces") from error
 
@@ -190,7 +183,8 @@ class PieceStore:
             if piece.blocks != indexed_blocks:
                 numbers = sorted(indexed_blocks.keys() - piece.blocks.keys())
                 logger.warning("piece %s: quarantined %d blocks, starting with %s", key, len(numbers), numbers[:10])
-                self._save_scanned_index(piece)
+                if not self._save_scanned_index(piece):
+                    self._unsaved_quarantine.setdefault(key, set()).update(indexed_blocks[each][0] for each in numbers)
             self._update_piece(key, piece.get_size())
             return sorted(piece.blocks)
         return []
@@ -204,11 +198,8 @@ class PieceStore:
             self._file_system_free_bytes = shutil.disk_usage(self.directory).free
             if self.write_error is not None:
                 probe_path = self._incoming_directory / "probe"
-                try:
-                    probe_path.write_bytes(bytes(2 * BLOCK_SIZE))
-                    _sync_path(probe_path)
-                finally:
-                    probe_path.unlink(missing_ok=True)
+                write_file(probe_path, bytes(2 * BLOCK_SIZE))
+                probe_path.unlink()
                 self.write_error = None
         except OSError as error:
             self.write_error = str(_convert_error(error, f"write to {self.directory}"))
@@ -220,28 +211,23 @@ class PieceStore:
                     os.unlink(entry)
 
     def _load_directory(self) -> None:
-        is_empty = not (self._label_path.exists() and self._pieces_directory.exists())
+        if not (self._label_path.exists() and self._pieces_directory.exists()):
+            create_directory(self.directory)
+            write_file(self._label_path, msgspec.json.encode(_DiskLabel(FORMAT_VERSION, secrets.token_hex(8))))
         for directory in (self._pieces_directory, self._incoming_directory, self._deleted_directory):
-            directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        if is_empty:
-            temporary_path = self._incoming_directory / self._label_path.name
-            temporary_path.write_bytes(msgspec.json.encode(_DiskLabel(FORMAT_VERSION, secrets.token_hex(8))))
-            _sync_path(temporary_path)
-            temporary_path.rename(self._label_path)
+            create_directory(directory)
         try:
             label = msgspec.json.decode(self._label_path.read_bytes(), type=_DiskLabel)
         except msgspec.DecodeError as error:
             raise UsageError(f"{self._label_path} is corrupt ({error}): remove it to get a new disk id") from None
         if label.version != FORMAT_VERSION:
             raise UsageError(f"{self.directory} has format version {label.version}: expected {FORMAT_VERSION}")
-        # A killed predecessor may have renamed a piece without syncing the directory, and the parents may be new.
-        _sync_path(self._pieces_directory)
-        for directory in self._pieces_directory.absolute().parents:
-            if os.access(directory, os.R_OK | os.W_OK):
-                _sync_path(directory)
+        # A killed predecessor may have renamed a piece without syncing the directory.
+        sync_directory(self._pieces_directory)
         with self._condition, os.scandir(self._pieces_directory) as entries:
             self._condition.wait_for(lambda: not self._locked_keys)
             self._open_pieces.clear()
+            self._unsaved_quarantine.clear()
             self.inventory = Inventory(
                 (key, entry.stat().st_size) for entry in entries if (key := parse_piece_name(entry.name))
             )
@@ -332,7 +318,10 @@ class PieceStore:
         except OSError:
             piece.blocks, piece.end_offset = previous_state
             with contextlib.suppress(OSError):  # Without an index, the next load scans the piece.
+                # After a failed fsync, the page cache holds blocks that the disk lacks. A scan must not find them.
+                os.ftruncate(piece.descriptor, piece.end_offset)
                 piece.write_index()
+            self._update_piece(piece.key, piece.get_size())
             raise
 
     def _load_piece(self, key: PieceKey) -> PieceFile:
@@ -351,17 +340,24 @@ class PieceStore:
             raise BlockMissingError(f"piece {key} is not stored") from None
         except OSError as error:
             raise _convert_error(error, f"open piece {key}") from error
+        if offsets := self._unsaved_quarantine.get(key):
+            piece.blocks = {number: position for number, position in piece.blocks.items() if position[0] not in offsets}
         return piece
 
-    def _save_scanned_index(self, piece: PieceFile) -> None:
+    def _save_scanned_index(self, piece: PieceFile) -> bool:
+        self.inventory.report_damage(piece.key)
         try:
             piece.write_index()
         except OSError as error:
             self.write_error = str(_convert_error(error, f"write the index of piece {piece.key}"))
-        self.inventory.report_damage(piece.key)
+            return False
+        self._unsaved_quarantine.pop(piece.key, None)
+        return True
 
     def _update_piece(self, key: PieceKey, size: int | None) -> None:
         """Record a change of the piece's file, which the next read opens again."""
         with self._condition:
             self._open_pieces.pop(key, None)
+        if size is None:
+            self._unsaved_quarantine.pop(key, None)
         self.inventory.set_size(key, size)

@@ -83,6 +83,9 @@ class PieceKey(NamedTuple):
         return f"{self.content_id:016x}-{self.generation}"
 
 
+NO_PIECE = PieceKey(0, 0)
+
+
 class ConnectionFailedError(UnavailableError):
     """The connection to a block server could not be opened, was lost, or timed out."""
 
@@ -145,6 +148,17 @@ def decode_hello(hello: Buffer) -> str:
     if version != VERSION:
         raise ProtocolError(f"unsupported block protocol version {version}: expected {VERSION}")
     return bytes(site).rstrip(b"\0").decode(errors="replace")
+
+
+def encode_request_header(
+    operation: int,
+    body_length: int,
+    request_id: int,
+    key: PieceKey = NO_PIECE,
+    block_number: int = 0,
+    grant: bytes = b"",
+) -> bytes:
+    return REQUEST_HEADER.pack(operation, body_length, request_id, *key, block_number, grant)
 
 
 def encode_extents(extents: Sequence[Extent]) -> bytes:

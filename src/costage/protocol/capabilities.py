@@ -7,17 +7,26 @@ challenge, so the secret never crosses a connection. A grant names a user and is
 import enum
 import hmac
 import math
+import struct
+from collections.abc import Iterable
 from pathlib import Path
 
 import msgspec
 
 from costage.model.errors import AccessDeniedError, AuthenticationError, UsageError
+from costage.model.layout import count_blocks
 from costage.model.records import Capability
+from costage.protocol.block import PieceKey
 from costage.protocol.tls import CAPABILITY_KEY_FILE
 
 KEY_SIZE = 32
 GRANT_SIZE = 16
 PROOF_SIZE = 32
+
+_WRITE_GRANT = struct.Struct("<I12s")
+"""The file's block count, and a MAC that also covers the user and the piece."""
+_WRITE_GRANT_ENTRY = struct.Struct(f"<Q{GRANT_SIZE}s")
+"""A generation and its write grant."""
 
 
 class RequestClass(enum.IntEnum):
@@ -49,6 +58,14 @@ def compute_proof(secret: bytes, server_name: str, challenge: bytes) -> bytes:
     return hmac.digest(secret, server_name.encode() + b"\0" + challenge, "sha256")
 
 
+def select_write_grant(grants: bytes, generation: int) -> bytes:
+    """Return the grant for `generation` from the result of `issue_write_grants`, or no bytes."""
+    if len(grants) == GRANT_SIZE:
+        return grants
+    grants_by_generation: dict[int, bytes] = dict(_WRITE_GRANT_ENTRY.iter_unpack(grants))
+    return grants_by_generation.get(generation, b"")
+
+
 class CapabilityAuthority:
     """Issues and checks capabilities and grants."""
 
@@ -71,6 +88,15 @@ class CapabilityAuthority:
         message = b"grant 1 %d %d %s" % (write, content_id, user.encode())
         return hmac.digest(self._key, message, "sha256")[:GRANT_SIZE]
 
+    def issue_write_grants(self, user: str, content_id: int, size: int, generations: Iterable[int]) -> bytes:
+        """Permit only the blocks of a file of `size` bytes, and only in `generations`, which the agents collect."""
+        return b"".join(
+            _WRITE_GRANT_ENTRY.pack(
+                generation, self._compute_write_grant(user, PieceKey(content_id, generation), count_blocks(size))
+            )
+            for generation in generations
+        )
+
     def check_proof(self, encoded_claims: bytes, proof: bytes, server_name: str, challenge: bytes) -> Claims:
         """Return the authenticated claims. The caller checks their expiry, at each request."""
         if not hmac.compare_digest(proof, compute_proof(self._compute_secret(encoded_claims), server_name, challenge)):
@@ -82,6 +108,20 @@ class CapabilityAuthority:
             return
         mode = "write" if write else "read"
         raise AccessDeniedError(f"user {claims.user!r} has no {mode} grant for content {content_id:016x}")
+
+    def check_write_grant(self, claims: Claims, key: PieceKey, grant: bytes, block_count: int) -> None:
+        """Check that `grant` permits writes to `key`, for a file of at least `block_count` blocks."""
+        if claims.is_service or hmac.compare_digest(grant, self.issue_grant(claims.user, key.content_id, write=True)):
+            return
+        granted_count, _ = _WRITE_GRANT.unpack(grant)
+        if not hmac.compare_digest(grant, self._compute_write_grant(claims.user, key, granted_count)):
+            raise AccessDeniedError(f"user {claims.user!r} has no write grant for piece {key}")
+        if block_count > granted_count:
+            raise AccessDeniedError(f"the write to piece {key} exceeds the granted {granted_count} blocks")
+
+    def _compute_write_grant(self, user: str, key: PieceKey, block_count: int) -> bytes:
+        message = b"write grant 1 %d %d %d %s" % (*key, block_count, user.encode())
+        return _WRITE_GRANT.pack(block_count, hmac.digest(self._key, message, "sha256"))
 
     def _compute_secret(self, encoded_claims: bytes) -> bytes:
         return hmac.digest(self._key, b"capability 1 " + encoded_claims, "sha256")

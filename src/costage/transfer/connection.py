@@ -17,8 +17,8 @@ from costage.protocol.block import (
     MAGIC,
     MAX_MESSAGE_SIZE,
     MAX_READ_SIZE,
+    NO_PIECE,
     REPLY_HEADER,
-    REQUEST_HEADER,
     STATUS_ERRORS,
     STATUS_OK,
     VERSION,
@@ -28,13 +28,13 @@ from costage.protocol.block import (
     PieceKey,
     configure_wide_area_socket,
     encode_extents,
+    encode_request_header,
 )
-from costage.protocol.capabilities import compute_proof
+from costage.protocol.capabilities import compute_proof, select_write_grant
 
 SILENCE_TIMEOUT = 6.0
 """A connection with pending requests fails after this long without a byte. A live server sends keepalives."""
 
-_NO_PIECE = PieceKey(0, 0)
 _HEADER_BUFFER_SIZE = 16384
 # Receives the data of cancelled requests. Nothing reads it, so all connections share it.
 _DISCARD_BUFFER = memoryview(bytearray(1 << 18))
@@ -125,7 +125,7 @@ class BlockConnection(asyncio.BufferedProtocol):
     ) -> PendingRequest:
         """Read a whole block into `buffer`, which has the block's length. The reply's metadata is the block's tags."""
         request = self._add_request(buffer, callback, context)
-        self._send(REQUEST_HEADER.pack(Operation.READ_BLOCK, 0, request.request_id, *key, block_number, grant))
+        self._send(encode_request_header(Operation.READ_BLOCK, 0, request.request_id, key, block_number, grant))
         return request
 
     def read_pages(
@@ -140,21 +140,21 @@ class BlockConnection(asyncio.BufferedProtocol):
         """Read `extents`, concatenated, into `buffer`. The reply's metadata is their page tags, concatenated."""
         request = self._add_request(buffer, callback, context)
         body = encode_extents(extents)
-        self._send(REQUEST_HEADER.pack(Operation.READ_PAGES, len(body), request.request_id, *key, 0, grant) + body)
+        self._send(encode_request_header(Operation.READ_PAGES, len(body), request.request_id, key, 0, grant) + body)
         return request
 
     def report_corruption(self, key: PieceKey, grant: bytes, block_number: int) -> None:
         """Make the server verify its copy of a block, and quarantine it if it is corrupt."""
-        self._send(REQUEST_HEADER.pack(Operation.REPORT_CORRUPTION, 0, next(self._ids), *key, block_number, grant))
+        self._send(encode_request_header(Operation.REPORT_CORRUPTION, 0, next(self._ids), key, block_number, grant))
 
-    def start_write(self, key: PieceKey, grant: bytes = b"") -> "PieceWrite":
-        return PieceWrite(self, key, grant, next(self._ids))
+    def start_write(self, key: PieceKey, grants: bytes = b"") -> "PieceWrite":
+        return PieceWrite(self, key, select_write_grant(grants, key.generation), next(self._ids))
 
     def send_request(
         self,
         operation: Operation,
         body_parts: Sequence[Buffer],
-        key: PieceKey = _NO_PIECE,
+        key: PieceKey = NO_PIECE,
         grant: bytes = b"",
         block_number: int = 0,
     ) -> asyncio.Future[bytes]:
@@ -163,12 +163,12 @@ class BlockConnection(asyncio.BufferedProtocol):
         request = self._add_request(_DISCARD_BUFFER[:0], _resolve_future, future)
         future.add_done_callback(lambda _: request.cancel())
         body_length = sum(map(len, body_parts))
-        header = REQUEST_HEADER.pack(operation, body_length, request.request_id, *key, block_number, grant)
+        header = encode_request_header(operation, body_length, request.request_id, key, block_number, grant)
         self._send(header, *body_parts)
         return future
 
     def abort_write(self, write_id: int) -> None:
-        header = REQUEST_HEADER.pack(Operation.ABORT_WRITE, WRITE_PREFIX.size, next(self._ids), *_NO_PIECE, 0, b"")
+        header = encode_request_header(Operation.ABORT_WRITE, WRITE_PREFIX.size, next(self._ids))
         self._send(header + WRITE_PREFIX.pack(write_id))
 
     def cancel_request(self, request: PendingRequest) -> None:
@@ -177,7 +177,7 @@ class BlockConnection(asyncio.BufferedProtocol):
         if request is self._receiving:
             self._receiving = None
         else:
-            self._send(REQUEST_HEADER.pack(Operation.CANCEL, 0, request.request_id, *_NO_PIECE, 0, b""))
+            self._send(encode_request_header(Operation.CANCEL, 0, request.request_id))
 
     def set_capability(self, capability: Capability) -> None:
         """Use `capability`, which must name the same user, for all later requests."""
@@ -299,7 +299,7 @@ class BlockConnection(asyncio.BufferedProtocol):
 
     def _encode_authentication(self, challenge: bytes) -> bytes:
         body = compute_proof(self._capability.secret, self.server.name, challenge) + self._capability.claims
-        return REQUEST_HEADER.pack(Operation.AUTHENTICATE, len(body), CONNECTION_REQUEST_ID, *_NO_PIECE, 0, b"") + body
+        return encode_request_header(Operation.AUTHENTICATE, len(body), CONNECTION_REQUEST_ID) + body
 
     def _authenticate(self, challenge: bytes) -> None:
         self._challenge = challenge
