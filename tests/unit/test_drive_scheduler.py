@@ -150,13 +150,16 @@ def test_full_spool_blocks_reads_until_the_broker_confirms_a_replica():
     assert shell.list_read_paths() == ["A0", "A1"]
 
 
-def test_withdrawn_order_stays_in_the_spool_until_the_space_is_needed():
+def test_withdrawn_order_stays_in_the_spool_until_the_space_is_needed_or_its_window_ends():
     shell = Shell(spool_capacity=15)
     for names in (["A0"], [], ["A0"], ["A1"]):
         shell.exchange_report([create_order(name) for name in names])
         shell.run_drive()
     assert shell.list_read_paths() == ["A0", "A1"]
     assert [command.entry.file.path for command in shell.list_commands(messages.DeleteSpoolFile)] == ["A0"]
+    shell.advance_time(CONFIG.recall_window)
+    shell.exchange_report([])
+    assert shell.list_commands(messages.DeleteSpoolFile)[-1].entry.file.path == "A1"
 
 
 def test_repeat_needs_a_cause_or_the_end_of_the_window_also_after_a_restart(shell):

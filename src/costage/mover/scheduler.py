@@ -111,11 +111,15 @@ class DriveScheduler:
                 del self._results[content_id]
                 if not result.error and content_id not in self._orders:
                     commands.append(self._delete_spool_file(replace(self._ledger[content_id], is_delivered=True)))
-        for content_id, spool_file in self._spool.items():
-            order = self._orders.get(content_id)
+        for content_id, spool_file in list(self._spool.items()):
+            order, entry = self._orders.get(content_id), self._ledger[content_id]
             if spool_file.sending and (order is None or order.destination != spool_file.sending.destination):
                 commands.append(messages.CancelSend(spool_file.sending.file))
                 spool_file.sending = None
+            is_reading = isinstance(self._drive_command, messages.ReadFile) and self._drive_command.entry is entry
+            is_needed = order is not None or is_reading or content_id in self._results
+            if not is_needed and now >= entry.read_at + self._config.recall_window:
+                commands.append(self._delete_spool_file(entry))
         return commands + self.handle_tick(now)
 
     def handle_event(self, now: float, event: messages.Event) -> list[Command]:
