@@ -45,10 +45,9 @@ def measure_staging(testbed: Testbed, site: str, files: list[ArchiveFile]) -> No
     summary, size = summarize_tape_log(events), sum(file.size for file in files)
     assert summary.read_size == size, summary
     mounted_time, last_read_time = events[0]["time"], events[-1]["time"]
+    busy_time = summary.streaming_time + summary.seek_time
     print(f"mover: {cpu_time / size * 1e9:.2f} CPU-s/GB, {format_size(peak_memory)} resident")
-    print(
-        f"drive use after the mount: {(summary.streaming_time + summary.seek_time) / (last_read_time - mounted_time):.1%}"
-    )
+    print(f"drive use after the mount: {busy_time / (last_read_time - mounted_time):.1%}")
     print(f"tape to spool: {size / (last_read_time - mounted_time) / 1e6:.0f} MB/s")
     print(f"last replica sealed {end_time - last_read_time:.2f} s after the last tape read")
     print(f"tape to sealed replicas at {site}: {size / (end_time - mounted_time) / 1e6:.0f} MB/s")
