@@ -40,8 +40,12 @@ class Read:
     on_error: Callable[[CostageError], None]
     """Receives an error that no retry can resolve."""
     parts: dict[PartKey, "Part"] = field(default_factory=dict)
+    requested_count: int = 0
     window: range = range(0)
-    """The whole blocks that the owner has memory for and will request, so fetching one early wastes nothing."""
+    """The whole blocks that the owner has memory for and will request, so fetching one early wastes nothing.
+
+    A read without a window keeps its parts until the last requested one arrives.
+    """
 
     def expects_part(self, block_number: int, runs: PageRuns) -> bool:
         part = self.parts.get((block_number, runs))

@@ -75,6 +75,7 @@ class ReadPlanner:
             parts.append(part)
             if not part.is_requested:
                 part.is_requested = True
+                read.requested_count += 1
                 self._pending[part] = None
                 self._hedge_credit = min(self._hedge_credit + HEDGE_CREDIT_PER_PART, HEDGE_BURST)
         for part in parts:
@@ -333,6 +334,7 @@ class ReadPlanner:
 
     def _withdraw_part(self, part: Part) -> None:
         """End the owner's request for `part`, and all work that served only that request."""
+        part.read.requested_count -= part.is_requested
         part.is_requested = False
         self._pending.pop(part, None)
         while part.reconstructions:
@@ -346,8 +348,11 @@ class ReadPlanner:
 
     def _release_part(self, part: Part) -> None:
         """Forget `part` and cancel its fetches, unless something still uses them."""
-        if not (part.is_requested or part.dependents or part.block_number in part.read.window):
-            part.read.parts.pop((part.block_number, part.runs), None)
+        read = part.read
+        if not read.window and not read.requested_count:
+            read.parts.clear()
+        elif read.window and not (part.is_requested or part.dependents or part.block_number in read.window):
+            read.parts.pop((part.block_number, part.runs), None)
         for fetch in list(part.fetches):
             if not any(other.is_needed for other in fetch.parts):
                 self._detach_fetch(fetch)
