@@ -69,7 +69,7 @@ class InputFile(io.BufferedIOBase):
         self.name = normalize_path(path)
         self._session = session
         self._timeout = timeout
-        self._content_id = content_id
+        self.content_id = content_id
         self._position = 0
         self._recent_pages = (0, b"")
         """The offset and the bytes around the last small read."""
@@ -78,7 +78,7 @@ class InputFile(io.BufferedIOBase):
 
     def __reduce__(self) -> tuple[Any, ...]:
         self._check_open()
-        return InputFile, (self._session, self.name, self._timeout, self._content_id), {"_position": self._position}
+        return InputFile, (self._session, self.name, self._timeout, self.content_id), {"_position": self._position}
 
     def __repr__(self) -> str:
         return f"<costage.InputFile name={self.name!r}>"
@@ -166,10 +166,10 @@ class InputFile(io.BufferedIOBase):
         call.wait_until(file.has_answer.wait)
         if (error := file.error) is not None and not (file.is_located and file.source.replicas):
             call.raise_failure(error)
-        if self._content_id not in (None, file.source.content_id):
+        if self.content_id not in (None, file.source.content_id):
             call.raise_failure(ConflictError(f"{self.name} was replaced after it was opened"))
         file.announce_wait()
-        self._context, self._file, self._content_id = context, file, file.source.content_id
+        self._context, self._file, self.content_id = context, file, file.source.content_id
         self._stream = read_ahead.open_stream(context, file)
         self._state = _process_state
 
