@@ -1,0 +1,154 @@
+"""The files of a testbed's directory, and the cluster configuration that a topology generates."""
+
+import os
+import tempfile
+import tomllib
+import zlib
+from pathlib import Path
+from typing import Any
+
+import tomli_w
+
+from costage.model.config import (
+    CONFIG_VERSION,
+    ClusterConfig,
+    EtcdConfig,
+    LinkConfig,
+    MoverConfig,
+    ProcessConfig,
+    ServerConfig,
+    SiteConfig,
+    TapeConfig,
+    UserConfig,
+    format_toml,
+    load_config,
+)
+from costage.model.errors import UsageError
+from costage.testbed.topology import MAX_SITE_HOST_COUNT, Topology, validate_topology
+
+# Host indexes within a site. Clients and workers share the agent's host; movers count down from the last index.
+_HOST_INDEXES = {"agent": 1, "etcd": 2, "broker": 3, "gateway": 4}
+_FIRST_SERVER_HOST_INDEX = 10
+_LAST_HOST_INDEX = 254
+
+
+class DirectoryLayout:
+    def __init__(self, directory: str | Path) -> None:
+        self.root = Path(directory).resolve()
+        self.topology = self.root / "active-topology.toml"
+        self.config = self.root / "costage.toml"
+        self.security = self.root / "security"
+        self.tokens = self.root / "tokens"
+        self.data = self.root / "data"
+        self.tape = self.root / "tape"
+        self.logs = self.root / "logs"
+        self.faults = self.root / "faults"
+
+    def get_log_path(self, process_name: str) -> Path:
+        return self.logs / f"{process_name}.log"
+
+
+def get_host_address(layout: DirectoryLayout, topology: Topology, site: str, host_index: int = 1) -> str:
+    """Return a loopback address. The directory selects its prefix, so that unshaped testbeds can run together."""
+    prefix = 1 + zlib.crc32(bytes(layout.root)) % 251
+    return f"127.{prefix}.{topology.list_site_names().index(site) + 1}.{host_index}"
+
+
+def get_roles(config: ClusterConfig) -> dict[str, str]:
+    """Return the `costage serve` role of each process name."""
+    groups = {
+        "etcd": config.etcd,
+        "broker": config.brokers,
+        "agent": config.agents,
+        "blockserver": config.servers,
+        "mover": config.movers,
+        "gateway": config.gateways,
+    }
+    return {process.name: role for role, processes in groups.items() for process in processes}
+
+
+def build_config(layout: DirectoryLayout, topology: Topology, tape: TapeConfig, account: str) -> ClusterConfig:
+    port = 10000 + 2 * (zlib.crc32(bytes(layout.root)) % 10000)
+    site_names = topology.list_site_names()
+    tape_site = topology.tape.site or site_names[0]
+    default_site = next((site.name for site in topology.sites if site.slots), site_names[0])
+
+    def describe_process(name: str, site: str, host_index: int) -> dict[str, Any]:
+        address = f"{get_host_address(layout, topology, site, host_index)}:{port}"
+        return {"name": name, "site": site, "address": address, "data_directory": str(layout.data / name)}
+
+    def describe_role(role: str, sites: list[str]) -> list[dict[str, Any]]:
+        return [describe_process(f"{role}-{site}", site, _HOST_INDEXES[role]) for site in sites]
+
+    servers = []
+    for site in topology.sites:
+        site_servers = [server for server in site.servers for _ in range(server.count)]
+        if len(site_servers) + topology.tape.drives * (site.name == tape_site) > MAX_SITE_HOST_COUNT:
+            raise UsageError(f"site {site.name!r} has more than {MAX_SITE_HOST_COUNT} servers and drives")
+        for index, server in enumerate(site_servers):
+            fields = describe_process(f"server-{site.name}-{index}", site.name, _FIRST_SERVER_HOST_INDEX + index)
+            servers.append(ServerConfig(**fields, capacity=server.capacity, rate=server.rate))
+    agent_sites = [site.name for site in topology.sites]
+    gateway_sites = [site.name for site in topology.sites if site.gateway]
+    return ClusterConfig(
+        version=CONFIG_VERSION,
+        security_directory=str(layout.security),
+        sites=(
+            *(SiteConfig(site.name, site.slots, site.compute_backend, site.compute_options) for site in topology.sites),
+            *(SiteConfig(name) for name in site_names[len(agent_sites) :]),
+        ),
+        links=tuple(LinkConfig(link.sites, link.rate, link.round_trip) for link in topology.list_links()),
+        etcd=tuple(
+            EtcdConfig(**fields, peer_address=fields["address"].replace(f":{port}", f":{port + 1}"))
+            for fields in describe_role("etcd", site_names[: 5 if len(site_names) >= 5 else 3])
+        ),
+        brokers=tuple(ProcessConfig(**fields) for fields in describe_role("broker", agent_sites[:3])),
+        agents=tuple(ProcessConfig(**fields) for fields in describe_role("agent", agent_sites)),
+        gateways=tuple(ProcessConfig(**fields) for fields in describe_role("gateway", gateway_sites)),
+        servers=tuple(servers),
+        movers=tuple(
+            MoverConfig(
+                **describe_process(f"mover-{index}", tape_site, _LAST_HOST_INDEX - index), drive=f"drive-{index}"
+            )
+            for index in range(topology.tape.drives)
+        ),
+        tape=tape,
+        users=tuple(UserConfig(user.name, user.site or default_site, account) for user in topology.users),
+        recall_window=topology.recall_window,
+        server_lost_timeout=topology.server_lost_timeout,
+        upload_timeout=topology.upload_timeout,
+        grace_period=topology.grace_period,
+    )
+
+
+def _format_config(layout: DirectoryLayout, topology: Topology, tape: TapeConfig, account: str) -> str:
+    document = tomllib.loads(format_toml(build_config(layout, topology, tape, account)))
+    return tomli_w.dumps(document | topology.config_overrides)
+
+
+def check_topology(layout: DirectoryLayout, topology: Topology) -> None:
+    """Raise UsageError unless `topology` generates a valid configuration. Nothing in the directory changes."""
+    validate_topology(topology)
+    with tempfile.NamedTemporaryFile("w", encoding="utf-8") as file:
+        file.write(_format_config(layout, topology, TapeConfig("unchecked"), "unchecked"))
+        file.flush()
+        try:
+            load_config(Path(file.name))
+        except UsageError as error:
+            raise UsageError(str(error).replace(file.name, "invalid topology")) from None
+
+
+def _replace_file(path: Path, text: str) -> None:
+    """Write atomically, because running processes reread the file."""
+    temporary_path = path.with_suffix(f".{os.getpid()}")
+    temporary_path.write_text(text, encoding="utf-8")
+    temporary_path.replace(path)
+
+
+def save_topology(layout: DirectoryLayout, topology: Topology) -> None:
+    _replace_file(layout.topology, format_toml(topology))
+
+
+def write_configuration(layout: DirectoryLayout, topology: Topology, tape: TapeConfig, account: str) -> ClusterConfig:
+    _replace_file(layout.config, _format_config(layout, topology, tape, account))
+    return load_config(layout.config)

@@ -1,0 +1,198 @@
+"""Fault injection. Each fault is followed by its undo."""
+
+import math
+import resource
+import shutil
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from costage.model.config import load_config
+from costage.model.errors import UsageError
+from costage.model.paths import normalize_path
+from costage.testbed import corruption
+from costage.testbed.configuration import DirectoryLayout
+from costage.testbed.control import call_supervisor
+from costage.testbed.status import ProcessStatus
+from costage.testbed.tape import DriveFault, TapeLibrary
+from costage.testbed.topology import Server
+
+Targets = str | Sequence[str]
+"""Names of sites or processes."""
+
+_DEFAULT_SERVER = Server()
+
+
+def _list_targets(targets: Targets) -> list[str]:
+    return [targets] if isinstance(targets, str) else list(targets)
+
+
+class Faults:
+    def __init__(self, layout: DirectoryLayout) -> None:
+        self._layout = layout
+
+    def _call(self, method: str, *arguments: object) -> Any:
+        return call_supervisor(self._layout.root, method, *arguments)
+
+    def _get_process(self, name: str) -> ProcessStatus:
+        return msgspec.convert(self._call("get_process_status", name), ProcessStatus)
+
+    def kill_process(self, name: str) -> None:
+        """Send SIGKILL, and wait for the exit."""
+        self._call("kill_process", name)
+
+    def restart_process(self, name: str) -> None:
+        """Start the process if it is down. This does not wait until it is ready."""
+        self._call("start_process", name)
+
+    def pause_process(self, name: str) -> None:
+        """Send SIGSTOP. The kernel still accepts connections, so the process is also a mute peer."""
+        self._call("set_paused", name, True)
+
+    def resume_process(self, name: str) -> None:
+        self._call("set_paused", name, False)
+
+    def slow_server(self, name: str, fraction: float = 0.2) -> None:
+        """Cap the server's network interface at `fraction` of its rate."""
+        self._call("set_server_speed", name, fraction)
+
+    def restore_server(self, name: str) -> None:
+        self.slow_server(name, 1.0)
+
+    def add_server(
+        self, site: str, capacity: int = _DEFAULT_SERVER.capacity, rate: float = _DEFAULT_SERVER.rate
+    ) -> str:
+        """Add a block server to the configuration file, start it, and return its name."""
+        return str(self._call("add_server", site, capacity, rate))
+
+    def remove_server(self, name: str) -> None:
+        """Remove the last server of a site, and its disk."""
+        data_directory = self._get_process(name).data_directory
+        self._call("remove_server", name)
+        shutil.rmtree(data_directory)
+
+    def erase_disk(self, name: str) -> None:
+        """Kill a process of any role and empty its data directory. `restart_process` brings it back."""
+        self.kill_process(name)
+        self._call("detach_mounts", name)
+        data_directory = Path(self._get_process(name).data_directory)
+        shutil.rmtree(data_directory)
+        data_directory.mkdir()
+
+    def _get_backup_directory(self, name: str, kind: str) -> Path:
+        return self._layout.faults / f"{name}.{kind}"
+
+    def snapshot_disk(self, name: str) -> None:
+        """Copy the data directory for `roll_back_disk`. The process is paused meanwhile."""
+        process = self._get_process(name)
+        snapshot = self._get_backup_directory(name, "snapshot")
+        shutil.rmtree(snapshot, ignore_errors=True)
+        if process.state == "running":
+            self.pause_process(name)
+        try:
+            shutil.copytree(process.data_directory, snapshot, symlinks=True, ignore=_list_uncopyable_names)
+        finally:
+            if process.state == "running":
+                self.resume_process(name)
+
+    def roll_back_disk(self, name: str) -> None:
+        """Kill the process and restore its latest `snapshot_disk`. `restart_process` brings it back."""
+        process = self._get_process(name)
+        snapshot = self._get_backup_directory(name, "snapshot")
+        if not snapshot.exists():
+            raise UsageError(f"cannot roll back {name}: its disk has no snapshot")
+        self.erase_disk(name)
+        shutil.copytree(snapshot, process.data_directory, symlinks=True, dirs_exist_ok=True)
+
+    def fill_disk(self, name: str, file_size_limit: int = 0) -> None:
+        """Fail each write of the process beyond offset `file_size_limit` of a file, also after a restart."""
+        self._call("set_file_size_limit", name, file_size_limit)
+
+    def free_disk(self, name: str) -> None:
+        self._call("set_file_size_limit", name, resource.RLIM_INFINITY)
+
+    def corrupt_disk(self, name: str, mode: corruption.Mode = "flip", piece_count: int | None = None) -> list[Path]:
+        """Damage `piece_count` pieces of a block server, by default all, and return their paths."""
+        data_directory = Path(self._get_process(name).data_directory)
+        return corruption.corrupt_pieces(data_directory, self._get_backup_directory(name, "intact"), mode, piece_count)
+
+    def repair_disk(self, name: str) -> None:
+        """Restore the damaged pieces that the server has not replaced or removed."""
+        data_directory = Path(self._get_process(name).data_directory)
+        corruption.restore_pieces(data_directory, self._get_backup_directory(name, "intact"))
+
+    def degrade_link(
+        self,
+        first_site: str,
+        second_site: str,
+        *,
+        rate: float | None = None,
+        round_trip: float | None = None,
+        loss: float | None = None,
+    ) -> None:
+        """Change both directions of a link. An omitted condition takes its value in the topology."""
+        changes = {"rate": rate, "round_trip": round_trip, "loss": loss}
+        self._call(
+            "set_link", first_site, second_site, {key: changes[key] for key in changes if changes[key] is not None}
+        )
+
+    def restore_link(self, first_site: str, second_site: str) -> None:
+        self.degrade_link(first_site, second_site)
+
+    def partition_network(self, side: Targets, other_side: Targets = (), *, one_way: bool = False) -> None:
+        """Silently drop packets between two groups, or with `one_way` only those that `side` sends.
+
+        `other_side` defaults to all other hosts. An agent's host also runs its site's clients. Partitions accumulate.
+        """
+        self._call("set_partition", _list_targets(side), _list_targets(other_side), one_way, True)
+
+    def heal_network(self, side: Targets = (), other_side: Targets = (), *, one_way: bool = False) -> None:
+        """End the partition with these arguments, or without arguments every partition."""
+        if side:
+            self._call("set_partition", _list_targets(side), _list_targets(other_side), one_way, False)
+        else:
+            self._call("heal_network")
+
+    def _list_site_processes(self, site: str) -> list[str]:
+        config = load_config(self._layout.config)
+        return [process.name for process in config.list_processes() if process.site == config.get_site(site).name]
+
+    def destroy_site(self, site: str) -> None:
+        """Kill the site's services, workers and clients at once, and erase its disks. Cartridges survive."""
+        self._call("kill_site", site)
+        for name in self._list_site_processes(site):
+            self.erase_disk(name)
+
+    def restore_site(self, site: str) -> None:
+        """Start every process of the site that is down."""
+        for name in self._list_site_processes(site):
+            self.restart_process(name)
+
+    def _set_drive_fault(self, name: str, fault: DriveFault, is_active: bool) -> None:
+        movers = load_config(self._layout.config).movers
+        drive = next((mover.drive for mover in movers if name in (mover.drive, mover.name)), None)
+        if drive is None:
+            raise UsageError(f"unknown drive {name!r}: the drives are {', '.join(mover.drive for mover in movers)}")
+        TapeLibrary(self._layout.tape).set_drive_fault(drive, fault, is_active)
+
+    def fail_drive(self, name: str, *, stalled: bool = False) -> None:
+        """Make each operation of a drive, given by its own name or its mover's, fail or (`stalled`) block."""
+        self._set_drive_fault(name, "stalled" if stalled else "failed", True)
+
+    def repair_drive(self, name: str) -> None:
+        self._set_drive_fault(name, "failed", False)
+        self._set_drive_fault(name, "stalled", False)
+
+    def corrupt_tape(self, path: str, read_count: float = math.inf) -> None:
+        """Flip a bit in the next `read_count` tape reads of `path`, by default in all."""
+        TapeLibrary(self._layout.tape).corrupt_file(normalize_path(path), read_count)
+
+    def repair_tape(self, path: str) -> None:
+        self.corrupt_tape(path, 0)
+
+
+def _list_uncopyable_names(directory: str, names: list[str]) -> list[str]:
+    paths = [Path(directory, name) for name in names]
+    return [path.name for path in paths if path.is_socket() or path.is_fifo() or path.is_mount()]
