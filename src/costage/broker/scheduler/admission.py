@@ -100,7 +100,7 @@ class PlanningRound:
         feasibility, user = self._planner.feasibility, job_input.job.user
         if not feasibility.list_idle_plans(job_input):
             reason = feasibility.explain_misfit(job_input)
-            if reason.code == "slots" or not feasibility.find_outage(self.now):
+            if reason.code == "slots" or not feasibility.find_outage():
                 return reason
         if (cold_size := self._sum_cold_size(job_input)) > self._resources.quotas.get_quota(user):
             return Reason("recall_quota", self._resources.quotas.describe_excess(user, cold_size))
@@ -112,7 +112,7 @@ class PlanningRound:
         if feasibility.list_idle_plans(job_input):
             return self._assess_decision(self._decide_job(job_input, 0))
         code, text = feasibility.explain_misfit(job_input)
-        return Assessment(Reason(code, f"{text} while {feasibility.find_outage(self.now)}"))
+        return Assessment(Reason(code, f"{text} while {feasibility.find_outage()}"))
 
     def _assess_decision(self, decision: Decision) -> Assessment:
         return self._planner.assess_booking(decision.booking, decision.reason, decision.booking.expected_start)
@@ -308,5 +308,5 @@ class PlanningRound:
         self._lifecycle.admit_job(booking)
         self._lifecycle.assessments[job.job_id] = self._assess_decision(decision)
         self._planner.start_staging(now, booking, decision.urgency)
-        self._planner.link_backlogs += self._planner.sum_transfers(booking, self._planner.find_missing_files(booking))
+        self._planner.add_link_backlogs(booking)
         return True

@@ -7,6 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from costage.broker.scheduler.replica_index import Booleans, ReplicaIndex, SiteMasks
+from costage.broker.scheduler.tape_queue import TapeQueue
 from costage.broker.storage.space import Integers
 
 
@@ -30,7 +31,8 @@ class Candidates(NamedTuple):
 
 
 class EvictionOrder:
-    def __init__(self, index: ReplicaIndex) -> None:
+    def __init__(self, index: ReplicaIndex, tape: TapeQueue) -> None:
+        self._tape = tape
         self._index = index
         self._queued_sites: SiteMasks = np.zeros(0, index.mask_type)
         self._shared_sites: SiteMasks = np.zeros(0, index.mask_type)
@@ -68,7 +70,10 @@ class EvictionOrder:
         is_surplus = self.find_surplus_replicas(file_ids, site)
         is_queued_here = self._queued_sites.take(file_ids, mode="clip") & bit
         # A last replica is also the source of every other replica that is being filled or is about to be.
-        is_required = (index.retention_ends[file_ids] > now) | (pinned | incomplete | index.pending[file_ids] > 0)
+        is_required = (index.retention_ends[file_ids] > now) | (
+            pinned | incomplete | durable | index.pending[file_ids] > 0
+        )
+        is_required |= not self._tape.get_drives(now)
         is_abandoned = (incomplete & bit > 0) & (sealed | pinned | durable == 0) & ~index.is_recalling[file_ids]
         cases = (
             ((pinned | durable) & bit > 0, Tier.PROTECTED),

@@ -43,13 +43,9 @@ class FeasibilityCheck:
         needs_slots = job_input.job.spec.kind is JobKind.COMPUTE
         return not needs_slots or job_input.worker_count <= self._context.config.get_site(site).slots
 
-    def find_outage(self, now: float) -> str:
+    def find_outage(self) -> str:
         """Return why the present capacity may be temporary, so that it justifies no refusal; else the empty string."""
         context = self._context
-        if now - context.started_at < context.config.server_lost_timeout:
-            for configured in context.config.servers:
-                if configured.name not in context.state.servers:
-                    return f"{configured.name} has not yet registered"
         placed_names = {
             name
             for site in self._resources.index.site_bits

@@ -15,6 +15,7 @@ from costage.broker.scheduler.reasons import Assessment, Reason
 from costage.broker.scheduler.replica_index import Booleans, SiteMasks
 from costage.broker.scheduler.resources import Resources
 from costage.broker.scheduler.tape_queue import TapeEstimate
+from costage.broker.storage.space import Integers
 from costage.model.records import Replica
 
 _STAGING_LATENCY = 0.3
@@ -29,8 +30,9 @@ class Planner:
         self._index = resources.index
         self._placer = Placer(resources.context, resources.index, resources.space)
         self.feasibility = FeasibilityCheck(resources, self._placer)
-        self.link_backlogs: Counter[Resource] = Counter()
+        self._link_backlogs: Counter[Resource] = Counter()
         """The bytes that the staging of admitted jobs has yet to move over each link."""
+        self._counted_file_ids: list[Integers] = []
         self._tape_site = next((mover.site for mover in resources.context.config.movers), None)
 
     def _find_held_replicas(self, now: float, job_input: JobInput) -> SiteMasks:
@@ -41,10 +43,23 @@ class Planner:
         held |= (index.incomplete[file_ids] | index.pending[file_ids]) & writable_mask
         return held
 
-    def sum_transfers(self, booking: Booking, missing: Booleans) -> Counter[Resource]:
-        """Return the bytes that staging the `missing` files moves over each link."""
+    def clear_link_backlogs(self) -> None:
+        self._link_backlogs.clear()
+        while self._counted_file_ids:
+            self._index.in_backlog[self._counted_file_ids.pop()] = 0
+
+    def add_link_backlogs(self, booking: Booking) -> None:
+        """Count the transfers that an admitted job waits for, except those that it shares with an earlier job."""
+        if not booking.is_staged:
+            self._link_backlogs.update(self._sum_transfers(booking, self.find_missing_files(booking)))
+            self._index.in_backlog[booking.job_input.file_ids] |= booking.sources
+            self._counted_file_ids.append(booking.job_input.file_ids)
+
+    def _sum_transfers(self, booking: Booking, missing: Booleans) -> Counter[Resource]:
+        """Return the bytes that staging the `missing` files adds to the backlog of each link that it uses."""
         index, job_input = self._index, booking.job_input
         sizes, destinations = job_input.sizes[missing], booking.sources[missing]
+        sizes = sizes * (index.in_backlog[job_input.file_ids[missing]] & destinations == 0)
         origins = index.sealed[job_input.file_ids[missing]]
         origins &= ~origins + 1  # Keep one site of each mask.
         origins[origins == 0] = index.site_bits.get(self._tape_site or "", 0)
@@ -54,7 +69,7 @@ class Planner:
                 if origin != destination:
                     selection = (origins == index.site_bits[origin]) & (destinations == index.site_bits[destination])
                     transfers[Resource("link", origin, destination)] = int(sizes[selection].sum())
-        return +transfers
+        return transfers
 
     def find_missing_files(self, booking: Booking) -> Booleans:
         """Return which files are not yet readable at their planned source."""
@@ -71,9 +86,9 @@ class Planner:
         queued_loads = job_input.sum_by_cartridge(is_on_tape & is_recalling)
         end = max(now, tape.estimate_end(queued_loads, job_input.sum_by_cartridge(is_on_tape & ~is_recalling)))
         spare_fraction = max(self._resources.context.config.headroom, _MIN_FILL_FRACTION)
-        for link, size in self.sum_transfers(booking, missing).items():
+        for link, size in self._sum_transfers(booking, missing).items():
             spare_rate = spare_fraction * max(calendars[link].capacity, 1)
-            end = max(end, calendars[link].find_transfer_end(now, self.link_backlogs[link] + size, spare_rate))
+            end = max(end, calendars[link].find_transfer_end(now, self._link_backlogs[link] + size, spare_rate))
         booking.ready_at = end + _STAGING_LATENCY
 
     def iterate_options(self, now: float, idle_plan: Booking, budgets: Mapping[str, float]) -> Iterator[Booking]:

@@ -5,7 +5,16 @@ from msgspec.structs import replace
 from costage.broker.scheduler.resources import Resources
 from costage.broker.scheduler.tape_queue import CartridgeQueue
 from costage.model.identity import Identity
-from costage.model.records import FileFailure, Recall, RecallCause, RecallCompletion, ReplicaLocation, ReplicaState
+from costage.model.records import (
+    FileFailure,
+    Recall,
+    RecallCause,
+    RecallCompletion,
+    Replica,
+    ReplicaLocation,
+    ReplicaState,
+)
+from costage.model.state import Change
 from costage.protocol.mover_api import MoverOrders, MoverReport, RecallOrder, RecallResult
 from costage.protocol.service_api import REPORT_INTERVAL
 
@@ -14,7 +23,7 @@ MAX_WAIT_MOUNTS = 30
 
 
 class RecallDispatcher:
-    """An assigned recall is never withdrawn while its mover may still read it."""
+    """An assigned recall never moves to another mover while the first may still read it."""
 
     def __init__(self, resources: Resources) -> None:
         self._resources = resources
@@ -24,6 +33,21 @@ class RecallDispatcher:
         """By mover, `sent_at` of its latest report."""
         self._assignments: dict[str, tuple[str, float]] = {}
         """By mover, the latest cartridge that it was given, and when."""
+        self._sealed_ids = list(self._recalls)
+        """Files under recall that may have a sealed replica."""
+        resources.context.state.observers.append(self._observe_change)
+
+    def _observe_change(self, old: Change | None, new: Change | None) -> None:
+        if isinstance(new, Replica) and new.state is ReplicaState.SEALED and new.file_id in self._recalls:
+            self._sealed_ids.append(new.file_id)
+
+    def _complete_sealed_recalls(self, now: float) -> None:
+        """A disk copy ends a recall wherever it came from. The mover may have read the file, so a window starts."""
+        for file_id in self._sealed_ids:
+            if file_id in self._recalls and self._resources.index.sealed[file_id]:
+                self._context.apply(RecallCompletion(file_id, now))
+                self._context.remove_record(Recall, file_id)
+        self._sealed_ids.clear()
 
     def handle_mover_report(self, now: float, identity: Identity, report: MoverReport) -> MoverOrders:
         identity.require_service()
@@ -31,6 +55,7 @@ class RecallDispatcher:
         tape.list_queues()
         for result in report.results:
             self._record_result(now, report.mover, result)
+        self._complete_sealed_recalls(now)
         if report.sent_at >= self._report_times.get(report.mover, 0):
             # The shell repeats a long poll's report, by when its returned orders may have been assigned anew.
             if report.sent_at != self._report_times.get(report.mover):
@@ -63,11 +88,6 @@ class RecallDispatcher:
             and context.servers.is_usable_without(replica, context.servers.lost)
         ):
             context.set_replica_state(replica, ReplicaState.SEALED)
-            self._complete_recall(now, result.file_id)
-
-    def _complete_recall(self, now: float, file_id: int) -> None:
-        self._context.apply(RecallCompletion(file_id, now))
-        self._context.remove_record(Recall, file_id)
 
     def _take_back_orders(self, report: MoverReport) -> None:
         spooled_ids = set(report.spooled_file_ids)
@@ -86,15 +106,17 @@ class RecallDispatcher:
         latest_cartridge, assigned_at = self._assignments.setdefault(mover, (report.mounted_cartridge or "", now))
         wait_limit = MAX_WAIT_MOUNTS * max(config.mount_time, 1)
         is_overdue = bool(free_queues) and now - max(free_queues[0].requested_at, assigned_at) > wait_limit
-        has_next = any(queue.name == latest_cartridge and queue.file_counts[mover] for queue in queues)
+        is_next_overdue = any(
+            queue.name == latest_cartridge and now - queue.requested_at > wait_limit for queue in queues
+        )
         for queue in queues:
             # The mover stays on the mounted cartridge while it has orders there, which also delays its next one.
-            is_overstaying = queue.name != latest_cartridge and has_next and now - assigned_at > wait_limit
+            is_overstaying = queue.name != latest_cartridge and is_next_overdue
             if owners.get(queue.name) == mover and queue.file_counts[None] and not (is_overdue or is_overstaying):
-                self._assign_queue(now, mover, queue)
+                self._assign_queue(mover, queue)
         if free_queues and self._sum_unread_size(report, queues) <= 2 * REPORT_INTERVAL * config.drive_rate:
             self._assignments[mover] = (free_queues[0].name, now)
-            self._assign_queue(now, mover, free_queues[0])
+            self._assign_queue(mover, free_queues[0])
 
     def _sum_unread_size(self, report: MoverReport, queues: list[CartridgeQueue]) -> float:
         """Return the bytes of the mover's orders that it has not started; infinity if one of them needs a mount."""
@@ -107,14 +129,10 @@ class RecallDispatcher:
             if file_id not in spooled_ids and self._recalls[file_id].mover == report.mover
         )
 
-    def _assign_queue(self, now: float, mover: str, queue: CartridgeQueue) -> None:
+    def _assign_queue(self, mover: str, queue: CartridgeQueue) -> None:
         for file_id in list(queue.files):
             if (recall := self._recalls[file_id]).mover is None:
-                if self._resources.index.sealed[file_id]:
-                    # A disk copy appeared. It may come from a mover that was given up, so it starts a window too.
-                    self._complete_recall(now, file_id)
-                else:
-                    self._context.apply(replace(recall, mover=mover))
+                self._context.apply(replace(recall, mover=mover))
 
     def _list_orders(self, mover: str) -> MoverOrders:
         orders = []
@@ -132,6 +150,7 @@ class RecallDispatcher:
     def expire_records(self, now: float) -> None:
         """Take back the recalls of lost movers, and allow another attempt at files that failed a window ago."""
         context = self._context
+        self._complete_sealed_recalls(now)
         for queue in self._resources.tape.list_queues():
             for mover in queue.list_movers():
                 silence = now - context.mover_report_times.get(mover, context.started_at)

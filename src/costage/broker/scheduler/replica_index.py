@@ -32,6 +32,8 @@ class ReplicaIndex:
         self.pending: SiteMasks = np.zeros(0, self.mask_type)
         """Space is promised, and the replica is created once the evictions for it are confirmed."""
         self.pinned: SiteMasks = np.zeros(0, self.mask_type)
+        self.in_backlog: SiteMasks = np.zeros(0, self.mask_type)
+        """The transfer to the site is part of a link's estimated backlog."""
         self.is_recalling: Booleans = np.zeros(0, np.bool_)
         self.sizes: Integers = np.zeros(0, np.int64)
         self.retention_ends: Floats = np.zeros(0)

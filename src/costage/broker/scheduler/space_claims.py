@@ -38,7 +38,10 @@ class ReleaseCurve:
         self._retained_size = int(footprints[~is_pinned & (times > now)].sum())
         positions = np.argsort(times)[np.count_nonzero(times <= now) :]
         self._times, self._released_sizes = times[positions], footprints[positions].cumsum()
-        self.is_settled = not (len(positions) or self._pinned_size or (index.incomplete[file_ids] > 0).any())
+        is_source = (index.incomplete[file_ids] | index.pending[file_ids] | index.pinned[file_ids]).any()
+        self.is_settled = bool(resources.tape.get_drives(now)) and not (
+            len(positions) or self._pinned_size or is_source
+        )
         """Nothing at the site is pinned, retained or part of a transfer, so waiting frees no space."""
 
     def find_release(self, now: float, size: float) -> tuple[float, float]:

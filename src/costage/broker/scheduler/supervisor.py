@@ -159,12 +159,10 @@ class Supervisor:
 
     def _estimate_staging(self, now: float) -> None:
         timeline, tape = self._resources.get_timeline(now), self._resources.tape.build_estimate(now)
-        self._planner.link_backlogs.clear()
+        self._planner.clear_link_backlogs()
         for booking in timeline.waiting:
             self._planner.estimate_staging(now, booking, tape, timeline.running)
-            if not booking.is_staged:
-                missing = self._planner.find_missing_files(booking)
-                self._planner.link_backlogs += self._planner.sum_transfers(booking, missing)
+            self._planner.add_link_backlogs(booking)
         self._resources.invalidate_timeline()
 
     def _advance_waiting_job(self, now: float, booking: Booking) -> None:
