@@ -1,7 +1,7 @@
 """The fsspec file system for `costage://` URLs."""
 
 import os
-from collections import defaultdict
+from collections import OrderedDict, defaultdict
 from pathlib import Path
 from typing import Any
 
@@ -12,9 +12,11 @@ from fsspec.utils import isfilelike, stringify_path
 from costage.client.client import Client
 from costage.client.copying import download_file
 from costage.client.output import upload_file
-from costage.model.errors import PathIsDirectoryError, PathNotFoundError, UsageError
-from costage.model.paths import URL_PREFIX, normalize_path
+from costage.model.errors import ConflictError, PathIsDirectoryError, PathNotFoundError, UsageError
+from costage.model.paths import URL_PREFIX, is_output_path, normalize_path
 from costage.protocol.user_api import Entry
+
+MAX_TRACKED_OUTPUT_COUNT = 100_000
 
 _Bounds = int | list[int | None] | None
 
@@ -60,6 +62,14 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
         super().__init__(**options)
         self._client = Client(config, site, token)
         self._wait_timeout = wait_timeout
+        self._content_ids: OrderedDict[str, int] = OrderedDict()
+        """The version of each output that this instance has read a range of."""
+
+    def invalidate_cache(self, path: str | None = None) -> None:
+        if path is None:
+            self._content_ids.clear()
+        else:
+            self._content_ids.pop(self._strip_protocol(path), None)
 
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:
@@ -89,8 +99,10 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
             return None
 
     def _open(self, path: str, mode: str = "rb", autocommit: bool = True, **options: Any) -> Any:
-        if mode != "rb" and not autocommit:
-            raise UsageError(f"{path}: fsspec transactions are not supported: each output is saved when it is closed")
+        if mode != "rb":
+            if not autocommit:
+                raise UsageError(f"{path}: transactions are not supported: each output is saved when it is closed")
+            self.invalidate_cache(path)
         return self._client.open(self._strip_protocol(path), mode, timeout=self._wait_timeout)
 
     def cat_file(self, path: str, start: int | None = None, end: int | None = None, **options: Any) -> bytes:
@@ -122,7 +134,16 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
 
     def _read_ranges(self, path: str, bounds: list[tuple[int | None, int | None]]) -> list[bytes]:
         with self._open(path) as file:
-            return list(map(bytes, file.read_ranges([_convert_range(start, end, file.size) for start, end in bounds])))
+            if is_output_path(file.name) and bounds != [(None, None)]:
+                self._check_version(file.name, file.content_id)
+            return list(file.read_ranges([_convert_range(start, end, file.size) for start, end in bounds]))
+
+    def _check_version(self, path: str, content_id: int) -> None:
+        """uproot reads ranges by path and keeps no file open, so it would mix two versions of an output."""
+        if self._content_ids.setdefault(path, content_id) != content_id:
+            raise ConflictError(f"{path} was replaced since an earlier range read: reopen it, or call invalidate_cache")
+        if len(self._content_ids) > MAX_TRACKED_OUTPUT_COUNT:
+            self._content_ids.popitem(last=False)
 
     def get_file(self, rpath: str, lpath: Any = None, callback: Callback = DEFAULT_CALLBACK, **options: Any) -> None:
         info = self.info(rpath)
@@ -138,6 +159,7 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
         if os.path.isdir(lpath):
             return
         callback.set_size(os.path.getsize(lpath))
+        self.invalidate_cache(rpath)
         upload_file(
             self._client.session,
             lpath,
@@ -159,6 +181,7 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
     def mv(self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None, **options: Any) -> None:
         is_single_pair = isinstance(path1, str) and isinstance(path2, str) and not path2.endswith("/")
         if is_single_pair and self.isfile(path1) and not self.isdir(path2):
+            self.invalidate_cache(path2)
             self._client.rename_output(self._strip_protocol(path1), self._strip_protocol(path2), overwrite=True)
         else:
             super().mv(path1, path2, recursive, maxdepth, **options)
