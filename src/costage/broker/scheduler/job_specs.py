@@ -40,6 +40,9 @@ def validate_spec(spec: JobSpec) -> None:
             raise UsageError(f"invalid job {name} {text[:40]!r}: expected 1 to {MAX_NAME_LENGTH} printable characters")
     if spec.name and spec.name.isdecimal():
         raise UsageError(f"invalid job name {spec.name!r}: a number would be taken for a job id")
+    for pattern in spec.output_globs:
+        if not pattern or pattern.startswith("/") or ".." in pattern.split("/"):
+            raise UsageError(f"invalid output pattern {pattern!r}: expected a relative path without '..'")
     if spec.kind is JobKind.COMPUTE and not spec.command:
         raise UsageError("the job has no command")
     if (size := len(msgspec.msgpack.encode(msgspec.structs.replace(spec, dataset=())))) > MAX_COMMAND_SIZE:

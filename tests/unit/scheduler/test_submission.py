@@ -1,0 +1,96 @@
+import pytest
+
+from costage.model.errors import AccessDeniedError, ConflictError, JobRefusedError, PathNotFoundError, UsageError
+from costage.model.identity import Identity
+from costage.model.jobs import JobKind, JobSpec, JobState
+from costage.model.records import UserPolicy
+from costage.protocol.admin_api import SetJobPriority, SetUserPolicy
+from costage.protocol.job_api import CancelJob, ListJobs, RetryJob, SubmitJob
+from costage.protocol.service_api import AgentReport, JobReport
+
+
+@pytest.mark.parametrize(
+    ("dataset", "fields", "error_type", "pattern"),
+    [
+        ("/data/a", {"worker_count": 21}, JobRefusedError, "21 slots.*east has 20"),
+        ("/data/a", {"worker_count": 21, "site": "any"}, JobRefusedError, "21 slots.*has 20"),
+        ("/data/a", {"rate": 10e9}, JobRefusedError, r"100 GB/s.*GB/s from east"),
+        ("/data/huge", {}, JobRefusedError, "20 GB of cache"),
+        ("/data/huge/00*", {"kind": JobKind.STAGE}, JobRefusedError, "5 GB of cache"),
+        ("/data/a", {"output_size": 10**10}, JobRefusedError, "output size of 10 GB"),
+        ("/data/a", {"site": "north"}, UsageError, "unknown site 'north'"),
+        ("/data/a", {"rate": float("nan")}, UsageError, "invalid rate"),
+        ("/data/a", {"worker_count": 0}, UsageError, "invalid worker count"),
+        ("/data/a", {"process_count": 11}, UsageError, "invalid process count"),
+        ("/data/a", {"name": "17"}, UsageError, "job id"),
+        ("/data/missing", {}, PathNotFoundError, "/data/missing"),
+    ],
+)
+def test_invalid_job_is_rejected_without_a_change(create_model, dataset, fields, error_type, pattern):
+    model = create_model({"a": 20, "huge": 400})
+    with pytest.raises(error_type, match=pattern):
+        model.submit(dataset, **fields)
+    assert model.core.take_changes() == []
+
+
+def test_dry_run_reports_defaults_and_an_accurate_start(create_model):
+    model = create_model({"a": 30})
+    spec = JobSpec(("/data/a",), ("true",))
+    preview = model.call(SubmitJob(spec, "preview", None, is_dry_run=True), Identity("demo"))
+    assert model.core.take_changes() == []
+    assert (preview.id, preview.site, preview.worker_count, preview.rate) == (0, "east", 20, 50e6)
+    assert (preview.recall_size, preview.source_sizes) == (1.5e9, {"east": 1.5e9})
+    view = model.wait_for_state(model.submit_job(spec, 1, "demo").id, "completed")
+    assert view.started_at == pytest.approx(preview.estimated_start, abs=1)
+
+
+def test_submission_is_idempotent_across_a_failover(create_model):
+    model = create_model({"a": 2})
+    request = SubmitJob(JobSpec(("/data/a",), ("true",)), "random id", None)
+    unnamed_id, named_id = model.call(request, Identity("demo")).id, model.submit("/data/a", name="fit")
+    model.restart_broker()
+    assert model.call(request, Identity("demo")).id == unnamed_id
+    assert model.submit("/data/a", name="fit", environment={"OLDPWD": "/"}) == named_id
+    with pytest.raises(ConflictError, match="different worker count"):
+        model.submit("/data/a", name="fit", worker_count=3)
+    assert model.submit("/data/a", name="fit", user="other") not in (unnamed_id, named_id)
+
+
+def test_other_users_cannot_change_a_job_or_see_its_command(create_model):
+    model = create_model({"a": 2})
+    job_id = str(model.submit("/data/a", label="scan"))
+    model.submit("/data/a")
+    for request in (CancelJob(job_id), RetryJob(job_id, "retry"), SetJobPriority(job_id, 1)):
+        with pytest.raises(AccessDeniedError):
+            model.call(request, Identity("other"))
+    assert [view.command for view in model.call(ListJobs(label="scan"), Identity("other"))] == [()]
+    assert [view.command for view in model.call(ListJobs(label="scan"), Identity("demo"))] == [("true",)]
+
+
+def test_retry_books_only_the_failed_shares_once(create_model):
+    model = create_model({"a": 20})
+    job_id = model.submit("/data/a", worker_count=20)
+    model.wait_for_state(job_id, "running")
+    report = JobReport(job_id, 0, JobState.FAILED, "exit_status", "exit status 1", failed_worker_indexes=(3, 4))
+    model.call(AgentReport("east", 0, jobs=(report,)))
+    model.wait_for_state(model.submit("/data/a", worker_count=18, runtime=100), "running")
+    assert [model.call(RetryJob(str(job_id), "retry")).attempt for _ in range(2)] == [1, 1]
+    model.wait_for_state(job_id, "running", timeout=1)
+    model.call(AgentReport("east", 0, jobs=(report,)))
+    assert model.state.job_statuses[job_id].worker_indexes == (3, 4)
+    model.wait_for_state(job_id, "completed")
+    with pytest.raises(ConflictError, match="is completed"):
+        model.call(RetryJob(str(job_id), "another retry"))
+
+
+def test_recall_quota_refuses_or_delays_and_survives_a_failover(create_model):
+    model = create_model({"a": 12, "b": 12, "c": 30}, recall_window=60)
+    model.call(SetUserPolicy(UserPolicy("demo", recall_quota=10**9)))
+    with pytest.raises(JobRefusedError, match="recall quota of 1 GB"):
+        model.submit("/data/c")
+    first = model.run_job("/data/a")
+    model.restart_broker()
+    job_id = model.submit("/data/b")
+    model.run_job("/data/a")
+    assert model.get_job(job_id).reason_code == "recall_quota"
+    assert model.wait_for_state(job_id, "completed").started_at > first.submitted_at + 60
