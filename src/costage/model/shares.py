@@ -1,14 +1,20 @@
 """How a job's files and workers are divided among its processes."""
 
 import heapq
+import re
 from collections.abc import Sequence
 
-_MOUNT_PLACEHOLDERS = ("{files}", "{file}", "{file_list}")
+# `${file}` is a shell variable, not a placeholder.
+PLACEHOLDER = re.compile(r"(?<!\$)\{(files|file|file_list|index)\}")
+
+
+def list_placeholders(command: Sequence[str]) -> list[str]:
+    return [name for argument in command for name in PLACEHOLDER.findall(argument)]
 
 
 def needs_mount(command: Sequence[str]) -> bool:
     """Return whether `command` has a placeholder that expands to mounted paths."""
-    return any(placeholder in argument for argument in command for placeholder in _MOUNT_PLACEHOLDERS)
+    return any(name != "index" for name in list_placeholders(command))
 
 
 def split_workers(worker_count: int, process_count: int) -> list[int]:

@@ -1,4 +1,4 @@
-"""Reports from agents and movers to the active broker.
+"""Reports from agents to the active broker.
 
 Each fact is idempotent, and its sender repeats it until a reply or the replicated state shows that it is committed.
 """
@@ -6,7 +6,6 @@ Each fact is idempotent, and its sender repeats it until a reply or the replicat
 import msgspec
 
 from costage.model.jobs import JobState, Notice
-from costage.model.records import ClusterMap, FileInfo, RecallCause, ReplicaLocation
 from costage.protocol.rpc_base import BrokerRequest
 
 REPORT_INTERVAL = 0.5
@@ -70,37 +69,3 @@ class AgentReport(BrokerRequest[AgentReply], frozen=True):
     """The rate achieved towards each other site while that link had a backlog."""
     pending_repair_count: int = 0
     """Sealed replicas that, as of `sequence`, lack a block that their layout assigns to a server."""
-
-
-class RecallOrder(msgspec.Struct, frozen=True):
-    file: FileInfo
-    destination: ReplicaLocation
-    requested_at: float
-    cause: RecallCause | None = None
-
-
-class RecallResult(msgspec.Struct, frozen=True):
-    file_id: int
-    destination: ReplicaLocation
-    error: str = ""
-    """Empty when `destination` is sealed and fsynced; otherwise why the file failed for good."""
-
-
-class MoverOrders(msgspec.Struct, frozen=True):
-    epoch: int
-    orders: list[RecallOrder]
-    """All of the mover's unfinished recalls, the most urgent cartridge first."""
-    cluster_map: ClusterMap
-
-
-class MoverReport(BrokerRequest[MoverOrders], frozen=True):
-    mover: str
-    mounted_cartridge: str | None = None
-    drive_error: str = ""
-    spooled_file_ids: tuple[int, ...] = ()
-    """Files with bytes in the spool. Another mover would read those bytes from tape again."""
-    returned_file_ids: tuple[int, ...] = ()
-    """Orders that the mover will not read, because its drive failed."""
-    results: tuple[RecallResult, ...] = ()
-    wait_seconds: float = 0.0
-    """Delay the reply for up to this long while there are no orders."""

@@ -1,0 +1,47 @@
+"""The interface between the agent and whatever provides a site's compute slots."""
+
+from typing import Protocol
+
+import msgspec
+
+from costage.agent.compute.accounts import Account
+from costage.model.jobs import JobState
+from costage.worker.job_directory import JobDirectory
+
+
+class Allocation(msgspec.Struct, frozen=True):
+    process_count: int
+    cpu_count: int
+    """For each process, like `memory_size`."""
+    memory_size: int | None
+
+
+class Interruption(msgspec.Struct, frozen=True):
+    """Why a job ended other than by its own processes' exits."""
+
+    state: JobState
+    reason_code: str
+    reason: str
+
+
+class ComputeBackend(Protocol):
+    """Runs supervisors, which outlive the agent. All of its state is in `directory.handle_path`.
+
+    No supervisor runs unless the handle file names it, so a start that an agent crash interrupted can be repeated.
+    """
+
+    async def start_supervisors(self, directory: JobDirectory, account: Account, allocation: Allocation) -> None:
+        """Create the handle file durably, or raise `CostageError` or `OSError` and start nothing."""
+
+    async def wait_for_exit(self, directory: JobDirectory) -> Interruption | None:
+        """Return once no process of the job is left."""
+
+    async def terminate_job(self, directory: JobDirectory) -> None:
+        """Send SIGTERM to the supervisors, which pass it on and send SIGKILL after the grace period."""
+
+    async def kill_job(self, directory: JobDirectory) -> None:
+        """Send SIGKILL to every process of the job."""
+
+
+def build_supervisor_command(python: str, directory: JobDirectory) -> list[str]:
+    return [python, "-I", "-X", "utf8", "-m", "costage.worker", str(directory.path)]

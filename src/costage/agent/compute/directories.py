@@ -1,0 +1,92 @@
+"""The agent's access to job directories, which trusts nothing that the submitter can write."""
+
+import contextlib
+import os
+import shutil
+import stat
+import time
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+
+import msgspec
+
+from costage.agent.compute.accounts import Account
+from costage.store.durable import create_directory, write_file
+from costage.worker.job_directory import JobDirectory, Launch, ShareResult
+
+RETENTION_TIME = 7 * 86400.0
+RETENTION_SIZE = 20 * 10**9
+"""The directories of ended jobs are removed, oldest first, past this age or this total size."""
+
+_RESULTS_SIZE_MAX = 32 << 20
+_SUPERVISOR_LOG_SIZE_MAX = 1 << 16
+
+
+def create_job_directory(directory: JobDirectory, launch: Launch, token: str, account: Account) -> None:
+    create_directory(directory.path)
+    directory.run_path.mkdir(mode=0o700, exist_ok=True)
+    directory.path.chmod(0o711)
+    os.chown(directory.run_path, account.user_id, -1)
+    _write_private_file(directory, directory.launch_path, msgspec.json.encode(launch))
+    write_token(directory, token)
+
+
+def write_token(directory: JobDirectory, token: str) -> None:
+    _write_private_file(directory, directory.token_path, token.encode())
+
+
+def _write_private_file(directory: JobDirectory, path: Path, content: bytes) -> None:
+    """Atomically replace `path` with a file that only the submitter can read."""
+    temporary_path = path.with_suffix(".new")
+    temporary_path.unlink(missing_ok=True)
+    temporary_path.touch(mode=0o600)
+    temporary_path.write_bytes(content)
+    os.chown(temporary_path, directory.run_path.stat().st_uid, -1)
+    temporary_path.replace(path)
+
+
+def commit_handle(directory: JobDirectory, handle: str) -> None:
+    write_file(directory.handle_path, f"{handle}\n".encode())
+    directory.handle_path.chmod(0o644)
+
+
+def read_worker_file(path: Path, offset: int, size_max: int) -> bytes:
+    """Read from a file in `run/`. A link, a FIFO or another account's file reads as empty, like a missing one."""
+    try:
+        descriptor = os.open(path, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK)
+    except OSError:
+        return b""
+    try:
+        status = os.fstat(descriptor)
+        if not stat.S_ISREG(status.st_mode) or status.st_uid != path.parent.stat().st_uid or offset >= status.st_size:
+            return b""
+        return os.pread(descriptor, min(size_max, status.st_size - offset), offset)
+    finally:
+        os.close(descriptor)
+
+
+def read_outcome(directory: JobDirectory) -> tuple[list[ShareResult], str]:
+    """Return the results of the shares, and the last line that a supervisor printed."""
+    results = []
+    for path in directory.list_results_paths():
+        for line in read_worker_file(path, 0, _RESULTS_SIZE_MAX).splitlines():
+            # A share whose line was cut short has no result, and so fails.
+            with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+                results.append(msgspec.json.decode(line, type=ShareResult))
+    log = read_worker_file(directory.supervisor_log_path, 0, _SUPERVISOR_LOG_SIZE_MAX)
+    return results, log.decode(errors="replace").strip().rpartition("\n")[2]
+
+
+def remove_expired_directories(paths: Iterable[Path]) -> None:
+    now, total_size = time.time(), 0
+    for modified_at, path in sorted(((path.stat().st_mtime, path) for path in paths), reverse=True):
+        total_size += sum(_iterate_file_sizes(path))
+        if now - modified_at > RETENTION_TIME or total_size > RETENTION_SIZE:
+            shutil.rmtree(path, ignore_errors=True)
+
+
+def _iterate_file_sizes(root: Path) -> Iterator[int]:
+    for parent, _, names in os.walk(root):
+        for name in names:
+            with contextlib.suppress(OSError):
+                yield os.lstat(f"{parent}/{name}").st_blocks * 512

@@ -1,0 +1,58 @@
+"""What the supervisors and the compute backend are told about a job."""
+
+from pathlib import Path
+
+from costage.agent.compute.backend import Allocation
+from costage.agent.compute.tracker import Attempt, count_processes
+from costage.model.errors import PathNotFoundError
+from costage.model.jobs import Job
+from costage.model.paths import OUTPUT_ROOT
+from costage.model.shares import split_shares, split_workers
+from costage.store.namespace import Namespace
+from costage.worker.job_directory import JobDirectory, Launch, Share
+
+# The submitter's token would take precedence over the job's, and its Slurm allocation is not the job's.
+_DROPPED_PREFIXES = ("BEARER_TOKEN", "SLURM_")
+
+
+def get_job_directory(root: Path, job_id: int, submitted_at: float, attempt: int) -> JobDirectory:
+    return JobDirectory(root / f"{job_id}-{attempt}-{submitted_at * 1000:.0f}")
+
+
+def build_shares(job: Job, attempt: Attempt, namespace: Namespace) -> list[Share]:
+    files = list(namespace.get_files(job.file_ids).values())
+    if missing_count := len(job.file_ids) - len(files):
+        raise PathNotFoundError(f"{missing_count} input files were removed or overwritten after the job's submission")
+    thread_counts = split_workers(job.worker_count, count_processes(job))
+    shares = split_shares([file.size for file in files], thread_counts)
+    return [
+        Share(index, thread_counts[index], [files[file_index].path for file_index in shares[index]])
+        for index in attempt.share_indexes
+    ]
+
+
+def build_launch(
+    job: Job, shares: list[Share], directory: JobDirectory, site_variables: dict[str, str], grace_period: float
+) -> Launch:
+    inherited = {name: value for name, value in job.spec.environment.items() if not name.startswith(_DROPPED_PREFIXES)}
+    variables = {
+        "BEARER_TOKEN_FILE": str(directory.token_path),
+        "COSTAGE_JOB_ID": str(job.job_id),
+        "COSTAGE_WORKER_COUNT": str(count_processes(job)),
+        "COSTAGE_SUBMIT_DIRECTORY": job.spec.working_directory,
+    }
+    return Launch(
+        command=job.spec.command,
+        working_directory=job.spec.working_directory,
+        environment=inherited | site_variables | variables,
+        shares=shares,
+        output_globs=job.spec.output_globs,
+        output_directory=f"{OUTPUT_ROOT}/{job.user}/{job.job_id}",
+        grace_period=grace_period,
+    )
+
+
+def build_allocation(job: Job, shares: list[Share]) -> Allocation:
+    thread_count = max(share.thread_count for share in shares)
+    memory_size = job.spec.memory_size
+    return Allocation(len(shares), (job.spec.cpu_count or 1) * thread_count, memory_size and memory_size * thread_count)

@@ -1,0 +1,99 @@
+"""The handlers of workers' requests and of log reads."""
+
+import asyncio
+
+from costage.agent.compute.logs import read_log_chunks
+from costage.agent.compute.runner import JobRunner
+from costage.agent.lookups import PEER_TIMEOUT
+from costage.agent.wakeups import compute_poll_deadline
+from costage.model.errors import AccessDeniedError, JobNotFoundError, UsageError
+from costage.model.identity import Identity
+from costage.model.jobs import Job, JobKind, JobState, JobStatus, NoticeKind
+from costage.protocol.job_api import Logs, ReadLogs
+from costage.protocol.rpc_server import RequestHandler
+from costage.protocol.tokens import DEFAULT_LIFETIME
+from costage.protocol.worker_api import IssueJobToken, ReportNotice, ReportReadFailure, Reservation, WatchReservation
+from costage.store.follower import StateFollower
+
+LOG_POLL_INTERVAL = 0.1
+
+
+class JobRequests:
+    def __init__(self, runner: JobRunner, follower: StateFollower) -> None:
+        self._runner = runner
+        self._reservations = runner.reservations
+        self._follower = follower
+        self._state = follower.state
+        self.handlers: dict[type, RequestHandler] = {
+            WatchReservation: self._watch_reservation,
+            ReportNotice: self._report_notice,
+            ReportReadFailure: self._report_read_failure,
+            IssueJobToken: self._issue_job_token,
+            ReadLogs: self._read_logs,
+        }
+
+    def _find_job(self, job_id: int) -> tuple[Job, JobStatus] | None:
+        job = self._state.jobs.get(job_id)
+        return (job, self._state.job_statuses[job_id]) if job else self._follower.catalog.get_job(job_id)
+
+    async def _get_started_job(self, job_id: int) -> Job:
+        """Return a job that the caller has seen start, which this agent may not have yet."""
+        found = self._find_job(job_id)
+        if not found or (
+            found[1].state in (JobState.QUEUED, JobState.ADMITTED) and not self._runner.has_workers(job_id)
+        ):
+            await self._follower.synchronize(PEER_TIMEOUT)
+            found = self._find_job(job_id)
+        if not found:
+            raise JobNotFoundError(f"no job has the id {job_id}")
+        return found[0]
+
+    async def _get_worker_job(self, identity: Identity) -> Job:
+        job = await self._get_started_job(identity.job_id) if identity.job_id else None
+        if job is None or job.user != identity.user:
+            raise AccessDeniedError(f"access denied: the token of {identity.user} is not a job's token")
+        return job
+
+    async def _watch_reservation(self, identity: Identity, request: WatchReservation) -> Reservation:
+        deadline = compute_poll_deadline(request.wait_seconds)
+        job = await self._get_worker_job(identity)
+        while (reservation := self._reservations.build_reservation(job)).version == request.known_version:
+            if not await self._reservations.wakeups.wait_for_keys([job.job_id], deadline):
+                break
+        return reservation
+
+    async def _report_notice(self, identity: Identity, request: ReportNotice) -> None:
+        job, notice = await self._get_worker_job(identity), request.notice
+        if not (notice.rate == 0 if notice.kind is NoticeKind.REVOKED else 0 < notice.rate < job.rate):
+            raise UsageError(f"invalid rate {notice.rate} in a {notice.kind} notice: the job's rate is {job.rate}")
+        self._runner.tracker.handle_notice(job.job_id, notice)
+        self._reservations.wakeups.notify_key(job.job_id)
+        await self._runner.apply_effects()
+
+    async def _report_read_failure(self, identity: Identity, request: ReportReadFailure) -> None:
+        job = await self._get_worker_job(identity)
+        self._runner.tracker.handle_read_failure(job.job_id, request.worker_index, request.message)
+        await self._runner.apply_effects()
+
+    async def _issue_job_token(self, identity: Identity, request: IssueJobToken) -> str:
+        job = await self._get_started_job(request.job_id)
+        identity.require_jobs("create", job.user)
+        if not (identity.is_privileged or set(job.scopes) <= set(identity.scopes)):
+            raise AccessDeniedError(f"access denied: the token lacks a scope that job {job.job_id} was submitted with")
+        if job.spec.kind is not JobKind.RESERVE or job.job_id not in self._state.job_plans:
+            raise UsageError(f"job {job.job_id} is not a running reservation")
+        return self._runner.issue_job_token(job, job.time_limit + DEFAULT_LIFETIME)
+
+    async def _read_logs(self, identity: Identity, request: ReadLogs) -> Logs:
+        deadline = compute_poll_deadline(request.wait_seconds)
+        identity.require_jobs("read", (await self._get_started_job(request.job_id)).user)
+        while found := self._find_job(request.job_id):
+            job, status = found
+            # Decided before the read, so that no data can follow.
+            has_ended = status.state.is_final and not self._runner.has_workers(job.job_id)
+            directories = [self._runner.get_directory(job, attempt) for attempt in range(status.attempt + 1)]
+            chunks, is_exhausted = await asyncio.to_thread(read_log_chunks, directories, request.offsets)
+            if chunks or has_ended or asyncio.get_running_loop().time() >= deadline:
+                return Logs(chunks, has_ended and is_exhausted)
+            await asyncio.sleep(LOG_POLL_INTERVAL)
+        return Logs([], is_finished=True)

@@ -1,0 +1,192 @@
+"""The asyncio shell of the job tracker."""
+
+import asyncio
+import logging
+import sqlite3
+from collections.abc import Callable
+from pathlib import Path
+
+import msgspec
+
+from costage.agent.compute import directories
+from costage.agent.compute.accounts import resolve_account
+from costage.agent.compute.attempt_store import AttemptStore
+from costage.agent.compute.backend import ComputeBackend, Interruption
+from costage.agent.compute.launch import build_allocation, build_launch, build_shares, get_job_directory
+from costage.agent.compute.local import LocalBackend, LocalOptions
+from costage.agent.compute.slurm import SlurmBackend, SlurmOptions
+from costage.agent.compute.tracker import Attempt, JobTracker, RunWorkers, StopWorkers
+from costage.agent.reservations import Reservations
+from costage.model.config import ClusterConfig, ProcessConfig, SiteConfig
+from costage.model.errors import CostageError, UsageError
+from costage.model.identity import Identity
+from costage.model.jobs import Job, JobState
+from costage.protocol.service_api import JobReport
+from costage.protocol.tokens import DEFAULT_LIFETIME, TokenIssuer
+from costage.store.follower import StateFollower
+from costage.worker.job_directory import JobDirectory
+
+KILL_DELAY = 2.0
+"""How long after the grace period the agent kills what the supervisor has not, and the interval of its retries."""
+MAINTENANCE_INTERVAL = 600.0
+SAVE_RETRY_DELAY = 1.0
+
+_logger = logging.getLogger(__name__)
+
+
+def create_backend(site: SiteConfig) -> tuple[ComputeBackend, str | None]:
+    """Return the site's backend, and the configured parent of its job directories."""
+    try:
+        if site.compute_backend == "local":
+            local_options = msgspec.convert(site.compute_options, LocalOptions)
+            return LocalBackend(local_options), local_options.job_directory
+        if site.compute_backend == "slurm":
+            slurm_options = msgspec.convert(site.compute_options, SlurmOptions)
+            return SlurmBackend(slurm_options), slurm_options.job_directory
+    except msgspec.ValidationError as error:
+        raise UsageError(f"invalid compute_options of site {site.name}: {error}") from None
+    raise UsageError(f"invalid compute_backend {site.compute_backend!r} of site {site.name}: expected local or slurm")
+
+
+class JobRunner:
+    def __init__(
+        self,
+        config: ClusterConfig,
+        config_path: Path,
+        process: ProcessConfig,
+        follower: StateFollower,
+        issuer: TokenIssuer,
+        handle_step: Callable[[], None],
+    ) -> None:
+        """`handle_step` runs whenever `reports` may have changed."""
+        self.config = config
+        self._config_path = config_path.absolute()
+        self._site = process.site
+        self._follower = follower
+        self._issuer = issuer
+        self._handle_step = handle_step
+        self._backend, root = create_backend(config.get_site(process.site))
+        self._root = Path(root or Path(process.data_directory, "jobs")).absolute()
+        self._root.mkdir(parents=True, exist_ok=True)
+        self._store = AttemptStore(Path(process.data_directory, "attempts-v1.sqlite"))
+        self._save_lock = asyncio.Lock()
+        self._tasks = asyncio.TaskGroup()
+        self._active: dict[int, JobDirectory] = {}
+        self._stop_delays: dict[int, asyncio.Future[float]] = {}
+        self.tracker = JobTracker(process.site, follower.state, self._store.load_attempts())
+        self.reservations = Reservations(config, follower.state, self.tracker)
+        self.reports: tuple[JobReport, ...] = ()
+        """Only what has been fsynced."""
+        self.has_work = asyncio.Event()
+
+    def issue_job_token(self, job: Job, lifetime: float = DEFAULT_LIFETIME) -> str:
+        return self._issuer.issue_token(Identity(job.user, job.scopes, job.job_id), lifetime)
+
+    def get_directory(self, job: Job | Attempt, attempt: int) -> JobDirectory:
+        return get_job_directory(self._root, job.job_id, job.submitted_at, attempt)
+
+    def has_workers(self, job_id: int) -> bool:
+        return job_id in self._active
+
+    async def run_forever(self) -> None:
+        async with self._tasks:
+            self._tasks.create_task(self._synchronize_tracker())
+            while True:
+                await self.apply_effects()
+                await self.has_work.wait()
+                self.has_work.clear()
+
+    async def _synchronize_tracker(self) -> None:
+        await self._follower.has_caught_up.wait()
+        self.tracker.handle_synchronized(has_empty_disk=self._store.is_new)
+        await self.apply_effects()
+        async with self._save_lock:
+            await asyncio.to_thread(self._store.mark_initialized)
+        while True:
+            await self._maintain_directories()
+            await asyncio.sleep(MAINTENANCE_INTERVAL)
+
+    async def apply_effects(self) -> None:
+        """Return once every change that the tracker has made so far is on disk."""
+        async with self._save_lock:
+            effects = self.tracker.take_effects()
+            if effects.records:
+                await self._save_records(effects.records)
+            for command in effects.commands:
+                self._run_command(command)
+            if self.reports != effects.reports:
+                self.reports = effects.reports
+                self._handle_step()
+
+    async def _save_records(self, records: dict[int, Attempt | None]) -> None:
+        while True:
+            try:
+                return await asyncio.to_thread(self._store.save_records, records)
+            except sqlite3.OperationalError as error:
+                _logger.error("cannot save the records of %d jobs: %s", len(records), error)
+                await asyncio.sleep(SAVE_RETRY_DELAY)
+
+    def _run_command(self, command: RunWorkers | StopWorkers) -> None:
+        if isinstance(command, RunWorkers):
+            attempt = command.attempt
+            self._active[attempt.job_id] = self.get_directory(attempt, attempt.attempt)
+            self._stop_delays[attempt.job_id] = asyncio.get_running_loop().create_future()
+            self._tasks.create_task(self._run_workers(attempt, self._active[attempt.job_id]))
+        elif command.job_id in self._active:
+            self._stop_delays[command.job_id].set_result(command.delay)
+
+    async def _run_workers(self, attempt: Attempt, directory: JobDirectory) -> None:
+        job_id, interruption = attempt.job_id, None
+        if not directory.handle_path.exists():
+            try:
+                await self._launch_workers(attempt, directory)
+            except (CostageError, OSError) as error:
+                interruption = Interruption(JobState.FAILED, "launch_failed", str(error))
+        if directory.handle_path.exists():
+            stop_task = self._tasks.create_task(self._stop_on_request(directory, self._stop_delays[job_id]))
+            interruption = await self._backend.wait_for_exit(directory)
+            stop_task.cancel()
+        results, supervisor_error = await asyncio.to_thread(directories.read_outcome, directory)
+        _logger.info("attempt %d has ended with %d results", attempt.attempt, len(results), extra={"job_id": job_id})
+        del self._active[job_id], self._stop_delays[job_id]
+        self.tracker.handle_exit(job_id, results, interruption, supervisor_error)
+        self.has_work.set()
+
+    async def _launch_workers(self, attempt: Attempt, directory: JobDirectory) -> None:
+        follower = self._follower
+        await follower.has_caught_up.wait()
+        await follower.wait_until(lambda: not follower.namespace.get_stale_kinds())
+        if not self.tracker.is_desired(attempt):
+            return
+        job = follower.state.jobs[attempt.job_id]
+        shares = build_shares(job, attempt, follower.namespace)
+        variables = {
+            "COSTAGE_CONFIG": str(self._config_path),
+            "COSTAGE_SITE": self._site,
+            "COSTAGE_RESERVATION": msgspec.json.encode(self.reservations.build_reservation(job)).decode(),
+        }
+        launch = build_launch(job, shares, directory, variables, self.config.grace_period)
+        account = await asyncio.to_thread(resolve_account, self.config.get_user(job.user))
+        await asyncio.to_thread(directories.create_job_directory, directory, launch, self.issue_job_token(job), account)
+        await self._backend.start_supervisors(directory, account, build_allocation(job, shares))
+        _logger.info("started attempt %d in %s", attempt.attempt, directory.path, extra={"job_id": job.job_id})
+
+    async def _stop_on_request(self, directory: JobDirectory, stop_delay: asyncio.Future[float]) -> None:
+        await asyncio.sleep(await asyncio.shield(stop_delay))
+        await self._backend.terminate_job(directory)
+        await asyncio.sleep(self.config.grace_period)
+        while True:
+            await asyncio.sleep(KILL_DELAY)
+            await self._backend.kill_job(directory)
+
+    async def _maintain_directories(self) -> None:
+        """Renew the tokens of running jobs, and remove old directories."""
+        try:
+            for job_id, directory in list(self._active.items()):
+                if directory.handle_path.exists() and (job := self._follower.state.jobs.get(job_id)):
+                    await asyncio.to_thread(directories.write_token, directory, self.issue_job_token(job))
+            paths = await asyncio.to_thread(lambda: set(self._root.glob("*-*-*")))
+            paths -= {directory.path for directory in self._active.values()}
+            await asyncio.to_thread(directories.remove_expired_directories, paths)
+        except OSError as error:
+            _logger.error("cannot maintain the job directories: %s", error)

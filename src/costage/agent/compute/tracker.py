@@ -1,0 +1,245 @@
+"""The sans-I/O state machine of the jobs that this agent runs, or has heard a worker's notice about."""
+
+from collections.abc import Iterable
+
+import msgspec
+from msgspec.structs import replace
+
+from costage.agent.compute.backend import Interruption
+from costage.model.jobs import Job, JobKind, JobPlan, JobState, JobStatus, Notice, NoticeKind, RevokePolicy
+from costage.model.state import Change, ClusterState
+from costage.protocol.service_api import JobReport
+from costage.worker.job_directory import ShareResult
+
+NOTICE_PERIOD = 2.0
+"""The time from a revocation notice to SIGTERM, in which reads raise `ReservationRevokedError`."""
+MAX_NOTICE_COUNT = 32
+MAX_REASON_LENGTH = 2000
+# All workers of a job measure about the same shortfall, which is worth one notice.
+_MIN_RATE_REDUCTION = 0.05
+
+
+class Attempt(msgspec.Struct, frozen=True):
+    """The durable record of one attempt of a job."""
+
+    job_id: int
+    attempt: int
+    submitted_at: float
+    """Tells apart two jobs that got the same id, before and after the control state was restored from a backup."""
+    on_revoke: RevokePolicy
+    share_indexes: tuple[int, ...] = ()
+    """Empty if this agent runs no workers for the attempt."""
+    notices: tuple[Notice, ...] = ()
+    read_failures: dict[int, str] = msgspec.field(default_factory=dict)
+    is_stopping: bool = False
+    outcome: JobReport | None = None
+
+    @property
+    def has_workers(self) -> bool:
+        return bool(self.share_indexes) and self.outcome is None
+
+
+class RunWorkers(msgspec.Struct, frozen=True):
+    """Start the workers unless they have been started, and call `handle_exit` when none is left."""
+
+    attempt: Attempt
+
+
+class StopWorkers(msgspec.Struct, frozen=True):
+    job_id: int
+    delay: float
+    """The time until SIGTERM."""
+
+
+class JobEffects(msgspec.Struct, frozen=True):
+    """The shell saves `records` durably, and only then runs `commands` and sends `reports`."""
+
+    records: dict[int, Attempt | None]
+    commands: list[RunWorkers | StopWorkers]
+    reports: tuple[JobReport, ...]
+
+
+def count_processes(job: Job) -> int:
+    return min(job.spec.process_count or job.worker_count, job.worker_count)
+
+
+def find_revocation(notices: Iterable[Notice]) -> Notice | None:
+    return next((notice for notice in notices if notice.kind is NoticeKind.REVOKED), None)
+
+
+class JobTracker:
+    def __init__(self, site: str, state: ClusterState, attempts: Iterable[Attempt]) -> None:
+        self._site = site
+        self._state = state
+        self._attempts = {attempt.job_id: attempt for attempt in attempts}
+        self._is_synchronized = False
+        self._changed_ids: dict[int, None] = {}
+        self._records: dict[int, Attempt | None] = {}
+        self._commands: list[RunWorkers | StopWorkers] = []
+        for attempt in self._attempts.values():
+            if attempt.has_workers:
+                self._commands.append(RunWorkers(attempt))
+                if attempt.is_stopping:
+                    self._stop_workers(attempt)
+        state.observers.append(self._observe_change)
+
+    def _observe_change(self, old: Change | None, new: Change | None) -> None:
+        if isinstance(record := new or old, JobStatus | JobPlan):
+            self._changed_ids[record.job_id] = None
+
+    def handle_synchronized(self, *, has_empty_disk: bool) -> None:
+        """The state has caught up with the log. Until then it may be older than the records, and decides nothing."""
+        self._is_synchronized = True
+        for job_id in [*self._attempts, *self._state.job_plans]:
+            self._reconcile_job(job_id, may_have_launched=has_empty_disk)
+
+    def take_effects(self) -> JobEffects:
+        if self._is_synchronized:
+            for job_id in self._changed_ids:
+                self._reconcile_job(job_id)
+        effects = JobEffects(self._records, self._commands, tuple(map(self._build_report, self._attempts.values())))
+        self._changed_ids, self._records, self._commands = {}, {}, []
+        return effects
+
+    def _build_report(self, attempt: Attempt) -> JobReport:
+        return attempt.outcome or JobReport(attempt.job_id, attempt.attempt, JobState.RUNNING, notices=attempt.notices)
+
+    def _save_attempt(self, attempt: Attempt) -> Attempt:
+        self._attempts[attempt.job_id] = self._records[attempt.job_id] = attempt
+        return attempt
+
+    def _get_status(self, attempt: Attempt) -> JobStatus | None:
+        job = self._state.jobs.get(attempt.job_id)
+        return (
+            self._state.job_statuses.get(attempt.job_id) if job and job.submitted_at == attempt.submitted_at else None
+        )
+
+    def is_desired(self, attempt: Attempt) -> bool:
+        status = self._get_status(attempt)
+        return status is not None and status.state is JobState.RUNNING and status.attempt == attempt.attempt
+
+    def _reconcile_job(self, job_id: int, *, may_have_launched: bool = False) -> None:
+        plan = self._state.job_plans.get(job_id)
+        if attempt := self._attempts.get(job_id):
+            if attempt.has_workers:
+                self._reconcile_workers(attempt)
+                return
+            # The removal of the plan acknowledges the outcome.
+            if plan and plan.attempt == attempt.attempt and self._get_status(attempt):
+                return
+            del self._attempts[job_id]
+            self._records[job_id] = None
+        if plan and plan.site == self._site and self._state.jobs[job_id].spec.kind is JobKind.COMPUTE:
+            self._adopt_plan(plan, may_have_launched)
+
+    def _adopt_plan(self, plan: JobPlan, may_have_launched: bool) -> None:
+        job, status = self._state.jobs[plan.job_id], self._state.job_statuses[plan.job_id]
+        attempt = Attempt(job.job_id, plan.attempt, job.submitted_at, job.spec.on_revoke)
+        share_indexes = status.worker_indexes or tuple(range(count_processes(job)))
+        if status.state is JobState.ADMITTED and status.attempt == plan.attempt:
+            return
+        if self.is_desired(attempt) and not (may_have_launched or status.is_launched):
+            attempt = self._save_attempt(replace(attempt, share_indexes=share_indexes))
+            self._commands.append(RunWorkers(attempt))
+            self._reconcile_workers(attempt)
+            return
+        # A second start could repeat the command's side effects. For a job that has ended, this only frees the plan.
+        reason = f"the agent of {self._site} has no record of the job's workers"
+        outcome = JobReport(job.job_id, plan.attempt, JobState.FAILED, "workers_lost", reason, (), share_indexes)
+        self._save_attempt(replace(attempt, outcome=outcome))
+
+    def _reconcile_workers(self, attempt: Attempt) -> None:
+        status = self._get_status(attempt)
+        # The record keeps the broker's notice, because a requeue may clear it before the workers have exited.
+        if status and not find_revocation(attempt.notices) and (notice := find_revocation(status.notices)):
+            attempt = self._save_attempt(replace(attempt, notices=(*attempt.notices, notice)))
+        if not attempt.is_stopping and (self._is_revoked(attempt) or not self.is_desired(attempt)):
+            self._stop_workers(attempt)
+
+    def _is_revoked(self, attempt: Attempt) -> bool:
+        return attempt.on_revoke is not RevokePolicy.CONTINUE and find_revocation(attempt.notices) is not None
+
+    def _stop_workers(self, attempt: Attempt) -> None:
+        self._save_attempt(replace(attempt, is_stopping=True))
+        self._commands.append(StopWorkers(attempt.job_id, NOTICE_PERIOD if self._is_revoked(attempt) else 0.0))
+
+    def list_notices(self, job_id: int) -> tuple[Notice, ...]:
+        """Return the notices of the job's running workers, including those that the broker has not committed yet."""
+        attempt, status = self._attempts.get(job_id), self._state.job_statuses.get(job_id)
+        committed = status.notices if status else ()
+        local = attempt.notices if attempt and (attempt.has_workers or self.is_desired(attempt)) else ()
+        return tuple(dict.fromkeys(committed + local))
+
+    def _find_running_attempt(self, job_id: int) -> Attempt | None:
+        """Return the record that a worker's report belongs to; a new one if its workers run elsewhere."""
+        attempt = self._attempts.get(job_id)
+        if attempt and (attempt.has_workers or self.is_desired(attempt)):
+            return None if attempt.outcome else attempt
+        job, status = self._state.jobs.get(job_id), self._state.job_statuses.get(job_id)
+        if not job or not status or status.state is not JobState.RUNNING:
+            return None
+        if job.spec.kind is JobKind.COMPUTE and self._state.job_plans[job_id].site == self._site:
+            return None
+        return Attempt(job_id, status.attempt, job.submitted_at, job.spec.on_revoke)
+
+    def handle_notice(self, job_id: int, notice: Notice) -> None:
+        attempt, notices = self._find_running_attempt(job_id), self.list_notices(job_id)
+        if attempt is None or find_revocation(notices):
+            return
+        if notice.kind is NoticeKind.RATE_REDUCED and (
+            len(notices) >= MAX_NOTICE_COUNT
+            or any(notice.rate > earlier.rate * (1 - _MIN_RATE_REDUCTION) for earlier in notices)
+        ):
+            return
+        notice = replace(notice, reason_code=notice.reason_code[:64], reason=notice.reason[:MAX_REASON_LENGTH])
+        attempt = self._save_attempt(replace(attempt, notices=(*attempt.notices, notice)))
+        if attempt.has_workers and not attempt.is_stopping and self._is_revoked(attempt):
+            self._stop_workers(attempt)
+
+    def handle_read_failure(self, job_id: int, share_index: int | None, message: str) -> None:
+        """Fail the share, or every share if `share_index` is unknown. The supervisor records it for another site."""
+        attempt, message = self._find_running_attempt(job_id), message[:MAX_REASON_LENGTH]
+        if attempt and attempt.has_workers:
+            indexes = [index for index in attempt.share_indexes if index == share_index] or attempt.share_indexes
+            self._save_attempt(replace(attempt, read_failures=dict.fromkeys(indexes, message) | attempt.read_failures))
+        elif attempt and self._state.jobs[job_id].spec.kind is JobKind.RESERVE:
+            outcome = JobReport(job_id, attempt.attempt, JobState.FAILED, "read_error", message, attempt.notices)
+            self._save_attempt(replace(attempt, outcome=outcome))
+
+    def handle_exit(
+        self, job_id: int, results: Iterable[ShareResult], interruption: Interruption | None = None, error: str = ""
+    ) -> None:
+        """No worker is left. `error` is what the supervisor printed, and explains the shares without a result."""
+        attempt = self._attempts[job_id]
+        failures = _list_failures(attempt, results, error)
+        self._save_attempt(replace(attempt, outcome=_decide_outcome(attempt, failures, interruption)))
+        self._changed_ids[job_id] = None
+
+
+def _list_failures(attempt: Attempt, results: Iterable[ShareResult], error: str) -> list[ShareResult]:
+    by_index = {result.index: result for result in results}
+    for index, message in attempt.read_failures.items():
+        if index not in by_index or by_index[index].reason_code != "revoked":
+            by_index[index] = ShareResult(index, "read_error", message)
+    reason = f"its supervisor ended without a result: {error or 'it was killed, or its machine failed'}"
+    shares = (by_index.get(index) or ShareResult(index, "workers_lost", reason) for index in attempt.share_indexes)
+    return [share for share in shares if share.reason_code]
+
+
+def _decide_outcome(attempt: Attempt, failures: list[ShareResult], interruption: Interruption | None) -> JobReport:
+    notices = attempt.notices
+    # A worker can be revoked and exit while no agent is reachable.
+    if not find_revocation(notices):
+        reasons = [failure.reason[:MAX_REASON_LENGTH] for failure in failures if failure.reason_code == "revoked"]
+        notices += tuple(Notice(NoticeKind.REVOKED, "starved", reason) for reason in reasons[:1])
+    state, reason_code, reason = JobState.COMPLETED, "", ""
+    if (revocation := find_revocation(notices)) and attempt.on_revoke is not RevokePolicy.CONTINUE:
+        state, reason_code, reason = JobState.REVOKED, revocation.reason_code, revocation.reason
+    elif failures and interruption:
+        state, reason_code, reason = interruption.state, interruption.reason_code, interruption.reason
+    elif failures:
+        state, reason_code = JobState.FAILED, failures[0].reason_code[:64]
+        reason = f"{len(failures)} of {len(attempt.share_indexes)} workers failed; "
+        reason += f"worker {failures[0].index}: {failures[0].reason[:MAX_REASON_LENGTH]}"
+    failed_indexes = tuple(failure.index for failure in failures)
+    return JobReport(attempt.job_id, attempt.attempt, state, reason_code, reason, notices, failed_indexes)

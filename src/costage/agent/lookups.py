@@ -1,0 +1,181 @@
+"""Answers `stat`, listings and file locations from the agent's own copy of the state."""
+
+import asyncio
+import math
+from collections.abc import Callable
+from typing import TypeVar
+
+from msgspec.structs import replace
+
+from costage.agent.reservations import Reservations
+from costage.agent.wakeups import Wakeups, compute_poll_deadline
+from costage.model.config import ClusterConfig
+from costage.model.errors import UnavailableError, UsageError
+from costage.model.identity import Identity
+from costage.model.paths import OUTPUT_ROOT, is_output_path, normalize_path
+from costage.model.placement import ServerIndex
+from costage.model.records import FileFailure, FileInfo, FileLocation, Replica, ReplicaLocation, ReplicaState, Server
+from costage.model.state import Change
+from costage.protocol.capabilities import CapabilityAuthority
+from costage.protocol.rpc_async import BrokerClient
+from costage.protocol.rpc_server import current_token
+from costage.protocol.stage_api import StageFiles, StagingEstimate
+from costage.protocol.user_api import (
+    MAX_LOCATE_PATH_COUNT,
+    Entry,
+    ListDirectory,
+    Listing,
+    LocatedFile,
+    LocateFiles,
+    Locations,
+    StatPath,
+)
+from costage.store.follower import StateFollower
+
+PEER_TIMEOUT = 1.5
+"""For etcd and the broker; below the time after which a client turns to another agent."""
+
+_Result = TypeVar("_Result")
+
+
+class LookupService:
+    def __init__(
+        self,
+        config: ClusterConfig,
+        follower: StateFollower,
+        broker: BrokerClient,
+        authority: CapabilityAuthority,
+        reservations: Reservations,
+    ) -> None:
+        self._config = config
+        self._follower = follower
+        self._state = follower.state
+        self._namespace = follower.namespace
+        self._broker = broker
+        self._authority = authority
+        self._reservations = reservations
+        self._servers = ServerIndex(self._state)
+        self._wakeups = Wakeups()
+        self._state.observers.append(self._observe_change)
+
+    def _observe_change(self, old: Change | None, new: Change | None) -> None:
+        if isinstance(new, Replica | FileFailure):
+            self._wakeups.notify_key(new.file_id)
+        elif isinstance(new, Server):
+            self._wakeups.notify_all()
+
+    async def _look_up(self, read: Callable[[], _Result], is_final: Callable[[_Result], bool]) -> _Result:
+        """Return `read()`. Archive files never change; any other answer counts only once the state is known current."""
+        try:
+            if is_final(result := read()):
+                return result
+        except (OSError, UnavailableError):
+            pass
+        await self._follower.synchronize(PEER_TIMEOUT)
+        return read()
+
+    async def stat_path(self, identity: Identity, request: StatPath) -> Entry:
+        path = normalize_path(request.path)
+        identity.require_stat(path)
+        if path in (OUTPUT_ROOT, f"{OUTPUT_ROOT}/{identity.user}"):
+            return Entry(path, is_directory=True)
+        return await self._look_up(lambda: self._namespace.stat_path(path), lambda _: not is_output_path(path))
+
+    async def list_directory(self, identity: Identity, request: ListDirectory) -> Listing:
+        path = normalize_path(request.path)
+        identity.require_stat(path)
+        if is_output_path(path) or (path == "/" and request.is_recursive):
+            await self._follower.synchronize(PEER_TIMEOUT)
+        if path == f"{OUTPUT_ROOT}/{identity.user}" and not self._namespace.is_directory(path):
+            return Listing([], has_more=False)
+        listing = await self._look_up(lambda: self._namespace.list_directory(request), lambda _: True)
+        # The client continues after the last entry of a page, so only the final page may be empty.
+        while (
+            not (entries := [entry for entry in listing.entries if identity.can_stat(entry.path)]) and listing.has_more
+        ):
+            await asyncio.sleep(0)
+            listing = self._namespace.list_directory(replace(request, start_after=listing.entries[-1].path))
+        return Listing(entries, listing.has_more)
+
+    async def locate_files(self, identity: Identity, request: LocateFiles) -> Locations:
+        deadline = compute_poll_deadline(request.wait_seconds)
+        files = await self._resolve_files(identity, request.paths)
+        estimates = await self._stage_files(identity, files, request.site) if request.should_stage else {}
+        pending_ids = [file.file_id for file in files]
+        while pending_ids:
+            if not self._is_pending(pending_ids[-1]):
+                pending_ids.pop()
+            elif not await self._wakeups.wait_for_keys(pending_ids[-1:], deadline):
+                break
+        located = [self._locate_file(identity, file, request.site, estimates.get(file.file_id)) for file in files]
+        layout_ids = {replica.layout_id for file in located for replica in file.location.replicas}
+        capability = self._authority.issue_capability(self._reservations.build_read_claims(identity))
+        return Locations(located, self._state.build_cluster_map(layout_ids), capability)
+
+    async def _resolve_files(self, identity: Identity, raw_paths: list[str]) -> list[FileInfo]:
+        if len(raw_paths) > MAX_LOCATE_PATH_COUNT:
+            raise UsageError(f"{len(raw_paths)} paths exceed the limit of {MAX_LOCATE_PATH_COUNT} for one lookup")
+        paths = list(map(normalize_path, raw_paths))
+        for path in paths:
+            identity.require_read(path)
+        # A job's inputs need no confirmation, so it keeps reading earlier outputs while etcd is down.
+        dataset = self._reservations.get_dataset(identity)
+        return await self._look_up(
+            lambda: list(map(self._namespace.get_file, paths)),
+            lambda files: all(file.file_id in dataset or not is_output_path(file.path) for file in files),
+        )
+
+    def _is_pending(self, file_id: int) -> bool:
+        return file_id not in self._state.file_failures and not self._has_usable_replica(file_id)
+
+    def _has_usable_replica(self, file_id: int) -> bool:
+        return any(map(self._is_usable, self._state.files.list_replicas(file_id)))
+
+    def _is_usable(self, replica: Replica) -> bool:
+        return replica.state is ReplicaState.SEALED and self._servers.is_replica_reachable(replica)
+
+    async def _stage_files(
+        self, identity: Identity, files: list[FileInfo], site: str | None
+    ) -> dict[int, StagingEstimate]:
+        cold_files = [file for file in files if self._is_pending(file.file_id) and not is_output_path(file.path)]
+        if not cold_files:
+            return {}
+        for file in cold_files:
+            identity.require_stage(file.path)
+        file_ids = tuple(file.file_id for file in cold_files)
+        try:
+            reply = await self._broker.call(StageFiles(file_ids, site), token=current_token.get(), timeout=PEER_TIMEOUT)
+        except UnavailableError:
+            # Another agent may reach the broker, or know of a newer replica.
+            if len(cold_files) == len(files) and not self._follower.is_etcd_reachable:
+                raise
+            return dict.fromkeys(file_ids, StagingEstimate("the broker, which starts recalls, is unreachable"))
+        return dict(zip(file_ids, reply, strict=True))
+
+    def _locate_file(
+        self, identity: Identity, file: FileInfo, site: str | None, estimate: StagingEstimate | None
+    ) -> LocatedFile:
+        is_reserved = file.file_id in self._reservations.get_dataset(identity)
+        plan = self._state.job_plans.get(identity.job_id or 0)
+        planned_site = plan.remote_sources.get(file.file_id, plan.site) if plan and is_reserved else site
+
+        def rank_replica(replica: Replica) -> tuple[bool, bool, bool, float]:
+            link = self._config.get_link(replica.site, site or "")
+            round_trip = link.round_trip if link else math.inf
+            return not self._is_usable(replica), replica.site != planned_site, replica.site != site, round_trip
+
+        replicas = [replica for replica in self._state.files.list_replicas(file.file_id) if replica.is_readable]
+        locations = tuple(
+            ReplicaLocation(replica.site, replica.generation, replica.layout_id)
+            for replica in sorted(replicas, key=rank_replica)
+        )
+        grant = self._authority.issue_grant(identity.user, file.content_id)
+        location = FileLocation(file.content_id, file.size, grant, locations)
+        located = LocatedFile(file.path, file.checksum, location, is_reserved=is_reserved)
+        if any(map(self._is_usable, replicas)):
+            return located
+        if failure := self._state.file_failures.get(file.file_id):
+            return replace(located, failure=failure.message)
+        if estimate and estimate.wait_reason:
+            return replace(located, wait_reason=estimate.wait_reason, estimated_wait=estimate.estimated_wait)
+        return replace(located, wait_reason="no whole disk copy is reachable")

@@ -1,0 +1,80 @@
+"""What a job's workers are told about their reservation, and the credentials that go with it."""
+
+import functools
+import time
+
+from costage.agent.compute.tracker import JobTracker, find_revocation
+from costage.agent.wakeups import Wakeups
+from costage.model.config import ClusterConfig
+from costage.model.identity import Identity
+from costage.model.jobs import Job, JobPlan, JobState, JobStatus
+from costage.model.layout import Layout
+from costage.model.records import Server
+from costage.model.state import Change, ClusterState
+from costage.protocol.capabilities import Claims, RequestClass
+from costage.protocol.worker_api import Reservation
+
+CAPABILITY_LIFETIME = 3600.0
+# Capabilities issued within one step are equal, so a client need not authenticate again after each lookup.
+_EXPIRY_STEP = 600.0
+_VERSIONS_PER_SEQUENCE = 256
+
+
+class Reservations:
+    def __init__(self, config: ClusterConfig, state: ClusterState, tracker: JobTracker) -> None:
+        self.wakeups = Wakeups()
+        """By job id."""
+        self._config = config
+        self._state = state
+        self._tracker = tracker
+        self._initial_sequence = state.sequence
+        self._job_sequences: dict[int, int] = {}
+        self._site_sequences: dict[str, int] = {}
+        """The latest deltas that changed a job's plan or state, and a site's servers or layouts."""
+        self._get_file_ids = functools.lru_cache(256)(self._build_file_ids)
+        state.observers.append(self._observe_change)
+
+    def _observe_change(self, old: Change | None, new: Change | None) -> None:
+        match record := new or old:
+            case JobStatus() if new is None:
+                self._job_sequences.pop(record.job_id, None)
+            case JobStatus() if isinstance(old, JobStatus) and old.state is record.state:
+                self.wakeups.notify_key(record.job_id)
+            case JobPlan() | JobStatus():
+                self._job_sequences[record.job_id] = self._state.sequence
+                self.wakeups.notify_key(record.job_id)
+            case Layout() | Server():
+                self._site_sequences[record.site] = self._state.sequence
+                self.wakeups.notify_all()
+
+    def _build_file_ids(self, job_id: int, submitted_at: float) -> frozenset[int]:
+        return frozenset(self._state.jobs[job_id].file_ids)
+
+    def find_job(self, identity: Identity) -> Job | None:
+        job = self._state.jobs.get(identity.job_id or 0)
+        return job if job and job.user == identity.user else None
+
+    def get_dataset(self, identity: Identity) -> frozenset[int]:
+        """Return the file ids of the job that `identity` belongs to."""
+        job = self.find_job(identity)
+        return self._get_file_ids(job.job_id, job.submitted_at) if job else frozenset()
+
+    def build_reservation(self, job: Job) -> Reservation:
+        plan, notices = self._state.job_plans.get(job.job_id), self._tracker.list_notices(job.job_id)
+        sequences = [self._initial_sequence, self._job_sequences.get(job.job_id, 0)]
+        rate = round_trip = 0.0
+        if plan and self._state.job_statuses[job.job_id].state is JobState.RUNNING:
+            rate = 0.0 if find_revocation(notices) else min([plan.rate, *(notice.rate for notice in notices)])
+            sequences += (self._site_sequences.get(site, 0) for site in (plan.site, *plan.source_rates))
+            links = (self._config.get_link(plan.site, site) for site in plan.source_rates)
+            round_trip = max((link.round_trip for link in links if link), default=0.0)
+        version = max(sequences) * _VERSIONS_PER_SEQUENCE + len(notices)
+        return Reservation(version, rate, job.worker_count, round_trip, job.spec.on_revoke, notices)
+
+    def build_read_claims(self, identity: Identity) -> Claims:
+        expires_at = time.time() // _EXPIRY_STEP * _EXPIRY_STEP + CAPABILITY_LIFETIME
+        job = self.find_job(identity)
+        if job is None or not (rate := self.build_reservation(job).rate):
+            return Claims(identity.user, expires_at)
+        order = self._state.job_plans[job.job_id].admission_order
+        return Claims(identity.user, expires_at, RequestClass.RESERVED_READ, job.job_id, order, rate * job.worker_count)

@@ -1,0 +1,117 @@
+"""The site agent process."""
+
+import asyncio
+import contextlib
+import functools
+import logging
+from pathlib import Path
+from typing import Any
+
+from msgspec.structs import replace
+
+from costage.agent.compute.requests import JobRequests
+from costage.agent.compute.runner import JobRunner
+from costage.agent.lookups import LookupService
+from costage.agent.reporter import Reporter
+from costage.agent.storage.driver import StorageDriver
+from costage.agent.storage.reconciler import StorageReconciler
+from costage.agent.uploads import UploadIssuer
+from costage.model.config import ClusterConfig, ProcessConfig, load_config
+from costage.model.errors import UsageError
+from costage.model.identity import Identity
+from costage.protocol import admin_api, job_api, stage_api, upload_api, user_api
+from costage.protocol.capabilities import load_authority
+from costage.protocol.rpc_async import BrokerClient
+from costage.protocol.rpc_base import BrokerRequest, ReplyT, Request, list_request_types
+from costage.protocol.rpc_server import RequestHandler, RpcServer, current_token
+from costage.protocol.service_api import AgentReport
+from costage.protocol.tls import create_client_context
+from costage.protocol.tokens import TokenIssuer
+from costage.store.follower import StateFollower
+from costage.transfer.pool import ConnectionPool
+
+FORWARD_TIMEOUT = 5.5
+"""Covers a broker failover, and ends before the client gives up on this agent."""
+CONFIG_POLL_INTERVAL = 1.0
+
+_logger = logging.getLogger(__name__)
+
+
+class AgentService:
+    def __init__(
+        self, config: ClusterConfig, config_path: Path, process: ProcessConfig, follower: StateFollower
+    ) -> None:
+        security_directory, state = config.security_directory, follower.state
+        authority = load_authority(security_directory)
+        self._config_path = config_path
+        self._address = process.address
+        self._pool = ConnectionPool(
+            process.site, authority.issue_service_capability(process.name), create_client_context(security_directory)
+        )
+        self._broker = BrokerClient(follower.peers.client, [broker.address for broker in config.brokers])
+        self._reporter = Reporter(state, self._broker, self._pool, self._build_report)
+        handle_step = self._reporter.may_have_facts.set
+        self._reconciler = StorageReconciler(config, process.site, state)
+        self._storage = StorageDriver(self._reconciler, self._pool, handle_step)
+        self._jobs = JobRunner(config, config_path, process, follower, TokenIssuer(security_directory), handle_step)
+        follower.listeners += self._jobs.has_work.set, self._storage.has_work.set
+        lookups = LookupService(config, follower, self._broker, authority, self._jobs.reservations)
+        uploads = UploadIssuer(config, follower)
+        self._handlers: dict[type, RequestHandler] = {
+            **dict.fromkeys(_list_broker_requests(), lambda identity, request: self._forward_request(request)),
+            **follower.handlers,
+            **JobRequests(self._jobs, follower).handlers,
+            user_api.StatPath: lookups.stat_path,
+            user_api.ListDirectory: lookups.list_directory,
+            user_api.LocateFiles: lookups.locate_files,
+            user_api.ReportCorruption: self._storage.report_corruption,
+            upload_api.CheckOutputName: uploads.check_name,
+            upload_api.OpenUpload: functools.partial(uploads.open_upload, forward=self._forward_request),
+        }
+        self._server = RpcServer(security_directory, self._handlers, self._handle_request)
+
+    async def run_forever(self) -> None:
+        async with contextlib.AsyncExitStack() as stack:
+            stack.callback(self._pool.close)
+            stack.push_async_callback(self._server.close)
+            await self._server.start(self._address)
+            async with asyncio.TaskGroup() as tasks:
+                for component in (self._jobs, self._storage, self._reporter):
+                    tasks.create_task(component.run_forever())
+                await self._watch_config()
+
+    async def _handle_request(self, identity: Identity, request: Request[Any]) -> Any:
+        return await self._handlers[type(request)](identity, request)
+
+    async def _forward_request(self, request: Request[ReplyT]) -> ReplyT:
+        return await self._broker.call(request, token=current_token.get(), timeout=FORWARD_TIMEOUT)
+
+    def _build_report(self) -> AgentReport:
+        return replace(self._reconciler.build_report(), jobs=self._jobs.reports)
+
+    async def _watch_config(self) -> None:
+        """Apply new block servers and users without a restart."""
+        applied_time = None
+        while True:
+            await asyncio.sleep(CONFIG_POLL_INTERVAL)
+            try:
+                if (modified_time := self._config_path.stat().st_mtime_ns) != applied_time:
+                    applied_time = modified_time
+                    self._jobs.config = load_config(self._config_path)
+                    self._reconciler.handle_config(self._jobs.config)
+            except (OSError, UsageError) as error:
+                _logger.error("keeping the previous configuration: %s", error)
+
+
+def _list_broker_requests() -> list[type]:
+    request_types = list_request_types(admin_api, job_api, stage_api, upload_api, user_api)
+    return [request_type for request_type in request_types if issubclass(request_type, BrokerRequest)]
+
+
+async def run_service(config_path: Path, name: str) -> None:
+    config = load_config(config_path)
+    process = next((agent for agent in config.agents if agent.name == name), None)
+    if process is None:
+        raise UsageError(f"{config_path} has no agent named {name!r}")
+    async with StateFollower(config, process) as follower:
+        await AgentService(config, config_path, process, follower).run_forever()

@@ -1,0 +1,1 @@
+"""Reconciles the site's block servers with the replicas of the control state."""

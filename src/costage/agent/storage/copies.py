@@ -1,0 +1,255 @@
+"""Fills and repairs. Each runs inside a block server of this site, its coordinator."""
+
+import functools
+import math
+from collections import Counter, OrderedDict
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from costage.agent.storage.calls import CallTable
+from costage.agent.storage.replica_index import ReplicaIndex
+from costage.agent.storage.servers import ServerPoller, SiteServer
+from costage.model.config import ClusterConfig
+from costage.model.errors import CostageError
+from costage.model.placement import ServerIndex
+from costage.model.records import Replica, ReplicaState
+from costage.protocol.block_admin import CopyFile, CopyReplica, CopyResult, CopyServer
+from costage.protocol.capabilities import RequestClass
+
+MAX_COPIES_PER_COORDINATOR = 4
+FILLS_PER_SERVER = 2.0
+REPAIRS_PER_SERVER = 0.5
+"""With `FILLS_PER_SERVER`, the concurrency of one queue, in proportion to the site's size."""
+HEDGE_DELAY = 2.0
+HEDGE_SLOWDOWN = 3.0
+"""A copy is repeated on a second coordinator once it takes `HEDGE_DELAY` plus this many times as long as its peers."""
+STALL_TIMEOUT = 60.0
+STALL_RATE = 250e3
+"""Without peers to compare with, the same happens after `STALL_TIMEOUT` plus the copy's time at this rate."""
+PENALTY_TIME = 30.0
+"""How long a coordinator that failed or was overtaken is avoided."""
+CLASSIFY_BATCH_SIZE = 2000
+
+
+@dataclass
+class _Queue:
+    """The copies of one kind from one source site, so that a slow link or a large repair delays no other copies."""
+
+    source_site: str
+    request_class: RequestClass
+    is_durable: bool
+    waiting: OrderedDict[int, None] = field(default_factory=OrderedDict)
+    active_count: int = 0
+    hedge_count: int = 0
+    last_rate: float = 0.0
+    """The rate of the latest successful copy."""
+    last_success_at: float = -math.inf
+
+
+@dataclass
+class _Copy:
+    replica: Replica
+    sources: list[Replica]
+    queue: _Queue
+    started_at: float
+    call_ids: dict[str, int] = field(default_factory=dict)
+    """By coordinator, in order of their start."""
+    is_hedged: bool = False
+
+
+class CopyScheduler:
+    def __init__(
+        self,
+        config: ClusterConfig,
+        index: ReplicaIndex,
+        calls: CallTable,
+        poller: ServerPoller,
+        servers: ServerIndex,
+        handle_end: Callable[[float, Replica, bool], None],
+    ) -> None:
+        """`handle_end` receives the time, the replica and whether its copy succeeded."""
+        self._config = config
+        self._index = index
+        self._state = index.state
+        self._calls = calls
+        self._poller = poller
+        self._servers = servers
+        self._handle_end = handle_end
+        self._is_self_sufficient: dict[int, bool] = {}
+        """Has an entry for each requested copy: whether the replica's own parity can restore its missing blocks."""
+        self._unclassified: OrderedDict[int, None] = OrderedDict()
+        self._without_source: dict[int, None] = {}
+        self._queues: dict[tuple[str, RequestClass, bool], _Queue] = {}
+        self._copies: dict[int, _Copy] = {}
+        self._loads: Counter[str] = Counter()
+        self._start_counts: Counter[str] = Counter()
+        self._penalty_deadlines: dict[str, float] = {}
+
+    @property
+    def is_classifying(self) -> bool:
+        return bool(self._unclassified)
+
+    def request_copy(self, file_id: int, *, is_self_sufficient: bool = False) -> None:
+        if file_id not in self._copies:
+            self._is_self_sufficient[file_id] = is_self_sufficient
+            self._unclassified[file_id] = None
+
+    def cancel_copy(self, file_id: int) -> None:
+        self._is_self_sufficient.pop(file_id, None)
+        self._without_source.pop(file_id, None)
+        if copy := self._copies.pop(file_id, None):
+            copy.queue.active_count -= 1
+            copy.queue.hedge_count -= copy.is_hedged
+            for name, call_id in copy.call_ids.items():
+                self._loads[name] -= 1
+                self._calls.cancel_call(call_id)
+
+    def handle_source_change(self, file_id: int) -> None:
+        """The file's recall, or one of its replicas elsewhere, has changed."""
+        if file_id in self._is_self_sufficient:
+            self._unclassified[file_id] = None
+
+    def handle_server_change(self) -> None:
+        self._unclassified.update(self._without_source | dict.fromkeys(self._copies))
+
+    def start_copies(self, now: float) -> None:
+        for _ in range(min(CLASSIFY_BATCH_SIZE, len(self._unclassified))):
+            self._classify_copy(now, self._unclassified.popitem(last=False)[0])
+        for copy in self._copies.values():
+            if not copy.queue.hedge_count and self._is_overdue(now, copy):
+                self._hedge_copy(now, copy)
+        # Outputs first: they cannot be recalled.
+        for queue in sorted(self._queues.values(), key=lambda queue: (not queue.is_durable, queue.active_count)):
+            self._drain_queue(now, queue)
+
+    def _classify_copy(self, now: float, file_id: int) -> None:
+        self._without_source.pop(file_id, None)
+        if copy := self._copies.get(file_id):
+            if not any(map(self._is_usable_source, copy.sources)):
+                self._end_copy(now, copy, is_success=False)
+        elif file_id in self._is_self_sufficient and (replica := self._index.get_replica(file_id)):
+            if sources := self._list_sources(replica):
+                is_fill = replica.state is not ReplicaState.SEALED and not replica.is_durable
+                request_class = RequestClass.RESERVED_WRITE if is_fill else RequestClass.REPAIR
+                key = sources[0].site, request_class, replica.is_durable
+                self._queues.setdefault(key, _Queue(*key)).waiting[file_id] = None
+            elif file_id not in self._state.recalls:
+                self._without_source[file_id] = None
+
+    def _is_usable_source(self, source: Replica) -> bool:
+        current = self._state.files.get_replica(source.file_id, source.site)
+        return (
+            current is not None
+            and current.generation == source.generation
+            and current.is_readable
+            and self._servers.is_replica_reachable(current)
+        )
+
+    def _list_sources(self, replica: Replica) -> list[Replica]:
+        """Return the replicas to copy from, the best first; none if the copy cannot or should not run now."""
+        if self._is_self_sufficient[replica.file_id]:
+            return [replica]
+        recall = self._state.recalls.get(replica.file_id)
+        if recall is not None and recall.site == replica.site:
+            return []
+        others = [other for other in self._state.files.list_replicas(replica.file_id) if other.site != replica.site]
+        sources = sorted(filter(self._is_usable_source, others), key=self._rank_source)
+        return [*sources, replica] if sources and replica.is_readable else sources
+
+    def _rank_source(self, source: Replica) -> tuple[bool, float]:
+        """Order sealed replicas first, then by the estimated time for a fill to pass through the site's queue."""
+        link = self._config.get_link(source.site, self._index.site)
+        rate, position = link.rate if link else STALL_RATE, 1
+        if queue := self._queues.get((source.site, RequestClass.RESERVED_WRITE, False)):
+            rate = min(rate, queue.last_rate * queue.active_count or rate)
+            position += queue.active_count + len(queue.waiting)
+        return source.state is not ReplicaState.SEALED, position * source.size / rate + (link.round_trip if link else 0)
+
+    def _drain_queue(self, now: float, queue: _Queue) -> None:
+        per_server = REPAIRS_PER_SERVER if queue.request_class is RequestClass.REPAIR else FILLS_PER_SERVER
+        while queue.waiting and queue.active_count < per_server * len(self._poller.servers):
+            file_id = next(iter(queue.waiting))
+            replica = self._index.get_replica(file_id)
+            if replica is not None and file_id in self._is_self_sufficient and file_id not in self._copies:
+                if not (coordinator := self._choose_coordinator(now, replica)):
+                    return
+                if sources := self._list_sources(replica):
+                    sources.sort(key=lambda source: source.site != queue.source_site)
+                    queue.active_count += 1
+                    self._copies[file_id] = _Copy(replica, sources, queue, now)
+                    self._start_call(self._copies[file_id], coordinator)
+                else:
+                    self._unclassified[file_id] = None
+            del queue.waiting[file_id]
+
+    def _choose_coordinator(self, now: float, replica: Replica, excluded: tuple[str, ...] = ()) -> SiteServer | None:
+        """Return the least loaded healthy server, preferably of the replica's layout; None if all are busy."""
+        servers, members = self._poller.servers, set(self._state.layouts[replica.layout_id].servers)
+        reachable = [name for name, server in servers.items() if server.status and name not in excluded]
+        healthy = [
+            name
+            for name in reachable
+            if now >= self._penalty_deadlines.get(name, now) and servers[name].get_observed_rate() is None
+        ]
+        # When most servers look unhealthy, the cause is common to all of them.
+        name = min(
+            healthy if 2 * len(healthy) >= len(reachable) else reachable,
+            key=lambda name: (self._loads[name], name not in members, self._start_counts[name]),
+            default=None,
+        )
+        return servers[name] if name and self._loads[name] < MAX_COPIES_PER_COORDINATOR else None
+
+    def _start_call(self, copy: _Copy, coordinator: SiteServer) -> None:
+        name = coordinator.endpoint.name
+        self._loads[name] += 1
+        self._start_counts[name] += 1
+        handle_reply = functools.partial(self._handle_reply, copy, name)
+        copy.call_ids[name] = self._calls.start_call(coordinator.endpoint, self._build_request(copy), handle_reply)
+
+    def _build_request(self, copy: _Copy) -> CopyFile:
+        destination, *sources = (
+            CopyReplica(replica.generation, self._state.layouts[replica.layout_id])
+            for replica in (copy.replica, *copy.sources)
+        )
+        endpoints = []
+        for name in dict.fromkeys(name for replica in (destination, *sources) for name in replica.layout.servers):
+            if server := self._poller.find_reachable(name):
+                endpoints.append(server.endpoint)
+            elif name not in self._poller.servers and name not in self._servers.unavailable:
+                endpoints.append(CopyServer(name, self._state.servers[name].site, self._state.servers[name].address))
+        replica = copy.replica
+        return CopyFile(replica.content_id, replica.size, sources, destination, endpoints, copy.queue.request_class)
+
+    def _is_overdue(self, now: float, copy: _Copy) -> bool:
+        timeout = STALL_TIMEOUT + copy.replica.size / STALL_RATE
+        # Only a peer that succeeded meanwhile shows that the coordinator is slow, and not the link or the source.
+        if copy.queue.last_success_at > copy.started_at:
+            timeout = min(timeout, HEDGE_DELAY + HEDGE_SLOWDOWN * copy.replica.size / copy.queue.last_rate)
+        return now - copy.started_at > timeout
+
+    def _hedge_copy(self, now: float, copy: _Copy) -> None:
+        coordinator = self._choose_coordinator(now, copy.replica, tuple(copy.call_ids))
+        if coordinator and (sources := self._list_sources(copy.replica)):
+            copy.is_hedged, copy.sources = True, sources
+            copy.queue.hedge_count += 1
+            self._start_call(copy, coordinator)
+
+    def _handle_reply(self, copy: _Copy, name: str, now: float, reply: CopyResult | CostageError) -> None:
+        first_name = next(iter(copy.call_ids))
+        del copy.call_ids[name]
+        self._loads[name] -= 1
+        if isinstance(reply, CostageError):
+            self._penalty_deadlines[name] = now + PENALTY_TIME
+            if not copy.call_ids:
+                self._end_copy(now, copy, is_success=False)
+            return
+        if first_name != name:
+            self._penalty_deadlines[first_name] = now + PENALTY_TIME
+        if not copy.is_hedged:
+            copy.queue.last_rate = (copy.replica.size + 1) / max(now - copy.started_at, 0.001)
+            copy.queue.last_success_at = now
+        self._end_copy(now, copy, is_success=True)
+
+    def _end_copy(self, now: float, copy: _Copy, *, is_success: bool) -> None:
+        self.cancel_copy(copy.replica.file_id)
+        self._handle_end(now, copy.replica, is_success)

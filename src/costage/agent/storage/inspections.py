@@ -1,0 +1,180 @@
+"""Asks the servers which blocks of a replica they hold, and concludes whether it is sealed, damaged or to be copied.
+
+The agent stores no table of pieces. Whatever casts doubt on a replica requests an inspection of it, so the work is in
+proportion to what changed, and an agent restart loses nothing that the next audits do not find again.
+"""
+
+import functools
+import heapq
+from collections import Counter, OrderedDict, defaultdict
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from costage.agent.storage.calls import CallTable
+from costage.agent.storage.replica_index import ReplicaIndex, get_piece_key
+from costage.agent.storage.servers import ServerPoller, SiteServer
+from costage.model.errors import CostageError
+from costage.model.layout import Layout, count_blocks
+from costage.model.records import Replica, ReplicaState
+from costage.protocol.block import PieceKey
+from costage.protocol.block_admin import MAX_PIECES_PER_REQUEST, DeletePieces, DescribePieces, PieceInfo
+from costage.protocol.service_api import ReplicaKey
+
+MAX_BATCH_BLOCK_COUNT = 30_000
+"""Bounds the time for which one batch blocks the agent to some tens of milliseconds."""
+
+
+@dataclass
+class _Batch:
+    replicas: list[tuple[Replica, dict[str, list[int]]]] = field(default_factory=list)
+    """Each replica, with the block numbers that each server should hold."""
+    pending_servers: set[str] = field(default_factory=set)
+    held_blocks: dict[str, dict[PieceKey, list[int]]] = field(default_factory=dict)
+    """Has an entry for each server that answered."""
+
+
+def _is_readable_without(layout: Layout, block_numbers: list[int]) -> bool:
+    return max(Counter(map(layout.get_stripe_index, block_numbers)).values(), default=0) <= layout.parity_count
+
+
+class Inspector:
+    def __init__(
+        self,
+        index: ReplicaIndex,
+        calls: CallTable,
+        poller: ServerPoller,
+        lost_servers: set[str],
+        handle_verdict: Callable[[Replica, bool, bool], None],
+    ) -> None:
+        """`handle_verdict` receives a replica, whether it is readable, and whether a writable server lacks a block."""
+        self.sealed: dict[ReplicaKey, None] = {}
+        self.damaged: dict[ReplicaKey, None] = {}
+        self._index = index
+        self._calls = calls
+        self._poller = poller
+        self._lost_servers = lost_servers
+        self._handle_verdict = handle_verdict
+        self._queue: OrderedDict[int, None] = OrderedDict()
+        self._delayed: list[tuple[float, int]] = []
+        self._batch: _Batch | None = None
+        self._awaiting_answer: defaultdict[str, dict[int, None]] = defaultdict(dict)
+        self._awaiting_space: defaultdict[str, dict[int, None]] = defaultdict(dict)
+        """By server, the file ids to inspect again when it answers, and when it accepts writes."""
+        self._surplus_pieces: dict[int, dict[str, None]] = {}
+        """By file id, the servers that hold a piece although the layout no longer gives them a block."""
+
+    def count_pending(self) -> int:
+        return len(self._queue) + (len(self._batch.replicas) if self._batch else 0)
+
+    def count_deferred(self) -> int:
+        return sum(map(len, [*self._awaiting_answer.values(), *self._awaiting_space.values()]))
+
+    def request_inspection(self, file_id: int) -> None:
+        self._queue[file_id] = None
+
+    def schedule_inspection(self, due_at: float, file_id: int) -> None:
+        heapq.heappush(self._delayed, (due_at, file_id))
+
+    def add_surplus_piece(self, file_id: int, server_name: str) -> None:
+        self._surplus_pieces.setdefault(file_id, {})[server_name] = None
+        self.request_inspection(file_id)
+
+    def take_surplus_servers(self, file_id: int) -> list[str]:
+        return list(self._surplus_pieces.pop(file_id, ()))
+
+    def discard_facts(self, replica: Replica) -> None:
+        key = ReplicaKey(replica.file_id, replica.generation)
+        self.sealed.pop(key, None)
+        self.damaged.pop(key, None)
+
+    def handle_poll(self, server: SiteServer) -> None:
+        name = server.endpoint.name
+        if server.status or name in self._lost_servers:
+            self._queue.update(self._awaiting_answer.pop(name, {}))
+        if server.is_writable or server.status is None:
+            self._queue.update(self._awaiting_space.pop(name, {}))
+
+    def start_inspections(self, now: float) -> None:
+        while self._delayed and self._delayed[0][0] <= now:
+            self.request_inspection(heapq.heappop(self._delayed)[1])
+        if self._batch or not self._queue:
+            return
+        batch = self._batch = self._take_batch()
+        keys = defaultdict(list)
+        for replica, pieces in batch.replicas:
+            for name in pieces:
+                keys[name].append(get_piece_key(replica))
+        for name, server_keys in keys.items():
+            if server := self._poller.find_reachable(name):
+                batch.pending_servers.add(name)
+                handle_reply = functools.partial(self._handle_reply, batch, name)
+                self._calls.start_call(server.endpoint, DescribePieces(server_keys), handle_reply)
+        self._finish_if_answered(batch)
+
+    def _take_batch(self) -> _Batch:
+        batch, block_count = _Batch(), 0
+        while self._queue and len(batch.replicas) < MAX_PIECES_PER_REQUEST and block_count < MAX_BATCH_BLOCK_COUNT:
+            replica = self._index.get_replica(self._queue.popitem(last=False)[0])
+            if replica is not None and replica.state is not ReplicaState.DELETING:
+                layout = self._index.state.layouts[replica.layout_id]
+                batch.replicas.append((replica, layout.map_blocks(replica.content_id, replica.size)))
+                block_count += count_blocks(replica.size)
+        return batch
+
+    def _handle_reply(self, batch: _Batch, name: str, now: float, pieces: list[PieceInfo] | CostageError) -> None:
+        batch.pending_servers.remove(name)
+        if not isinstance(pieces, CostageError):
+            batch.held_blocks[name] = {piece.key: piece.block_numbers for piece in pieces}
+        self._finish_if_answered(batch)
+
+    def _finish_if_answered(self, batch: _Batch) -> None:
+        if batch.pending_servers:
+            return
+        self._batch = None
+        surplus = defaultdict(list)
+        for replica, pieces in batch.replicas:
+            # The answers say nothing about a replica that changed, or came under new doubt, after they were requested.
+            is_current = replica.file_id not in self._queue and self._index.get_replica(replica.file_id) == replica
+            if is_current and self._judge_replica(replica, pieces, batch):
+                for name in self.take_surplus_servers(replica.file_id):
+                    if name not in pieces:
+                        surplus[name].append(replica)
+        for name, replicas in surplus.items():
+            self._free_surplus_pieces(name, replicas)
+
+    def _judge_replica(self, replica: Replica, pieces: dict[str, list[int]], batch: _Batch) -> bool:
+        """Record the facts to report, and return whether the replica has all of its blocks."""
+        lost: list[int] = []
+        unknown: list[int] = []
+        is_repairable = False
+        for name, numbers in pieces.items():
+            if name in batch.held_blocks:
+                held_numbers = set(batch.held_blocks[name].get(get_piece_key(replica), ()))
+                missing_numbers = [number for number in numbers if number not in held_numbers]
+                lost += missing_numbers
+                if missing_numbers and self._poller.servers[name].is_writable:
+                    is_repairable = True
+                elif missing_numbers:
+                    self._awaiting_space[name][replica.file_id] = None
+            elif name in self._lost_servers and not self._poller.find_reachable(name):
+                lost += numbers
+            else:
+                unknown += numbers
+                self._awaiting_answer[name][replica.file_id] = None
+        layout = self._index.state.layouts[replica.layout_id]
+        self.discard_facts(replica)
+        if replica.state is ReplicaState.SEALED and not _is_readable_without(layout, lost):
+            self.damaged[ReplicaKey(replica.file_id, replica.generation)] = None
+        self._handle_verdict(replica, _is_readable_without(layout, lost + unknown), is_repairable)
+        return not lost and not unknown
+
+    def _free_surplus_pieces(self, name: str, replicas: list[Replica]) -> None:
+        def handle_reply(now: float, error: CostageError | None) -> None:
+            for replica in replicas:
+                if error:
+                    self._surplus_pieces.setdefault(replica.file_id, {})[name] = None
+                # The layout may have given the server a block again while the call was in flight.
+                self._awaiting_answer[name][replica.file_id] = None
+
+        request = DeletePieces(list(map(get_piece_key, replicas)), is_final=False)
+        self._calls.start_call(self._poller.servers[name].endpoint, request, handle_reply)

@@ -1,0 +1,210 @@
+"""The sans-I/O state machine that makes the site's block servers hold what the control state says."""
+
+import itertools
+from typing import Any
+
+from costage.agent.storage.audits import SCAN_BATCH_SIZE, Auditor
+from costage.agent.storage.calls import CallTable, CancelCall, StartCall
+from costage.agent.storage.copies import CopyScheduler
+from costage.agent.storage.deletions import Deleter
+from costage.agent.storage.inspections import Inspector
+from costage.agent.storage.links import LinkController
+from costage.agent.storage.replica_index import ReplicaIndex, get_piece_key
+from costage.agent.storage.servers import ServerPoller, SiteServer
+from costage.model.config import ClusterConfig
+from costage.model.layout import Layout
+from costage.model.placement import ServerIndex
+from costage.model.records import Recall, Replica, ReplicaState, Server
+from costage.model.state import Change, ClusterState
+from costage.protocol.block import PieceKey
+from costage.protocol.block_admin import CopyServer, VerifyPiece
+from costage.protocol.service_api import AgentReport, ReplicaKey
+
+STRAGGLER_DELAY = 2.0
+"""How long after a replica is sealed its slowest server may still be writing, before a repair takes over."""
+MIN_RETRY_DELAY = 0.1
+MAX_RETRY_DELAY = 10.0
+MAX_FACTS_PER_REPORT = 10_000
+
+
+class StorageReconciler:
+    """Call `take_commands` after every event, at least every 0.1 s, and again while `has_pending_work`."""
+
+    def __init__(self, config: ClusterConfig, site: str, state: ClusterState) -> None:
+        self._site = site
+        self._state = state
+        self._index = index = ReplicaIndex(site, state)
+        self._calls = calls = CallTable()
+        self._servers = ServerIndex(state)
+        self._poller = poller = ServerPoller(calls, self._handle_poll)
+        self._deleter = Deleter(calls, poller)
+        self._inspector = Inspector(index, calls, poller, self._servers.lost, self._handle_verdict)
+        self._auditor = Auditor(index, calls, self._inspector, self._deleter, config.upload_timeout)
+        self._copies = CopyScheduler(config, index, calls, poller, self._servers, self._handle_copy_end)
+        self._links = LinkController(config, site, state, calls, poller)
+        self._changed_ids: dict[int, None] = {}
+        self._copy_counts: dict[int, int] = {}
+        """By file id, the copies that have ended without making the replica whole."""
+        self._degraded_ids: set[int] = set()
+        self._verifying_servers: set[str] = set()
+        for server in state.servers.values():
+            self._observe_change(None, server)
+        self.handle_config(config)
+        for replica in state.files.iterate_replicas(site):
+            self._index.add_replica(replica)
+            if replica.state is not ReplicaState.SEALED:
+                self._changed_ids[replica.file_id] = None
+        state.observers.append(self._observe_change)
+
+    @property
+    def has_pending_work(self) -> bool:
+        return bool(self._changed_ids) or self._auditor.is_scanning or self._copies.is_classifying
+
+    def handle_config(self, config: ClusterConfig) -> None:
+        """Start to manage the servers that `config` adds, and follow changed addresses."""
+        for server in config.servers:
+            if server.site == self._site:
+                self._poller.add_server(CopyServer(server.name, server.site, server.address), server.rate)
+
+    def handle_reply(self, now: float, call_id: int, reply: Any) -> None:
+        """`reply` is the result of a `StartCall`'s request, or the `CostageError` with which it failed."""
+        self._calls.handle_reply(now, call_id, reply)
+
+    def handle_corruption_report(self, server_name: str, key: PieceKey) -> None:
+        """Have the server verify the piece. One verification a server bounds the load that false reports cause."""
+        server, replica = self._poller.find_reachable(server_name), self._index.find_replica(key)
+        if server is None or replica is None or server_name in self._verifying_servers:
+            return
+
+        def handle_reply(now: float, reply: object) -> None:
+            self._verifying_servers.remove(server_name)
+            self._inspector.request_inspection(replica.file_id)
+
+        self._verifying_servers.add(server_name)
+        self._calls.start_call(server.endpoint, VerifyPiece(key), handle_reply)
+
+    def take_commands(self, now: float) -> list[StartCall | CancelCall]:
+        self._poller.start_polls(now)
+        for file_id in list(itertools.islice(self._changed_ids, SCAN_BATCH_SIZE)):
+            del self._changed_ids[file_id]
+            if replica := self._index.get_replica(file_id):
+                self._reconcile_replica(now, replica)
+        self._auditor.continue_audits(now)
+        self._mark_reconciled_servers()
+        self._deleter.start_deletions(now)
+        self._inspector.start_inspections(now)
+        self._copies.start_copies(now)
+        self._links.update_rates(now)
+        return self._calls.take_commands()
+
+    def build_report(self) -> AgentReport:
+        """Return the facts that the state does not reflect yet, without those about jobs and probes."""
+        sealed, damaged, deleted = (
+            tuple(itertools.islice(facts, MAX_FACTS_PER_REPORT))
+            for facts in (self._inspector.sealed, self._inspector.damaged, self._deleter.deleted)
+        )
+        unaudited_count = sum(bool(server.status) > server.is_reconciled for server in self._poller.servers.values())
+        suspect_count = self._inspector.count_pending() + self._inspector.count_deferred() + unaudited_count
+        return AgentReport(
+            self._site,
+            self._state.sequence,
+            self._poller.build_heartbeats(),
+            sealed=sealed,
+            damaged=damaged,
+            deleted=deleted,
+            link_rates=self._links.observed_rates,
+            pending_repair_count=len(self._degraded_ids) + suspect_count,
+        )
+
+    def _observe_change(self, old: Change | None, new: Change | None) -> None:
+        match record := new or old:
+            case Replica(site=self._site):
+                if isinstance(old, Replica):
+                    self._retire_replica(old, new)
+                if new is not None:
+                    self._index.add_replica(record)
+                    self._changed_ids[record.file_id] = None
+            case Replica() | Recall():
+                self._copies.handle_source_change(record.file_id)
+            case Server():
+                if record.site == self._site and record.name not in self._poller.servers:
+                    self._poller.add_server(CopyServer(record.name, record.site, record.address), record.rate)
+                self._copies.handle_server_change()
+            case Layout() if isinstance(old, Layout):
+                self._copies.handle_server_change()
+                for file_id in self._index.layout_file_ids.get(record.layout_id, ()):
+                    self._inspector.request_inspection(file_id)
+                for name in sorted(set(old.servers).intersection(self._poller.servers) - set(record.servers)):
+                    self._auditor.request_audit(name)
+
+    def _retire_replica(self, old: Replica, new: Change | None) -> None:
+        """Drop everything that was derived from the record `old`."""
+        self._index.remove_replica(old)
+        self._inspector.discard_facts(old)
+        self._copies.cancel_copy(old.file_id)
+        self._copy_counts.pop(old.file_id, None)
+        self._degraded_ids.discard(old.file_id)
+        key = ReplicaKey(old.file_id, old.generation)
+        if key in self._deleter.deleted:
+            del self._deleter.deleted[key]
+        elif not isinstance(new, Replica) or get_piece_key(new) != get_piece_key(old):
+            # The record went without this agent's confirmation, so only an audit may decide to delete the pieces.
+            self._deleter.forget_replica(old)
+            for name in self._poller.servers:
+                self._auditor.request_audit(name)
+
+    def _reconcile_replica(self, now: float, replica: Replica) -> None:
+        if replica.state is ReplicaState.DELETING:
+            pieces = self._state.layouts[replica.layout_id].count_piece_blocks(replica.content_id, replica.size)
+            self._deleter.delete_replica(replica, [*pieces, *self._inspector.take_surplus_servers(replica.file_id)])
+        elif replica.state is ReplicaState.SEALED:
+            self._inspector.schedule_inspection(now + STRAGGLER_DELAY, replica.file_id)
+        elif replica.state is ReplicaState.FILLING:
+            self._copies.request_copy(replica.file_id)
+        else:
+            self._inspector.request_inspection(replica.file_id)
+
+    def _handle_poll(self, now: float, server: SiteServer) -> None:
+        name = server.endpoint.name
+        self._inspector.handle_poll(server)
+        if server.status is None:
+            self._deleter.handle_unreachable(name, is_lost=name in self._servers.lost)
+            if name in self._servers.lost:
+                self._auditor.invalidate_audit(name)
+            return
+        server.is_reconciled &= self._auditor.is_audited(server)
+        self._auditor.handle_status(now, server)
+        self._links.handle_status(now, name, server.status)
+        for key in server.status.damaged_pieces:
+            if replica := self._index.find_replica(key):
+                self._inspector.request_inspection(replica.file_id)
+
+    def _mark_reconciled_servers(self) -> None:
+        """A server counts again once the damage that its audit found is in the same report."""
+        if not self._inspector.count_pending():
+            for name, server in self._poller.servers.items():
+                if not server.is_reconciled and not self._deleter.has_pending_deletions(name):
+                    server.is_reconciled = self._auditor.is_audited(server)
+
+    def _handle_verdict(self, replica: Replica, is_readable: bool, is_repairable: bool) -> None:
+        file_id = replica.file_id
+        # The mover or the uploading client, not the agent, seals a replica that it is writing.
+        if replica.state is ReplicaState.FILLING and file_id not in self._copy_counts:
+            return
+        self._degraded_ids.discard(file_id)
+        if is_readable and replica.state is not ReplicaState.SEALED:
+            self._inspector.sealed[ReplicaKey(file_id, replica.generation)] = None
+        elif is_repairable:
+            self._copies.request_copy(file_id, is_self_sufficient=is_readable)
+            if replica.state is ReplicaState.SEALED:
+                self._degraded_ids.add(file_id)
+        elif is_readable:
+            self._copy_counts.pop(file_id, None)
+
+    def _handle_copy_end(self, now: float, replica: Replica, is_success: bool) -> None:
+        """Inspect the replica even after a success: a disk or the layout may have changed during the copy."""
+        count = self._copy_counts.get(replica.file_id, 0)
+        self._copy_counts[replica.file_id] = count + 1
+        is_first_seal = is_success and (count == 0 or replica.state is not ReplicaState.SEALED)
+        delay = 0.0 if is_first_seal else min(MIN_RETRY_DELAY * 2 ** min(count, 16), MAX_RETRY_DELAY)
+        self._inspector.schedule_inspection(now + delay, replica.file_id)

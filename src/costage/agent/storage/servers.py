@@ -1,0 +1,90 @@
+"""Status polls of the site's block servers."""
+
+import functools
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from costage.agent.storage.calls import CallTable
+from costage.model.errors import CostageError, UnavailableError
+from costage.protocol.block_admin import CopyServer, GetStatus, ServerStatus
+from costage.protocol.service_api import REPORT_INTERVAL, ServerHeartbeat
+
+POLL_INTERVAL = REPORT_INTERVAL
+POLL_TIMEOUT_ROUNDS = 4
+"""Counted in rounds, not seconds, so that a pause of the agent is not taken for a pause of its servers."""
+SLOW_RATE_FRACTION = 0.8
+
+
+@dataclass
+class SiteServer:
+    endpoint: CopyServer
+    rate: float
+    status: ServerStatus | None = None
+    """None while the server is unreachable."""
+    damage_cursor: int = 0
+    unanswered_round_count: int = 0
+    is_reconciled: bool = False
+
+    @property
+    def is_writable(self) -> bool:
+        return self.status is not None and not self.status.write_error
+
+    def get_observed_rate(self) -> float | None:
+        if self.status and self.status.service_rate < SLOW_RATE_FRACTION * self.rate:
+            return self.status.service_rate
+        return None
+
+
+class ServerPoller:
+    def __init__(self, calls: CallTable, handle_poll: Callable[[float, SiteServer], None]) -> None:
+        """`handle_poll` runs after each poll, successful or not."""
+        self.servers: dict[str, SiteServer] = {}
+        self._calls = calls
+        self._handle_poll = handle_poll
+        self._next_round_at = -math.inf
+
+    def add_server(self, endpoint: CopyServer, rate: float) -> None:
+        server = self.servers.setdefault(endpoint.name, SiteServer(endpoint, rate))
+        server.endpoint, server.rate = endpoint, rate
+
+    def find_reachable(self, name: str) -> SiteServer | None:
+        server = self.servers.get(name)
+        return server if server and server.status else None
+
+    def start_polls(self, now: float) -> None:
+        if now < self._next_round_at:
+            return
+        self._next_round_at = now + POLL_INTERVAL
+        for name, server in self.servers.items():
+            if server.unanswered_round_count >= POLL_TIMEOUT_ROUNDS:
+                self._calls.fail_calls(now, name, UnavailableError(f"block server {name} does not answer"))
+            if not server.unanswered_round_count:
+                handle_reply = functools.partial(self._handle_status, server)
+                self._calls.start_call(server.endpoint, GetStatus(server.damage_cursor), handle_reply)
+            server.unanswered_round_count += 1
+
+    def _handle_status(self, server: SiteServer, now: float, status: ServerStatus | CostageError) -> None:
+        server.unanswered_round_count = 0
+        if isinstance(status, CostageError):
+            server.status, server.is_reconciled = None, False
+        else:
+            server.status, server.damage_cursor = status, status.damage_cursor
+        self._handle_poll(now, server)
+
+    def build_heartbeats(self) -> tuple[ServerHeartbeat, ...]:
+        return tuple(
+            ServerHeartbeat(
+                name,
+                server.endpoint.address,
+                status.capacity,
+                server.rate,
+                status.disk_id,
+                server.get_observed_rate(),
+                server.is_reconciled,
+                status.piece_count,
+                status.write_error or "",
+            )
+            for name, server in self.servers.items()
+            if (status := server.status)
+        )

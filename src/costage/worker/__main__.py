@@ -1,0 +1,32 @@
+"""`python -m costage.worker JOB_DIRECTORY`: runs all of the job's shares or, as a Slurm task, the one of its rank."""
+
+import os
+import resource
+import sys
+from pathlib import Path
+
+import msgspec
+
+from costage.worker.job_directory import JobDirectory, Launch
+from costage.worker.supervisor import Supervisor
+
+# The variables that describe the allocation replace the submitter's.
+_ALLOCATION_PREFIXES = ("SLURM", "CUDA_VISIBLE_DEVICES")
+
+
+def main() -> None:
+    directory = JobDirectory(Path(sys.argv[1]))
+    launch = msgspec.json.decode(directory.launch_path.read_bytes(), type=Launch)
+    rank = os.environ.get("SLURM_PROCID")
+    launch.environment.update({name: os.environ[name] for name in os.environ if name.startswith(_ALLOCATION_PREFIXES)})
+    # The client library, which saves the outputs, finds its configuration and the job's token here.
+    os.environ.update(launch.environment)
+    # Each share holds three descriptors.
+    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    shares = launch.shares if rank is None else [launch.shares[int(rank)]]
+    Supervisor(directory, launch, shares, int(rank or 0)).run_shares()
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,9 @@
+"""The failure of a share."""
+
+
+class ShareError(Exception):
+    """`reason_code` and the message become the job's."""
+
+    def __init__(self, reason_code: str, message: str) -> None:
+        super().__init__(message)
+        self.reason_code = reason_code

@@ -1,0 +1,49 @@
+"""The job's automatic mount."""
+
+import contextlib
+import os
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from costage.worker.errors import ShareError
+
+MOUNT_TIMEOUT = 60.0
+UNMOUNT_TIMEOUT = 5.0
+_POLL_INTERVAL = 0.005
+
+
+class Mount:
+    """Runs `costage mount` with the job's token, so that its reads count against the reservation."""
+
+    def __init__(self, environment: dict[str, str], log_path: Path) -> None:
+        # Not in the job directory: its recursive removal would enter a stale mount and remove the user's outputs.
+        self.directory = tempfile.mkdtemp(prefix="costage-mount-")
+        self._log_path = log_path
+        with log_path.open("wb") as log:
+            arguments = [sys.executable, "-I", "-m", "costage", "mount", self.directory]
+            self._process = subprocess.Popen(arguments, env=environment, stdout=log, stderr=log)
+
+    def wait_until_ready(self) -> None:
+        deadline = time.monotonic() + MOUNT_TIMEOUT
+        while not os.path.ismount(self.directory):
+            self.raise_if_exited()
+            if time.monotonic() > deadline:
+                raise ShareError("mount_failed", f"{self.directory} was not mounted within {MOUNT_TIMEOUT:g} s")
+            time.sleep(_POLL_INTERVAL)
+
+    def raise_if_exited(self) -> None:
+        if (exit_status := self._process.poll()) is not None:
+            cause = self._log_path.read_text(errors="replace").strip().rpartition("\n")[2]
+            raise ShareError("mount_failed", f"the mount exited with status {exit_status}: {cause or 'no message'}")
+
+    def close(self) -> None:
+        self._process.terminate()
+        try:
+            self._process.wait(UNMOUNT_TIMEOUT)
+        except subprocess.TimeoutExpired:
+            self._process.kill()
+        with contextlib.suppress(OSError):
+            os.rmdir(self.directory)

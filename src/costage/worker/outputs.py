@@ -1,0 +1,73 @@
+"""The private working directory of a share with `--output`, and the saving of its matches."""
+
+import glob
+import os
+import shutil
+from collections.abc import Sequence
+from fnmatch import fnmatchcase
+from pathlib import Path
+
+from costage.model.errors import CostageError
+from costage.worker.errors import ShareError
+
+
+def import_arguments(
+    command: Sequence[str], submit_directory: Path, private_directory: Path, output_globs: Sequence[str]
+) -> list[str]:
+    """Return `command` such that relative paths of the submitter's files work in `private_directory`."""
+    executable = str(submit_directory / command[0]) if "/" in command[0] else command[0]
+    return [executable] + [
+        argument
+        if _matches_any(argument, output_globs)
+        else _import_file(argument, submit_directory, private_directory)
+        for argument in command[1:]
+    ]
+
+
+def _matches_any(argument: str, output_globs: Sequence[str]) -> bool:
+    # fnmatch's `*` also matches `/`, so this covers every path that the glob can match.
+    return any(
+        fnmatchcase(os.path.normpath(argument), os.path.normpath(pattern).replace("**/", "*"))
+        for pattern in output_globs
+    )
+
+
+def _import_file(argument: str, submit_directory: Path, private_directory: Path) -> str:
+    source = submit_directory / argument
+    if os.path.isabs(argument) or not os.path.isfile(source):
+        return argument
+    # A script must stay beside the modules that it imports.
+    if ".." in Path(argument).parts or source.suffix in (".py", ".sh", ".C") or os.access(source, os.X_OK):
+        return str(source)
+    # Any other file is copied: through a link, workers that rewrite it would overwrite each other.
+    destination = private_directory / argument
+    destination.parent.mkdir(parents=True, exist_ok=True)
+    shutil.copyfile(source, destination)
+    return argument
+
+
+def find_outputs(directory: Path, output_globs: Sequence[str]) -> list[str]:
+    """Return the relative paths of the matching files, and of the files below matching directories."""
+    paths: set[Path] = set()
+    for pattern in output_globs:
+        if os.path.isabs(pattern) or ".." in Path(pattern).parts:
+            raise ShareError("output_missing", f"--output {pattern!r} leaves the worker's directory")
+        matches = [directory / name for name in glob.glob(pattern, root_dir=directory, recursive=True)]
+        files = {path for match in matches for path in (match, *match.rglob("*")) if path.is_file()}
+        if not files:
+            raise ShareError("output_missing", f"no file matches --output {pattern!r}")
+        paths |= files
+    return sorted(str(path.relative_to(directory)) for path in paths)
+
+
+def save_outputs(directory: Path, output_globs: Sequence[str], output_directory: str) -> None:
+    """Save each match at two sites, replacing that of an earlier attempt."""
+    # Importing the client at start-up would delay every job's first byte.
+    from costage.client.output import upload_file
+    from costage.client.session import Session
+
+    for name in find_outputs(directory, output_globs):
+        try:
+            upload_file(Session(), directory / name, f"{output_directory}/{name}", overwrite=True)
+        except (CostageError, OSError) as error:
+            raise ShareError("output_failed", f"cannot save {directory / name}: {error}") from None

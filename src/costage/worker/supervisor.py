@@ -1,0 +1,160 @@
+"""Runs shares of a job on one machine, and records how each ended.
+
+It needs no agent, so a job survives the agent's restart. One supervisor serves all of a machine's shares and imports
+the client library only to save outputs, so a launch costs one interpreter start-up, not one a worker.
+"""
+
+import contextlib
+import os
+import shutil
+import signal
+import threading
+import time
+from collections.abc import Sequence
+from pathlib import Path
+
+import msgspec
+
+from costage.model.shares import needs_mount
+from costage.protocol.incidents import INCIDENT_FILE_VARIABLE, read_first_incident
+from costage.worker.command import expand_commands
+from costage.worker.errors import ShareError
+from costage.worker.job_directory import JobDirectory, Launch, Share, ShareResult
+from costage.worker.log import BoundedLog
+from costage.worker.mount import Mount
+from costage.worker.outputs import import_arguments, save_outputs
+from costage.worker.processes import DRAIN_TIMEOUT, ProcessSet
+
+
+class _GracePeriodExpiredError(BaseException):
+    """Interrupts the main thread."""
+
+
+class Supervisor:
+    def __init__(self, directory: JobDirectory, launch: Launch, shares: list[Share], rank: int) -> None:
+        self._directory = directory
+        self._launch = launch
+        self._shares = shares
+        self._results_path = directory.get_results_path(rank)
+        self._mount_log_path = directory.run_path / f"{rank}.mount_log"
+        self._mount_incident_path = directory.run_path / f"{rank}.mount_incidents"
+        self._mount: Mount | None = None
+        self._processes = ProcessSet()
+
+    def run_shares(self) -> None:
+        signal.signal(signal.SIGALRM, self._handle_grace_expiry)
+        signal.signal(signal.SIGTERM, self._handle_sigterm)
+        # Exclusive creation stops a second run of the same shares, such as after an operator requeues the Slurm job.
+        with self._results_path.open("xb") as results, contextlib.ExitStack() as stack:
+            try:
+                if needs_mount(self._launch.command):
+                    self._start_mount(stack)
+                self._run_threads()
+            except ShareError as error:
+                for share in self._shares:
+                    self._append_result(ShareResult(share.index, error.reason_code, str(error)))
+            signal.setitimer(signal.ITIMER_REAL, 0)
+            os.fsync(results.fileno())
+
+    def _start_mount(self, stack: contextlib.ExitStack) -> None:
+        environment = self._launch.environment | {
+            "COSTAGE_WORKER_THREADS": str(sum(share.thread_count for share in self._shares)),
+            INCIDENT_FILE_VARIABLE: str(self._mount_incident_path),
+        }
+        self._mount = stack.enter_context(contextlib.closing(Mount(environment, self._mount_log_path)))
+        self._mount.wait_until_ready()
+
+    def _run_threads(self) -> None:
+        # Daemon threads, because one that is saving an output at an isolated site never returns.
+        threads = [threading.Thread(target=self._record_share, args=[share], daemon=True) for share in self._shares]
+        for thread in threads:
+            thread.start()
+        try:
+            for thread in threads:
+                thread.join()
+        except _GracePeriodExpiredError:
+            deadline = time.monotonic() + DRAIN_TIMEOUT
+            for thread in threads:
+                thread.join(deadline - time.monotonic())
+
+    def _handle_sigterm(self, *_: object) -> None:
+        if not self._processes.is_stopping:
+            self._processes.stop_all(signal.SIGTERM)
+            signal.setitimer(signal.ITIMER_REAL, max(self._launch.grace_period, 0.001))
+
+    def _handle_grace_expiry(self, *_: object) -> None:
+        self._processes.stop_all(signal.SIGKILL)
+        raise _GracePeriodExpiredError
+
+    def _record_share(self, share: Share) -> None:
+        try:
+            self._run_share(share)
+            result = ShareResult(share.index)
+        except ShareError as error:
+            result = ShareResult(share.index, error.reason_code, str(error))
+        except OSError as error:
+            result = ShareResult(share.index, "supervisor_failed", str(error))
+        self._append_result(result)
+
+    def _append_result(self, result: ShareResult) -> None:
+        with self._results_path.open("ab") as results:
+            results.write(msgspec.json.encode(result) + b"\n")
+
+    def _get_share_path(self, share: Share, suffix: str) -> Path:
+        return self._directory.run_path / f"{share.index}.{suffix}"
+
+    def _run_share(self, share: Share) -> None:
+        launch, submit_directory = self._launch, Path(self._launch.working_directory)
+        if not launch.output_globs:
+            self._run_commands(share, self._expand_commands(share, launch.command), submit_directory)
+            return
+        private_directory = self._get_share_path(share, "work")
+        private_directory.mkdir()
+        command = import_arguments(launch.command, submit_directory, private_directory, launch.output_globs)
+        if commands := self._expand_commands(share, command):
+            self._run_commands(share, commands, private_directory)
+            save_outputs(private_directory, launch.output_globs, f"{launch.output_directory}/{share.index}")
+        shutil.rmtree(private_directory, ignore_errors=True)
+
+    def _expand_commands(self, share: Share, command: Sequence[str]) -> list[list[str]]:
+        mounted_paths = []
+        list_path = self._get_share_path(share, "mounted_files")
+        if self._mount:
+            mounted_paths = [self._mount.directory + path for path in share.paths]
+            _write_lines(list_path, mounted_paths)
+        return expand_commands(command, share.index, mounted_paths, str(list_path))
+
+    def _run_commands(self, share: Share, commands: list[list[str]], directory: Path) -> None:
+        list_path, incident_path = self._get_share_path(share, "files"), self._get_share_path(share, "incidents")
+        _write_lines(list_path, share.paths)
+        environment = self._launch.environment | {
+            "COSTAGE_WORKER_INDEX": str(share.index),
+            "COSTAGE_WORKER_THREADS": str(share.thread_count),
+            "COSTAGE_FILE_LIST": str(list_path),
+            "COSTAGE_OUTPUT_DIRECTORY": f"{self._launch.output_directory}/{share.index}",
+            INCIDENT_FILE_VARIABLE: str(incident_path),
+            "PWD": str(directory),
+        }
+        with (
+            contextlib.closing(BoundedLog(self._directory.get_log_path(share.index, "stdout"))) as stdout,
+            contextlib.closing(BoundedLog(self._directory.get_log_path(share.index, "stderr"))) as stderr,
+        ):
+            for arguments in commands:
+                exit_status = self._processes.run_command(arguments, directory, environment, stdout, stderr)
+                self._check_outcome(exit_status, incident_path)
+
+    def _check_outcome(self, exit_status: int, incident_path: Path) -> None:
+        """Raise unless the command read all that it asked for and succeeded."""
+        if incident := read_first_incident(incident_path) or read_first_incident(self._mount_incident_path):
+            raise ShareError(incident.kind, incident.message)
+        self._processes.raise_if_stopping()
+        if self._mount:
+            self._mount.raise_if_exited()
+        if exit_status < 0:
+            raise ShareError("worker_failed", f"killed by signal {-exit_status} ({signal.strsignal(-exit_status)})")
+        if exit_status:
+            raise ShareError("worker_failed", f"exit status {exit_status}")
+
+
+def _write_lines(path: Path, lines: list[str]) -> None:
+    path.write_text("".join(f"{line}\n" for line in lines), encoding="utf-8")
