@@ -29,12 +29,9 @@ from costage.testbed.faults import Faults
 from costage.testbed.remote_call import RemoteCall
 from costage.testbed.status import ProcessStatus, ServerTraffic, Status
 from costage.testbed.tape import ArchiveFile, TapeLibrary
-from costage.testbed.topology import Topology, load_topology
+from costage.testbed.topology import ADMIN_USER, Topology, load_topology
 
 ResultT = TypeVar("ResultT")
-
-ADMIN_USER = "admin"
-"""Every testbed has this administrator besides the topology's users."""
 
 _START_TIMEOUT = 120.0
 _TOKEN_LIFETIME = 365 * 86400.0

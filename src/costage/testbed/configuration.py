@@ -54,19 +54,6 @@ def get_host_address(layout: DirectoryLayout, topology: Topology, site: str, hos
     return f"127.{prefix}.{topology.list_site_names().index(site) + 1}.{host_index}"
 
 
-def get_roles(config: ClusterConfig) -> dict[str, str]:
-    """Return the `costage serve` role of each process name."""
-    groups = {
-        "etcd": config.etcd,
-        "broker": config.brokers,
-        "agent": config.agents,
-        "blockserver": config.servers,
-        "mover": config.movers,
-        "gateway": config.gateways,
-    }
-    return {process.name: role for role, processes in groups.items() for process in processes}
-
-
 def build_config(layout: DirectoryLayout, topology: Topology, tape: TapeConfig, account: str) -> ClusterConfig:
     port = 10000 + 2 * (zlib.crc32(bytes(layout.root)) % 10000)
     site_names = topology.list_site_names()

@@ -21,13 +21,13 @@ import psutil
 
 from costage.model.config import ProcessConfig, split_address
 from costage.model.errors import UsageError
+from costage.model.roles import get_roles
 from costage.protocol import pki
 from costage.testbed import cleanup, linux
 from costage.testbed.configuration import (
     DirectoryLayout,
     check_topology,
     get_host_address,
-    get_roles,
     save_topology,
     write_configuration,
 )

@@ -14,6 +14,8 @@ MAX_SITE_COUNT = 16
 MAX_SITE_HOST_COUNT = 240
 MAX_MTU = 65000
 _JUMBO_MTU = 9000
+ADMIN_USER = "admin"
+"""Every testbed has this administrator besides the topology's users."""
 
 Count = Annotated[int, msgspec.Meta(ge=0, le=MAX_SITE_HOST_COUNT)]
 
@@ -110,6 +112,8 @@ def validate_topology(topology: Topology) -> None:
     for name in references + [name for link in topology.links for name in link.sites]:
         if name is not None and name not in site_names:
             raise UsageError(f"unknown site {name!r}: the sites are {', '.join(site_names)}")
+    if any(user.name == ADMIN_USER for user in topology.users):
+        raise UsageError(f"the user name {ADMIN_USER!r} is reserved for the testbed's administrator")
     for link in topology.links:
         if link.sites[0] == link.sites[1]:
             raise UsageError(f"a link joins site {link.sites[0]!r} to itself")

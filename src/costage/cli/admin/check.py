@@ -1,0 +1,115 @@
+"""`costage admin check`. Each `check_*` function yields the problems that it finds."""
+
+import datetime
+import shutil
+import socket
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from itertools import combinations
+from pathlib import Path
+
+import click
+from cryptography import x509
+
+from costage.cli._output import format_count, print_message
+from costage.cli.admin._host_files import list_security_files, select_processes
+from costage.cli.admin._options import add_config_option
+from costage.model.config import ClusterConfig, ProcessConfig, ServerConfig, load_config, split_address
+from costage.model.units import format_size
+from costage.protocol import pki, tls
+
+_EXPIRY_MARGIN = datetime.timedelta(days=30)
+_CONNECT_TIMEOUT = 3.0
+_CONNECT_THREAD_COUNT = 64
+
+
+def check_paths(config: ClusterConfig) -> Iterator[str]:
+    if not Path(config.security_directory).is_absolute():
+        yield f"security_directory {config.security_directory!r} is not an absolute path"
+    owners: dict[tuple[str, Path], str] = {}
+    for process in config.list_processes():
+        directory = Path(process.data_directory)
+        if not directory.is_absolute():
+            yield f"the data_directory of {process.name}, {process.data_directory!r}, is not an absolute path"
+        if (owner := owners.setdefault((split_address(process.address)[0], directory), process.name)) != process.name:
+            yield f"{owner} and {process.name} share the data_directory {directory} on one host"
+
+
+def check_links(config: ClusterConfig) -> Iterator[str]:
+    for first_site, second_site in combinations([agent.site for agent in config.agents], 2):
+        if config.get_link(first_site, second_site) is None:
+            yield f"no link joins the sites {first_site} and {second_site}"
+
+
+def check_certificate(config: ClusterConfig) -> Iterator[str]:
+    path = Path(config.security_directory, tls.SERVICE_CERTIFICATE_FILE)
+    try:
+        certificate = x509.load_pem_x509_certificate(path.read_bytes())
+        names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+    except (OSError, ValueError, x509.ExtensionNotFound) as error:
+        yield f"cannot load {path} ({getattr(error, 'strerror', error)}): run `costage admin init`"
+        return
+    if certificate.not_valid_after_utc < datetime.datetime.now(datetime.UTC) + _EXPIRY_MARGIN:
+        yield f"{path} expires on {certificate.not_valid_after_utc:%Y-%m-%d}: run `costage admin init`"
+    if missing_hosts := sorted({*pki.list_hosts(config)} - {str(name.value) for name in names}):
+        yield f"{path} does not name {', '.join(missing_hosts)}: run `costage admin init`"
+
+
+def check_keys(config: ClusterConfig, processes: list[ProcessConfig]) -> Iterator[str]:
+    for path in list_security_files(config, processes):
+        if not path.exists():
+            yield f"{path} is missing"
+        elif path.suffix == ".key" and (mode := path.stat().st_mode & 0o777) & 0o007:
+            yield f"{path} has mode {mode:o}: every account can access it"
+
+
+def check_disk(process: ProcessConfig) -> Iterator[str]:
+    if not Path(process.data_directory).is_dir():
+        yield f"the data_directory of {process.name}, {process.data_directory}, does not exist"
+    elif isinstance(process, ServerConfig) and process.capacity > (
+        size := shutil.disk_usage(process.data_directory).total
+    ):
+        yield f"{process.name} has a capacity of {format_size(process.capacity)} on a disk of {format_size(size)}"
+
+
+def check_connections(config: ClusterConfig) -> Iterator[str]:
+    def try_connection(process: ProcessConfig) -> str | None:
+        try:
+            socket.create_connection(split_address(process.address), _CONNECT_TIMEOUT).close()
+        except OSError as error:
+            return f"cannot connect to {process.name} at {process.address}: {error.strerror or error}"
+        return None
+
+    with ThreadPoolExecutor(_CONNECT_THREAD_COUNT) as executor:
+        yield from filter(None, executor.map(try_connection, config.list_processes()))
+
+
+@click.command("check")
+@click.argument("names", metavar="[HOST|PROCESS]...", nargs=-1)
+@add_config_option
+@click.option("--connect", is_flag=True, help="Also connect to the port of every process.")
+def command(names: tuple[str, ...], config_path: Path, connect: bool) -> int:
+    """Check the configuration, the certificate and the keys.
+
+    With arguments, check only the keys of those processes, and also their disks on this machine.
+    """
+    config = load_config(config_path)
+    processes = select_processes(config, names)
+    problems = [
+        *check_paths(config),
+        *check_links(config),
+        *([*check_certificate(config)] or check_keys(config, processes or config.list_processes())),
+        *(problem for process in processes for problem in check_disk(process)),
+        *(check_connections(config) if connect else ()),
+    ]
+    for problem in problems:
+        print_message(problem)
+    if not problems:
+        click.echo(
+            f"{config_path} is valid: {format_count(len(config.sites), 'site')}, "
+            f"{format_count(len(config.servers), 'block server')} "
+            f"with {format_size(sum(server.capacity for server in config.servers))}, "
+            f"{format_count(sum(site.slots for site in config.sites), 'slot')}, "
+            f"{format_count(len(config.movers), 'drive')}."
+        )
+    return int(bool(problems))

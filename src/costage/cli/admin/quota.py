@@ -1,0 +1,66 @@
+"""`costage admin quota`"""
+
+from pathlib import Path
+from typing import Any
+
+import click
+import msgspec
+
+from costage.cli._output import print_json, print_message, print_table
+from costage.cli.admin._options import add_config_option, open_admin_session, validate_name
+from costage.model.errors import UsageError
+from costage.model.records import UserPolicy
+from costage.model.units import format_size, parse_size
+from costage.protocol.admin_api import GetClusterStatus, SetUserPolicy
+
+_DEFAULT = "default"
+_MAX_QUOTA = 10**18
+
+
+def _parse_quota(text: str) -> int | None:
+    if text == _DEFAULT:
+        return None
+    if (size := parse_size(text)) > _MAX_QUOTA:
+        raise UsageError(f"invalid quota {text!r}: the limit is {format_size(_MAX_QUOTA)}")
+    return size
+
+
+def _format_quota(size: int | None) -> str:
+    return _DEFAULT if size is None else format_size(size)
+
+
+@click.command("quota")
+@click.argument("user", required=False)
+@add_config_option
+@click.option("--outputs", help="The limit on saved outputs, such as 500GB, or 'default'.")
+@click.option("--recalls", help="The limit on bytes recalled in one recall window, such as 20TB, or 'default'.")
+@click.option("--share", type=float, help="The user's weight in the fair-share order; the default is 1.")
+@click.option("--json", "as_json", is_flag=True, help="Print JSON.")
+def command(
+    user: str | None, config_path: Path, outputs: str | None, recalls: str | None, share: float | None, as_json: bool
+) -> None:
+    """Show the users' quotas, or change those of USER."""
+    texts = {"output_quota": outputs, "recall_quota": recalls}
+    changes: dict[str, Any] = {field: _parse_quota(text) for field, text in texts.items() if text is not None}
+    if share is not None:
+        changes["share"] = share
+    if changes and user is None:
+        raise click.UsageError("Missing argument 'USER'.")
+    session = open_admin_session(config_path)
+    status = session.call(GetClusterStatus())
+    policies = [policy for policy in status.user_policies if user in (None, policy.user)]
+    if user is not None and not policies:
+        policies = [UserPolicy(validate_name("user", user))]
+        print_message(f"note: the configuration does not list the user {user}")
+    if changes:
+        policies = [msgspec.structs.replace(policies[0], **changes)]
+        session.call(SetUserPolicy(policies[0]))
+    sizes = {policy.user: status.output_sizes.get(policy.user, 0) for policy in policies}
+    if as_json:
+        print_json([msgspec.structs.asdict(policy) | {"output_size": sizes[policy.user]} for policy in policies])
+        return
+    rows = [("USER", "SHARE", "OUTPUTS", "OUTPUT QUOTA", "RECALL QUOTA")]
+    for policy in policies:
+        quotas = _format_quota(policy.output_quota), _format_quota(policy.recall_quota)
+        rows.append((policy.user, f"{policy.share:g}", format_size(sizes[policy.user]), *quotas))
+    print_table(rows)

@@ -1,0 +1,58 @@
+"""`costage admin status`"""
+
+from collections.abc import Iterator
+from pathlib import Path
+
+import click
+import msgspec
+
+from costage.cli._output import format_count, print_fields, print_json, print_table
+from costage.cli.admin._options import add_config_option, open_admin_session
+from costage.model.config import ClusterConfig
+from costage.model.records import ServerState
+from costage.model.units import format_size
+from costage.protocol.admin_api import ClusterStatus, GetClusterStatus
+
+
+def _find_warnings(config: ClusterConfig, status: ClusterStatus) -> Iterator[str]:
+    yield from (f"the agent of {site.name} is unreachable" for site in status.sites if not site.is_reachable)
+    yield from (f"{server.name} is {server.state}" for server in status.servers if server.state is not ServerState.UP)
+    yield from (f"{server.name} is draining" for server in status.servers if server.is_draining)
+    known_names = {server.name for server in status.servers}
+    yield from (f"{server.name} has never reported" for server in config.servers if server.name not in known_names)
+    yield from (f"{mover.name} is unavailable" for mover in config.movers if mover.name not in status.reachable_movers)
+    if status.under_replicated_output_count:
+        yield f"{format_count(status.under_replicated_output_count, 'output')} at fewer than two sites"
+
+
+@click.command("status")
+@add_config_option
+@click.option("--json", "as_json", is_flag=True, help="Print JSON.")
+def command(config_path: Path, as_json: bool) -> None:
+    """Show the sites, servers, drives and jobs, as the active broker sees them."""
+    session = open_admin_session(config_path)
+    status = session.call(GetClusterStatus())
+    warnings = list(_find_warnings(session.config, status))
+    if as_json:
+        print_json(msgspec.structs.asdict(status) | {"warnings": warnings})
+        return
+    rows: list[tuple[object, ...]] = [("SITE", "AGENT", "SERVERS UP", "CAPACITY", "USED", "OUTPUTS", "REPAIRS")]
+    for site in status.sites:
+        states = [server.state for server in status.servers if server.site == site.name]
+        sizes = map(format_size, (site.capacity, site.used_size, site.output_size))
+        agent_state = "up" if site.is_reachable else "unreachable"
+        rows.append(
+            (site.name, agent_state, f"{states.count(ServerState.UP)}/{len(states)}", *sizes, site.pending_repair_count)
+        )
+    print_table(rows)
+    click.echo()
+    print_fields(
+        {
+            "drives up": f"{len(status.reachable_movers)}/{len(session.config.movers)}",
+            "pending recalls": status.pending_recall_count,
+            "jobs": ", ".join(f"{count} {state}" for state, count in status.job_counts.items() if count) or "none",
+            "broker epoch": status.epoch,
+        }
+    )
+    for warning in warnings:
+        click.echo(f"warning: {warning}")
