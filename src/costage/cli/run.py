@@ -50,7 +50,9 @@ def command(prefix: bool, **options: Any) -> int:
         status = job.wait()
     except (KeyboardInterrupt, BrokenPipeError):
         reporter.report_status(job.cancel())
-        return 1
+        raise
+    except AuthenticationError as error:
+        raise AuthenticationError(f"{error}; job {job.id} continues: renew the token to wait for it") from None
     except UnavailableError as error:
         reporter.report_status(job.last_status)
         raise UnavailableError(f"the output of job {job.id} is incomplete: {error}") from None

@@ -15,7 +15,6 @@ from costage.protocol.worker_api import IssueJobToken
 
 STATUS_POLL_TIMEOUT = 5.0
 LOG_POLL_TIMEOUT = 2.0
-LOG_CALL_TIMEOUT = 10.0
 
 
 def generate_request_id() -> str:
@@ -100,7 +99,7 @@ class Job:
             return True
         while True:
             request = ReadLogs(self.id, offsets, wait_seconds)
-            logs = self._session.call(request, site=status.site, timeout=LOG_CALL_TIMEOUT)
+            logs = self._session.call(request, site=status.site)
             for chunk in logs.chunks:
                 offsets[chunk.log_name] = chunk.end_offset
                 yield chunk

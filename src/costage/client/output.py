@@ -9,6 +9,7 @@ import tempfile
 import warnings
 from collections.abc import Callable
 from pathlib import Path
+from traceback import walk_tb
 from types import TracebackType
 from typing import Any
 
@@ -30,10 +31,10 @@ def _find_unwinding_error() -> BaseException | None:
     that handles the exception distinguishes that from a deliberate `close` in an `except` clause.
     """
     error = sys.exception()
-    if error is None or error.__traceback__ is None:
-        return None
-    frame = error.__traceback__.tb_frame
-    return error if dis.opname[frame.f_code.co_code[frame.f_lasti]] == "WITH_EXCEPT_START" else None
+    for frame, _ in walk_tb(None if error is None else error.__traceback__):
+        if frame.f_lasti >= 0 and dis.opname[frame.f_code.co_code[frame.f_lasti]] == "WITH_EXCEPT_START":
+            return error
+    return None
 
 
 class OutputFile(io.BufferedIOBase):

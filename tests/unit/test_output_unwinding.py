@@ -1,0 +1,49 @@
+"""Which calls of `close` save an output while an exception is being handled."""
+
+import contextlib
+import io
+from unittest.mock import Mock
+
+import pytest
+
+from costage.client.output import OutputFile
+
+
+@contextlib.contextmanager
+def close_in_finally(file):
+    try:
+        yield
+    finally:
+        file.close()
+
+
+@pytest.mark.parametrize("wrap_file", [contextlib.closing, io.TextIOWrapper, close_in_finally])
+def test_wrappers_save_only_without_an_exception(wrap_file):
+    uploader = Mock()
+    with pytest.raises(ZeroDivisionError), contextlib.ExitStack() as stack:
+        for _ in range(3):
+            stack.enter_context(wrap_file(OutputFile(uploader, "wb")))
+        raise ZeroDivisionError
+    uploader.save_file.assert_not_called()
+    with wrap_file(OutputFile(uploader, "wb")):
+        pass
+    uploader.save_file.assert_called_once()
+
+
+def test_close_in_an_except_clause_saves():
+    uploader = Mock()
+    file = OutputFile(uploader, "wb")
+    try:
+        with contextlib.closing(OutputFile(Mock(), "wb")):
+            raise ZeroDivisionError
+    except ZeroDivisionError:
+        file.close()
+    uploader.save_file.assert_called_once()
+
+
+def test_file_opened_during_cleanup_is_saved():
+    uploader = Mock()
+    with pytest.raises(ZeroDivisionError), contextlib.ExitStack() as stack:
+        stack.callback(lambda: OutputFile(uploader, "wb").close())
+        raise ZeroDivisionError
+    uploader.save_file.assert_called_once()
