@@ -50,10 +50,13 @@ class XrootdServer:
     XRootD drops from root to `SERVICE_ACCOUNT`, which must be able to reach `directory`.
     """
 
-    def __init__(self, testbed: Testbed, name: str, directory: Path, origin: str | None = None) -> None:
+    def __init__(
+        self, testbed: Testbed, name: str, directory: Path, origin: str | None = None, port: int = PORT
+    ) -> None:
         self.name = name
-        self.address = f"{split_address(testbed.get_process(name).address)[0]}:{PORT}"
+        self.address = f"{split_address(testbed.get_process(name).address)[0]}:{port}"
         self.data_directory = directory / "data"
+        self._port = port
         self._testbed = testbed
         self._config_path = directory / "xrootd.cfg"
         self._log_path = testbed.directory / "logs" / f"xrootd-{name}.log"
@@ -61,7 +64,7 @@ class XrootdServer:
             path.mkdir()
             shutil.chown(path, SERVICE_ACCOUNT)
         settings = _COMMON_SETTINGS + (_CACHE_SETTINGS if origin else _ORIGIN_SETTINGS)
-        self._config_path.write_text(settings.format(port=PORT, directory=directory, origin=origin))
+        self._config_path.write_text(settings.format(port=port, directory=directory, origin=origin))
 
     def start(self) -> None:
         command = [get_executable("xrootd"), "-I", "v4", "-R", SERVICE_ACCOUNT, "-c", self._config_path]
@@ -72,7 +75,7 @@ class XrootdServer:
     def _is_ready(self) -> bool:
         if self.process.poll() is not None:
             raise CostageError(f"XRootD exited on {self.name}: {self._log_path.read_text()[-500:]}")
-        return f":{PORT} initialization completed" in self._log_path.read_text()
+        return f":{self._port} initialization completed" in self._log_path.read_text()
 
     def kill(self) -> None:
         self.process.kill()

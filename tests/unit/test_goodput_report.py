@@ -1,0 +1,109 @@
+import io
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from benchmarks.goodput.bound import compute_bound
+from benchmarks.goodput.record import JobResult, RunRecord, load_record, save_record
+from benchmarks.goodput.report import build_report, format_report
+from benchmarks.goodput.timeline import draw_timeline
+from benchmarks.goodput.worker import JobFile, WorkerResult, iterate_requests, run_worker
+from benchmarks.goodput.workload import File, Job, Parameters, Workload, generate_workload
+from costage.testbed import Site, Tape, Topology
+from costage.testbed.tape_content import generate_content
+
+
+def test_default_workload_is_reproducible_and_has_the_documented_shape():
+    workload = generate_workload(Parameters())
+    assert workload == generate_workload(Parameters()) != generate_workload(Parameters(seed=2))
+    capacities = [server.capacity for site in workload.topology.sites for server in site.servers]
+    assert len(workload.topology.sites) == 5 and len(set(capacities)) >= 40
+    assert sum(file.size for file in workload.files) == pytest.approx(2 * sum(capacities))
+    assert len(workload.jobs) >= 60 and all(20 <= job.worker_count <= 60 for job in workload.jobs)
+    assert all(job.time_limit > workload.compute_run_time(job) for job in workload.jobs)
+    assert len({(file.cartridge, file.position) for file in workload.files}) == len(workload.files)
+    assert len({fault.kind for fault in workload.faults}) == 5
+
+
+@pytest.fixture
+def record():
+    topology = Topology((Site("archive"), Site("east", slots=2)), tape=Tape(drives=1, rate=1e6, mount_time=2.0))
+    files = [File("/a", 10**7, "A", 0), File("/b", 10**7, "B", 0)]
+    jobs = [Job(f"job{index}", "demo", "east", 3.0 * index, index, 1, 1e6, "sequential") for index in range(2)]
+    results = [
+        JobResult(
+            f"job{index}", 100, 150, "completed", are_outputs_saved=True, workers=[WorkerResult(120, 20, 1, 0, size)]
+        )
+        for index, size in enumerate((2 * 10**7, 10**7))
+    ]
+    read = {
+        "event": "read",
+        "drive": "0",
+        "cartridge": "A",
+        "offset": 0,
+        "length": 10**7,
+        "duration": 10,
+        "seek_time": 0,
+    }
+    events = [read | {"path": "/a", "time": 110}, read | {"path": "/b", "time": 125}]
+    return RunRecord("test", Workload(Parameters(), topology, files, [(0, 2), (1, 2)], jobs, []), 100, results, events)
+
+
+def test_bound_counts_shared_files_once(record):
+    times = compute_bound(record.workload).times
+    assert times == {"tape": 24, "slots at east": 15, "links to east": 0.02, "last arrival": 20}
+
+
+def test_report_of_saved_events(record, tmp_path):
+    save_record(record, tmp_path / "events.json")
+    report = build_report(load_record(tmp_path / "events.json"))
+    assert (report.bound_fraction, report.jobs_per_hour, report.drive_use, report.violations) == (0.48, 144, 0.8, [])
+    assert sum(report.drive_times.values()) == report.makespan
+    assert format_report(report).endswith("on-rate goodput: 0.6 MB/s")
+    assert len(draw_timeline(record).axes) == 6
+
+
+@pytest.mark.parametrize(
+    ("job_changes", "worker_changes", "on_rate_count", "violation_count"),
+    [
+        ({}, {"wait_time": 1.01}, 1, 0),
+        ({"state": "revoked"}, {}, 1, 0),
+        ({"state": "failed"}, {}, 1, 1),
+        ({"are_outputs_saved": False}, {}, 1, 1),
+        ({}, {"wrong_range_count": 1}, 2, 1),
+        ({}, {"verified_size": 1}, 2, 1),
+    ],
+)
+def test_report_detects_each_shortfall(record, job_changes, worker_changes, on_rate_count, violation_count):
+    job = record.jobs[0]
+    record.jobs[0] = replace(job, workers=[replace(job.workers[0], **worker_changes)], **job_changes)
+    report = build_report(record)
+    assert (report.on_rate_count, len(report.violations)) == (on_rate_count, violation_count)
+
+
+def test_report_detects_a_repeated_recall(record):
+    record.tape_events.append(record.tape_events[0] | {"time": 140})
+    assert "/a" in build_report(record).violations[0]
+
+
+@pytest.mark.parametrize("pattern", ["sequential", "random", "sparse"])
+def test_each_pattern_reads_every_byte_once(pattern):
+    ranges = sorted(extent for request in iterate_requests(pattern, "/a", 3_000_001) for extent in request)
+    assert [offset for offset, _ in ranges] + [3_000_001] == [0] + [offset + length for offset, length in ranges]
+
+
+def test_worker_counts_wrong_and_short_reads_and_only_the_wait_that_processing_does_not_hide(monkeypatch):
+    clock = SimpleNamespace(now=0.0, time=lambda: 0.0, monotonic=lambda: clock.now)
+    clock.sleep = lambda duration: setattr(clock, "now", clock.now + duration)
+    monkeypatch.setattr("benchmarks.goodput.worker.time", clock)
+    delays = iter([0.25, 0.5, 1.5, 0.0])
+
+    class SlowFile(io.BytesIO):
+        def read(self, length):
+            clock.sleep(next(delays))
+            return super().read(length)
+
+    content = generate_content("/b", 0, 100) + generate_content("/a", 100, 2**20 - 101)
+    result = run_worker(JobFile("sequential", 2**18, {"/a": 2**20}), lambda _: SlowFile(content), ["/a"])
+    assert result == WorkerResult(0.0, 4.75, 0.75, 0.25, verified_size=2**19, wrong_range_count=2)
