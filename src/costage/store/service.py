@@ -33,7 +33,7 @@ class _Member(msgspec.Struct, frozen=True):
     member_id: str = msgspec.field(name="ID", default="")
     peer_urls: tuple[str, ...] = msgspec.field(name="peerURLs", default=())
     is_learner: bool = msgspec.field(name="isLearner", default=False)
-    name: str = ""
+    client_urls: tuple[str, ...] = msgspec.field(name="clientURLs", default=())
     """Empty until the member has run in a cluster with a quorum."""
 
 
@@ -143,7 +143,9 @@ class MemberLauncher:
                 views = await self._fetch_member_lists()
                 for view in views:
                     own = next((member for member in view if self._peer_url in member.peer_urls), None)
-                    if any(member.name for member in view) and (own is None or own.name or own.is_learner):
+                    if any(member.client_urls for member in view) and (
+                        own is None or own.client_urls or own.is_learner
+                    ):
                         return False
                 if len(views) == len(self._config.etcd) - 1:
                     return True
@@ -207,7 +209,7 @@ class MemberLauncher:
 
     async def _promote_learner(self) -> None:
         """The leader refuses the promotion until the learner has caught up."""
-        if (member := await self._find_own_member()) and member.is_learner and member.name:
+        if (member := await self._find_own_member()) and member.is_learner and member.client_urls:
             await self._others.call("cluster/member/promote", {"ID": member.member_id}, _MemberList, timeout=1)
 
 
