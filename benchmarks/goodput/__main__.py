@@ -15,7 +15,9 @@ from benchmarks.goodput.workload import generate_workload
 def main() -> int:
     parser = argparse.ArgumentParser("python -m benchmarks.goodput", description=__doc__)
     add_workload_options(parser)
-    parser.add_argument("--events", type=Path, default=Path(".scratch/goodput.json"), help="where to save the raw events")
+    parser.add_argument(
+        "--events", type=Path, default=Path(".scratch/goodput.json"), help="where to save the raw events"
+    )
     parser.add_argument("--directory", type=Path, help="keep the testbed's data and logs in this new directory")
     options = parser.parse_args()
     if options.directory and options.directory.exists():

@@ -9,10 +9,10 @@ import random
 from typing import Literal
 
 import msgspec
-from costage.testbed.topology import Link, Server, Site, Tape, Topology, User
 
 from benchmarks.goodput.worker import Pattern
 from costage.model.shares import split_shares, split_workers
+from costage.testbed.topology import Link, Server, Site, Tape, Topology, User
 
 ARCHIVE_SITE = "archive"
 COMPUTE_SITES = ("east", "west", "north", "south")
@@ -228,7 +228,10 @@ def _generate_jobs(workload: Workload, generator: random.Random) -> list[Job]:
     arrival_times = sorted(generator.uniform(0, parameters.arrival_period) for _ in range(parameters.job_count - 1))
     min_workers, max_workers = parameters.worker_counts
     # Users, and so jobs, are spread over the sites in proportion to their slots.
-    users = [workload.topology.users[index * parameters.user_count // parameters.job_count] for index in range(parameters.job_count)]
+    users = [
+        workload.topology.users[index * parameters.user_count // parameters.job_count]
+        for index in range(parameters.job_count)
+    ]
     generator.shuffle(users)
     jobs = []
     for index, (user, arrival_time) in enumerate(zip(users, [0.0, *arrival_times], strict=True)):

@@ -13,7 +13,6 @@ from concurrent.futures import ThreadPoolExecutor
 import psutil
 import pytest
 from hypothesis import given, settings, strategies
-from tests.block_servers import BlockServers, write_piece
 
 from costage.client.reading import open_input
 from costage.model.errors import ConflictError, CostageTimeoutError, IntegrityError, PathNotFoundError, UnavailableError
@@ -22,6 +21,7 @@ from costage.model.records import ClusterMap, FileLocation, ReplicaLocation, Ser
 from costage.protocol import tls
 from costage.protocol.block import MAX_EXTENT_COUNT, MAX_READ_SIZE, PieceKey
 from costage.protocol.user_api import LocatedFile, Locations
+from tests.block_servers import BlockServers, write_piece
 from tests.striping import stripe_content
 
 CONTENT = random.Random(1).randbytes(40 * BLOCK_SIZE + 777)

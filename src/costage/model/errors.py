@@ -62,7 +62,7 @@ class JobRefusedError(CostageError):
     """The job can never fit."""
 
 
-class ConflictError(CostageError):
+class ConflictError(_UnskippableError):
     """The request contradicts a committed one; a retry cannot succeed."""
 
 
