@@ -11,7 +11,7 @@ from costage.cli._jobs import JobReporter, print_plan, relay_logs
 from costage.cli._output import print_message
 from costage.cli._submission import JobCommand, add_job_parameters, submit_job
 from costage.client.jobs import Job
-from costage.model.errors import CostageError, UnavailableError
+from costage.model.errors import AuthenticationError, CostageError, UnavailableError
 from costage.model.jobs import JobState
 
 
