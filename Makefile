@@ -5,7 +5,9 @@ TEST_PROCESSES ?= $(shell echo $$(( ($$(nproc) + 1) / 2 )))
 
 .PHONY: install install-dev demo test lint pin
 
+# An editable install has no bytecode; where Python may not write it, every process would compile the package again.
 install: .venv/installed
+	@$(BIN)/python -m compileall -q src benchmarks
 
 $(BIN)/uv:
 	$(PYTHON) -m venv .venv
@@ -15,7 +17,7 @@ $(BIN)/uv:
 	$(BIN)/uv pip install --quiet --python $(BIN)/python --compile-bytecode -c requirements.txt -e .
 	touch $@
 
-install-dev: .venv/installed-dev
+install-dev: install .venv/installed-dev
 
 .venv/installed-dev: .venv/installed
 	$(BIN)/uv pip install --quiet --python $(BIN)/python -c requirements.txt -e ".[dev]"

@@ -1,0 +1,136 @@
+"""Spreads a topology's processes over a list of hosts.
+
+A deployment is a directory with one configuration file, the credentials and the users' tokens. Every host needs a copy
+of it at the same path.
+"""
+
+import getpass
+import itertools
+import os
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import NamedTuple, TypeVar
+
+from msgspec.structs import replace
+
+from costage.model.config import (
+    ClusterConfig,
+    EtcdConfig,
+    ProcessConfig,
+    TapeConfig,
+    format_toml,
+    load_config,
+    split_address,
+    validate_config,
+)
+from costage.model.errors import UsageError
+from costage.model.identity import Identity
+from costage.protocol import pki
+from costage.protocol.tokens import TokenIssuer
+from costage.testbed import archiving
+from costage.testbed.configuration import DirectoryLayout, build_config, save_topology
+from costage.testbed.tape import ArchiveFile, TapeLibrary
+from costage.testbed.topology import ADMIN_USER, Topology, validate_topology
+
+ROLES = ("etcd", "broker", "agent", "gateway", "blockserver", "mover")
+_TOKEN_LIFETIME = 30 * 86400.0
+
+ProcessT = TypeVar("ProcessT", bound=ProcessConfig)
+
+
+class Host(NamedTuple):
+    name: str
+    site: str
+    roles: list[str]
+
+
+def read_hosts(path: Path) -> list[Host]:
+    """Each line is `HOST SITE [ROLE...]`. A host without roles takes all of them."""
+    hosts = []
+    for line_number, line in enumerate(path.read_text().splitlines(), 1):
+        match line.partition("#")[0].split():
+            case []:
+                pass
+            case [name, site, *roles] if set(roles) <= set(ROLES):
+                hosts.append(Host(name, site, roles or list(ROLES)))
+            case _:
+                raise UsageError(f"{path}:{line_number}: expected HOST SITE and any of {', '.join(ROLES)}")
+    return hosts
+
+
+def _assign_hosts(config: ClusterConfig, hosts: list[Host], data_directory: Path, first_port: int) -> ClusterConfig:
+    """The hosts that have a role at a site take its processes in turn."""
+    ports: dict[str, Iterator[int]] = defaultdict(lambda: itertools.count(first_port))
+
+    def assign_role(role: str, processes: tuple[ProcessT, ...]) -> tuple[ProcessT, ...]:
+        candidates = {
+            site.name: itertools.cycle([host.name for host in hosts if host.site == site.name and role in host.roles])
+            for site in config.sites
+        }
+        assigned = []
+        for process in processes:
+            host = next(candidates[process.site], None)
+            if host is None:
+                raise UsageError(f"no host at site {process.site!r} has the role {role}")
+            keys = ("address", "peer_address") if isinstance(process, EtcdConfig) else ("address",)
+            addresses = {key: f"{host}:{next(ports[host])}" for key in keys}
+            assigned.append(replace(process, data_directory=str(data_directory / process.name), **addresses))
+        return tuple(assigned)
+
+    movers = assign_role("mover", config.movers)
+    if len({split_address(mover.address)[0] for mover in movers}) > 1:
+        raise UsageError("only one host may have the role mover: the simulated drives share a directory")
+    return replace(
+        config,
+        etcd=assign_role("etcd", config.etcd),
+        brokers=assign_role("broker", config.brokers),
+        agents=assign_role("agent", config.agents),
+        gateways=assign_role("gateway", config.gateways),
+        servers=assign_role("blockserver", config.servers),
+        movers=movers,
+    )
+
+
+def create_deployment(
+    directory: Path, topology: Topology, hosts: list[Host], data_directory: Path, tape_directory: Path, first_port: int
+) -> None:
+    validate_topology(topology)
+    layout, tape = DirectoryLayout(directory), topology.tape
+    tape_config = TapeConfig(
+        "costage.testbed.tape_drive:SimulatedDrive",
+        {"directory": str(tape_directory)},
+        tape.rate,
+        tape.mount_time,
+        tape.seek_time,
+    )
+    config = build_config(layout, topology, tape_config, getpass.getuser())
+    config = _assign_hosts(config, hosts, data_directory, first_port)
+    validate_config(config)
+    layout.root.mkdir(parents=True)
+    layout.config.write_text(format_toml(config))
+    save_topology(layout, topology)
+    pki.create_security_directory(layout.security, pki.list_hosts(config))
+    layout.tokens.mkdir(mode=0o700)
+    issuer = TokenIssuer(layout.security)
+    for identity in (*(Identity(user.name) for user in topology.users), Identity(ADMIN_USER, is_admin=True)):
+        (layout.tokens / identity.user).write_text(issuer.issue_token(identity, _TOKEN_LIFETIME))
+
+
+def configure_client(directory: Path, site: str, user: str) -> ClusterConfig:
+    """Make this process, and those that it starts, clients at `site`."""
+    layout = DirectoryLayout(directory)
+    os.environ.update(COSTAGE_CONFIG=str(layout.config), COSTAGE_SITE=site, BEARER_TOKEN_FILE=str(layout.tokens / user))
+    return load_config(layout.config)
+
+
+def open_tape(config: ClusterConfig) -> TapeLibrary:
+    """Valid only on the movers' host."""
+    return TapeLibrary(Path(config.tape.options["directory"]))
+
+
+def archive_files(directory: Path, files: Iterable[ArchiveFile]) -> None:
+    """Write `files` to the simulated tape and register them. Call it on the movers' host."""
+    config = load_config(DirectoryLayout(directory).config)
+    configure_client(directory, config.movers[0].site, ADMIN_USER)
+    archiving.register_entries(config, archiving.write_files(open_tape(config), files))
