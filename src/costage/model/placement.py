@@ -65,6 +65,9 @@ class ServerIndex:
         if not servers:
             return True
         layout = self._state.layouts[replica.layout_id]
+        if not replica.size:
+            # An empty output has a piece without blocks on each server of its first row.
+            return not servers.issuperset(layout.get_row(replica.content_id, 0))
         return layout.is_readable(replica.content_id, replica.size, servers.intersection(layout.servers))
 
     def is_replica_reachable(self, replica: Replica) -> bool:

@@ -12,6 +12,11 @@ from costage.model.layout import Layout
 PROVISIONAL_GENERATION_BASE = 1 << 62
 """The broker numbers generations from 1. A small output is written before the broker hears of it, which saves two round
 trips; its generation is this base plus the Unix second from which the broker refuses its commit."""
+PROVISIONAL_LIFETIME = 60
+
+
+def compute_provisional_generation(issued_at: float) -> int:
+    return PROVISIONAL_GENERATION_BASE + int(issued_at) + PROVISIONAL_LIFETIME
 
 
 class Record(msgspec.Struct, frozen=True, tag=True, omit_defaults=True):
@@ -30,14 +35,6 @@ class FileInfo(msgspec.Struct, frozen=True, gc=False):
     """`algorithm:lowercase hex`"""
     cartridge: str | None = None
     position: int = 0
-
-
-class CatalogSegment(Record, frozen=True):
-    """An immutable part of the catalog, whose files have consecutive ids."""
-
-    segment_id: str
-    first_file_id: int
-    file_count: int
 
 
 class Dataset(Record, frozen=True):
@@ -174,10 +171,33 @@ class UploadManifest(msgspec.Struct, frozen=True):
     checksum: str
     is_complete: bool
     created_at: float
+    owner: str = ""
+    upload_id: str = ""
+    """With `owner`, it derives the content id, which proves whose output this is."""
     version: int = 1
 
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self)
+
+
+class Recovery(Record, frozen=True):
+    """Committed deltas may be missing before this one. Until the record is removed, no unknown piece is deleted."""
+
+    epoch: int
+    started_at: float
+    lost_since: float
+    first_lost_generation: int
+    next_generation: int
+    next_job_id: int
+    next_layout_id: int
+    """The three counters skip every value that the missing deltas may have used."""
+
+    def covers_generation(self, generation: int) -> bool:
+        """Return whether a missing delta may have committed a replica of `generation`."""
+        if generation < PROVISIONAL_GENERATION_BASE:
+            return self.first_lost_generation <= generation < self.next_generation
+        first_generation = PROVISIONAL_GENERATION_BASE + int(self.lost_since)
+        return first_generation <= generation < compute_provisional_generation(self.started_at)
 
 
 class Receipt(Record, frozen=True):
