@@ -28,7 +28,7 @@ START_DELAY = 2.0
 FaultInjector = Callable[[Testbed, Fault], Callable[[], None]]
 
 
-def _find_active_broker(testbed: Testbed) -> str:
+def find_active_broker(testbed: Testbed) -> str:
     config, token = testbed.config, testbed.issue_token(Identity("admin", is_admin=True))
 
     def probe_brokers() -> str:
@@ -56,7 +56,7 @@ def inject_fault(testbed: Testbed, fault: Fault) -> Callable[[], None]:
             faults.fail_drive(drive)
             return partial(faults.repair_drive, drive)
         case _:
-            process = _find_active_broker(testbed) if fault.kind == "broker_crash" else fault.targets[0]
+            process = find_active_broker(testbed) if fault.kind == "broker_crash" else fault.targets[0]
             faults.kill_process(process)
             return partial(faults.restart_process, process)
 

@@ -98,6 +98,32 @@ def test_overrun_is_revoked_only_when_and_as_far_as_needed(model, policy):
     assert "time limit of 2 s" in revoked.reason and "10 slots" in revoked.reason
 
 
+def test_overrun_is_revoked_for_a_job_that_needs_only_a_short_fill(model):
+    model.run_job("/data/cold0", kind=JobKind.STAGE, site="west")
+    overrun_id = model.submit("/data/a", worker_count=20, runtime=1000, time_limit=2)
+    model.advance(60)
+    model.wait_for_state(model.submit("/data/cold0", rate=50e6), "running", timeout=5)
+    assert model.get_job(overrun_id).reason_code == "time_limit"
+
+
+def test_overrun_is_revoked_for_its_cache_space(create_model):
+    sites = (Site("archive", 0, (Server(capacity=10**6),)), Site("east", 40, SERVERS))
+    model = create_model({"a": 50, "b": 50, "small": 2}, sites=sites, recall_window=5)
+    job_ids = [model.submit(dataset, runtime=1000, time_limit=2) for dataset in ("/data/a", "/data/small")]
+    model.advance(30)
+    model.wait_for_state(model.submit("/data/b"), "running", timeout=20)
+    assert [model.get_job(job_id).state for job_id in job_ids] == ["revoked", "running"]
+    assert "needs 2.5 GB of cache at east" in model.get_job(job_ids[0]).reason
+
+
+def test_launch_that_never_reaches_its_site_is_revoked_at_the_start_deadline(model):
+    model.unreachable.add("east")
+    job_id = model.submit("/data/a", time_limit=3600)
+    deadline = model.wait_for_state(job_id, "running").start_deadline
+    view = model.wait_for_state(job_id, "revoked")
+    assert view.reason_code == "start_deadline" and deadline <= view.ended_at < deadline + 1
+
+
 def test_job_that_misses_its_start_deadline_is_revoked(model):
     job_id = model.submit("/data/cold")
     deadline = model.wait_for_state(job_id, "admitted").start_deadline

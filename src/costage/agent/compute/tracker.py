@@ -138,7 +138,9 @@ class JobTracker:
         share_indexes = status.worker_indexes or tuple(range(count_processes(job)))
         if status.state is JobState.ADMITTED and status.attempt == plan.attempt:
             return
-        if self.is_desired(attempt) and not (may_have_launched or status.is_launched):
+        if self.is_desired(attempt) and not (
+            may_have_launched or status.is_launched or find_revocation(status.notices)
+        ):
             attempt = self._save_attempt(replace(attempt, share_indexes=share_indexes))
             self._commands.append(RunWorkers(attempt))
             self._reconcile_workers(attempt)

@@ -237,7 +237,7 @@ class PlanningRound:
             if head is decision and booking.is_staged:
                 guaranteed = self._resources.get_timeline(self.now).guaranteed
                 start = guaranteed.find_start(self.now, booking.job.time_limit, booking.demand)
-                self._supervisor.revoke_overruns(self.now, booking, start)
+                self._supervisor.overruns.revoke_for_start(self.now, booking, start)
 
     def _add_expected_booking(self, booking: Booking) -> None:
         end = booking.expected_start + self._resources.runtimes.predict_runtime(booking.job)
@@ -254,6 +254,7 @@ class PlanningRound:
             if self._planner.select_site_victims(now, booking, site, urgency) is None:
                 if self._resolve_space_deadlock(booking, site):
                     return
+                self._supervisor.overruns.revoke_for_space(now, booking, site, footprint - budgets[site])
                 time, released_size = self._get_curve(site).find_release(now, footprint - budgets[site])
             # Files spread unevenly over servers, so the job may need more than its footprint.
             spare_size = max(budgets[site] + released_size - 1.2 * footprint, 0)

@@ -8,15 +8,14 @@ from costage.broker.scheduler.bookings import Booking
 from costage.broker.scheduler.calendars import Resource
 from costage.broker.scheduler.job_input import JobInput
 from costage.broker.scheduler.lifecycle import OVERRUN_CODE, JobLifecycle
+from costage.broker.scheduler.overruns import OverrunRevoker
 from costage.broker.scheduler.planner import Planner
 from costage.broker.scheduler.reasons import Reason, describe_resource, describe_shortage
 from costage.broker.scheduler.replica_index import Booleans
 from costage.broker.scheduler.resources import Resources
-from costage.model.jobs import JobKind, JobState
+from costage.model.jobs import JobKind, JobState, RevokePolicy
 from costage.model.units import format_duration, format_rate, format_size
 
-LAUNCH_ALLOWANCE = 1.0
-"""The time limit counts from the commit of the launch; this covers the time until the workers run."""
 STARVATION_FRACTION = 0.5
 """Jobs that share a link starve when it delivers less than this fraction of their bookings."""
 CONGESTION_TIMEOUT = 6.0
@@ -30,11 +29,13 @@ class Supervisor:
         self._bookings = resources.table.bookings
         self._planner = planner
         self._lifecycle = lifecycle
+        self.overruns = OverrunRevoker(resources, lifecycle)
         self._congested_since: dict[Resource, float] = {}
 
     def supervise_jobs(self, now: float) -> None:
         for booking in list(self._bookings.values()):
             if booking.started_at is not None:
+                self._enforce_launch(now, booking)
                 self._enforce_time_limit(now, booking, booking.started_at)
         for booking in list(self._bookings.values()):
             self._repair_staging(now, booking)
@@ -42,6 +43,24 @@ class Supervisor:
         self._estimate_staging(now)
         for booking in self._resources.get_timeline(now).waiting:
             self._advance_waiting_job(now, booking)
+
+    def _enforce_launch(self, now: float, booking: Booking) -> None:
+        """Revoke a job whose site fell silent before it confirmed the launch, once the start deadline has passed."""
+        job, context = booking.job, self._context
+        if (
+            job.spec.kind is JobKind.COMPUTE
+            and now > max(booking.start_deadline, context.started_at + SILENCE_TIMEOUT)
+            and not context.state.job_statuses[job.job_id].is_launched
+            and not context.is_site_reachable(now, booking.site)
+            and not self._lifecycle.is_stopping(booking)
+        ):
+            reason = Reason(
+                "start_deadline", f"missed its start deadline: {self.describe_silence(now, booking.site).text}"
+            )
+            self._lifecycle.revoke_job(now, job.job_id, reason)
+            # The workers may run all the same, so a requeue waits for the end of the booking.
+            if job.spec.on_revoke is not RevokePolicy.REQUEUE:
+                self._lifecycle.end_job(now, job.job_id, JobState.REVOKED, reason)
 
     def _enforce_time_limit(self, now: float, booking: Booking, started_at: float) -> None:
         job, context = booking.job, self._context
@@ -177,7 +196,7 @@ class Supervisor:
             assessment = self._planner.assess_booking(booking, reason, booking.expected_start)
             self._lifecycle.assessments[booking.job.job_id] = assessment
             if booking.is_staged:
-                self.revoke_overruns(now, booking, booking.booked_start)
+                self.overruns.revoke_for_start(now, booking, booking.booked_start)
 
     def describe_staging(self, now: float, booking: Booking) -> Reason:
         assessment = self._planner.assess_booking(booking, Reason("", ""), now)
@@ -209,27 +228,3 @@ class Supervisor:
             f"for {format_duration(booking.job.time_limit)}, which would delay the booking of job {delayed.job.job_id}"
         )
         return Reason(resource.kind, text)
-
-    def revoke_overruns(self, now: float, waiting: Booking, booked_start: float) -> None:
-        """If only jobs past their time limits keep `waiting` from starting, revoke as few of them as it needs."""
-        if booked_start > now + self._resources.stop_time or not self._context.is_site_reachable(now, waiting.site):
-            return
-        calendars = self._resources.get_timeline(now).running.copy()
-        overruns = []
-        for booking in self._bookings.values():
-            if booking.started_at is not None:
-                is_stopping = self._lifecycle.is_stopping(booking)
-                if is_stopping or now > booking.started_at + booking.job.time_limit + LAUNCH_ALLOWANCE:
-                    calendars.remove_booking(now, math.inf, booking.demand)
-                    overruns += [] if is_stopping else [booking]
-        if calendars.find_shortage(now, now, waiting.demand):
-            return
-        for booking in sorted(overruns, key=lambda booking: booking.job_input.worker_count):
-            calendars.add_booking(now, math.inf, booking.demand)
-            if shortage := calendars.find_shortage(now, now, waiting.demand):
-                calendars.remove_booking(now, math.inf, booking.demand)
-                text = (
-                    f"overran its time limit of {format_duration(booking.job.time_limit)}, and job "
-                    f"{waiting.job.job_id} needs {describe_resource(shortage[0], waiting.demand[shortage[0]])}"
-                )
-                self._lifecycle.revoke_job(now, booking.job.job_id, Reason(OVERRUN_CODE, text))

@@ -38,7 +38,10 @@ class Timeline:
     def _add_running_job(self, booking: Booking, started_at: float, runtime: float) -> None:
         end = started_at + booking.job.time_limit
         if end <= self.now:
-            end = self.now + self._stop_time
+            # An overrun ends on demand. Expecting a later end would keep the job that needs it from being admitted.
+            self.running.add_booking(self.now, self.now + self._stop_time, booking.demand)
+            self.expected.add_booking(self.now, self.now + _TIME_TOLERANCE, booking.demand)
+            return
         self.running.add_booking(self.now, end, booking.demand)
         # A job that has outlasted its prediction is expected to run a little longer, in proportion to its age.
         expected_end = max(started_at + runtime, self.now + 0.1 * (self.now - started_at) + _TIME_TOLERANCE)

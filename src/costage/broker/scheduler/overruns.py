@@ -1,0 +1,80 @@
+"""Revokes jobs that are past their time limits, when and as far as another job needs their resources."""
+
+import math
+
+import numpy as np
+
+from costage.broker.scheduler.bookings import Booking
+from costage.broker.scheduler.lifecycle import OVERRUN_CODE, JobLifecycle
+from costage.broker.scheduler.reasons import Reason, describe_resource
+from costage.broker.scheduler.resources import Resources
+from costage.model.units import format_duration, format_size
+
+LAUNCH_ALLOWANCE = 1.0
+"""The time limit counts from the commit of the launch; this covers the time until the workers run."""
+
+
+class OverrunRevoker:
+    def __init__(self, resources: Resources, lifecycle: JobLifecycle) -> None:
+        self._resources = resources
+        self._bookings = resources.table.bookings
+        self._lifecycle = lifecycle
+
+    def _list_ending_jobs(self, now: float) -> tuple[list[Booking], list[Booking]]:
+        """Return the jobs that are stopping, and the others that are past their time limits."""
+        stopping, overruns = [], []
+        for booking in self._bookings.values():
+            if booking.started_at is not None:
+                if self._lifecycle.is_stopping(booking):
+                    stopping.append(booking)
+                elif now > booking.started_at + booking.job.time_limit + LAUNCH_ALLOWANCE:
+                    overruns.append(booking)
+        return stopping, overruns
+
+    def _revoke_job(self, now: float, booking: Booking, waiting: Booking, requirement: str) -> None:
+        text = (
+            f"overran its time limit of {format_duration(booking.job.time_limit)}, "
+            f"and job {waiting.job.job_id} needs {requirement}"
+        )
+        self._lifecycle.revoke_job(now, booking.job.job_id, Reason(OVERRUN_CODE, text))
+
+    def revoke_for_start(self, now: float, waiting: Booking, booked_start: float) -> None:
+        """If only overruns keep `waiting` from starting, revoke as few of them as it needs."""
+        resources = self._resources
+        if booked_start > now + resources.stop_time or not resources.context.is_site_reachable(now, waiting.site):
+            return
+        stopping, overruns = self._list_ending_jobs(now)
+        if not overruns:
+            return
+        calendars = resources.get_timeline(now).running.copy()
+        for booking in stopping + overruns:
+            calendars.remove_booking(now, math.inf, booking.demand)
+        if calendars.find_shortage(now, now, waiting.demand):
+            return
+        for booking in sorted(overruns, key=lambda booking: booking.job_input.worker_count):
+            calendars.add_booking(now, math.inf, booking.demand)
+            if shortage := calendars.find_shortage(now, now, waiting.demand):
+                calendars.remove_booking(now, math.inf, booking.demand)
+                self._revoke_job(now, booking, waiting, describe_resource(shortage[0], waiting.demand[shortage[0]]))
+
+    def _sum_released_size(self, now: float, site: str, released: list[Booking]) -> int:
+        """Return the footprint that becomes evictable at `site` when the jobs of `released` end."""
+        index, space = self._resources.index, self._resources.space
+        pins = {is_released: [np.zeros(0, np.int64)] for is_released in (False, True)}
+        for booking in self._bookings.values():
+            pins[booking in released].append(booking.job_input.file_ids[booking.sources == index.site_bits[site]])
+        file_ids = np.setdiff1d(np.concatenate(pins[True]), np.concatenate(pins[False]))
+        file_ids = file_ids[space.order.find_surplus_replicas(file_ids, site) | (index.retention_ends[file_ids] <= now)]
+        return int(space.compute_footprints(site, index.sizes[file_ids]).sum())
+
+    def revoke_for_space(self, now: float, waiting: Booking, site: str, missing_size: float) -> None:
+        """If overruns pin the `missing_size` that `waiting` lacks at `site`, revoke as few of them as it needs."""
+        stopping, overruns = self._list_ending_jobs(now)
+        missing_size = max(missing_size, 1)
+        if not overruns or self._sum_released_size(now, site, stopping + overruns) < missing_size:
+            return
+        for booking in sorted(overruns, key=lambda booking: booking.job.total_size):
+            overruns.remove(booking)
+            if self._sum_released_size(now, site, stopping + overruns) < missing_size:
+                stopping.append(booking)
+                self._revoke_job(now, booking, waiting, f"{format_size(waiting.job.total_size)} of cache at {site}")
