@@ -1,0 +1,42 @@
+"""Run random faults under load on a testbed, and check the recorded history against each promise."""
+
+import argparse
+import sys
+import tempfile
+from pathlib import Path
+
+from tests.history.checks.history import History
+from tests.history.fault_schedule import VARIANTS, build_schedule
+from tests.history.interfaces import INTERFACES
+from tests.history.report import print_report
+from tests.history.testbed_run import run_on_testbed
+
+
+def main():
+    parser = argparse.ArgumentParser(prog="python -m tests.history", description=__doc__)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--duration", type=float, default=300, help="seconds of load and faults")
+    parser.add_argument("--fault-interval", type=float, default=5, help="mean seconds between the starts of faults")
+    parser.add_argument("--think-time", type=float, default=1, help="mean seconds between a thread's operations")
+    parser.add_argument("--faults", nargs="*", choices=sorted({kind for kind, _ in VARIANTS}), help="default: all")
+    parser.add_argument("--interfaces", nargs="+", choices=INTERFACES, default=list(INTERFACES))
+    parser.add_argument("--directory", type=Path, help="a new directory for the history and the logs")
+    parser.add_argument("--check", type=Path, metavar="HISTORY_DIRECTORY", help="only check a recorded history")
+    options = parser.parse_args()
+    if options.check:
+        return print_report(History.load(options.check))
+    directory = (options.directory or Path(tempfile.mkdtemp(prefix="costage-history-"))).resolve()
+    print(f"Recording in {directory / 'history'}", flush=True)
+    history = run_on_testbed(
+        directory,
+        lambda scenario: build_schedule(scenario, options.fault_interval, options.faults),
+        seed=options.seed,
+        duration=options.duration,
+        interfaces=sorted({"python", *options.interfaces}),
+        think_time=options.think_time,
+    )
+    return print_report(history)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

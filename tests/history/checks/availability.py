@@ -1,0 +1,77 @@
+"""Promise 5: faults delay reads, but never fail them. No client of the load passes a timeout."""
+
+import math
+
+from tests.history.checks.disks import list_complete_sites
+from tests.history.checks.durability import list_changes
+from tests.history.checks.history import CLOCK_TOLERANCE, Violation
+from tests.history.scenario import CORRUPT_PATH, OUTPUT_DIRECTORY
+
+MAX_DELAY = 30
+"""The seconds for which a read may stay blocked while a disk copy is reachable."""
+PUBLICATION_TIME = 5.0
+"""A copy that was completed less than this long before a fault may be unknown to the reader's agent."""
+
+
+def check_read_errors(history):
+    changes = list_changes(history)
+    for read in history.list_events("read"):
+        if read.error is None or (read.error == "ReservationRevokedError" and read.process in history.workers):
+            continue
+        # Commands, the mount and HTTPS have no exception classes.
+        error = read.error if read.interface in ("python", "fsspec") or read.error == "FileNotFoundError" else None
+        if read.path == CORRUPT_PATH and error in (None, "IntegrityError"):
+            continue
+        if read.path.startswith(OUTPUT_DIRECTORY):
+            is_replaced = any(
+                change.start < read.end and (change.error or change.end > read.start - CLOCK_TOLERANCE)
+                for change in changes[read.path]
+            )
+            if error == "FileNotFoundError" or (error in (None, "ConflictError") and is_replaced):
+                continue
+        if history.find_kill_time(read) > read.end:
+            yield Violation("failed_read", "the read had no timeout, and a copy existed", read)
+
+
+def _is_copy_reachable(history, read, time):
+    client = history.get_agent(read.site)
+    faults = history.list_faults(time, time)
+    unreachable = set()
+    for fault in faults:
+        if not fault.other_side or client in fault.other_side:
+            unreachable.update(fault.targets)
+        elif client in fault.targets:
+            unreachable.update(fault.other_side)
+    if unreachable >= set(history.scenario.list_processes("agent")):
+        return False
+    # The current version of an output is known only to a quorum of etcd and the broker.
+    control_processes = {name for role in ("etcd", "broker") for name in history.scenario.list_processes(role)}
+    if read.path.startswith(OUTPUT_DIRECTORY) and len(unreachable & control_processes) > 1:
+        return False
+    known_time = min([time, *(fault.start for fault in faults)]) - PUBLICATION_TIME
+    names = [read.path]
+    if read.path.startswith(OUTPUT_DIRECTORY):
+        names = [write.version for write in history.list_events("write", "job_output") if write["path"] == read.path]
+    for name in names:
+        blocks = history.disks.list_blocks(name, time, time)
+        if list_complete_sites(name, [b for b in blocks if b.start <= known_time and b.server not in unreachable]):
+            return True
+    return False
+
+
+def check_read_delays(history):
+    for read in history.list_events("read"):
+        end = read.end
+        if end == math.inf:
+            worker = history.workers.get(read.process)
+            if worker and not worker.is_external:
+                continue  # The job's end stops its workers, and promise 3 limits their waits.
+            if (end := history.find_kill_time(read)) == math.inf:
+                yield Violation("blocked_read", "the read did not return after all faults had ended", read)
+                continue
+        reachable_count = 0
+        for second in range(int(end - read.start)) if end - read.start > MAX_DELAY else ():
+            reachable_count = reachable_count + 1 if _is_copy_reachable(history, read, read.start + second) else 0
+            if reachable_count > MAX_DELAY:
+                yield Violation("delayed_read", f"a disk copy was reachable for {MAX_DELAY} s of the wait", read)
+                break

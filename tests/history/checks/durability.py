@@ -1,0 +1,144 @@
+"""Promise 2: an acknowledged output is on disk at two sites, and is what every later operation sees.
+
+Each output name is checked as a register. A change that failed or never returned may take effect at any later time.
+"""
+
+import math
+from collections import defaultdict
+
+from tests.history.checks.disks import list_complete_sites
+from tests.history.checks.history import CLOCK_TOLERANCE, Violation, group_by
+from tests.history.content import HEADER_SIZE, compute_expected_digest, compute_expected_metadata, get_size
+from tests.history.fault_schedule import DISK_LOSS_KINDS
+from tests.history.record import Event
+from tests.history.scenario import OUTPUT_DIRECTORY
+
+
+def list_changes(history):
+    """Return the writes and removals of each path. The state `completed` acknowledges the matches of `--output`."""
+    changes = history.list_events("write", "remove")
+    for outputs in group_by(history.list_events("job_output"), "path").values():
+        for output in outputs:
+            status = history.find_final_status(output.job)
+            is_acknowledged = output is outputs[-1] and status and status.state == "completed"
+            changes.append(Event(output, end=status.end) if is_acknowledged else Event(output, error="unacknowledged"))
+    return group_by(changes, "path")
+
+
+def _list_observations(history, changes):
+    """Return what clients saw of each path. An observation without `digest` and `metadata` saw no file."""
+    observations = defaultdict(list)
+    for event in history.list_events("read", "stat"):
+        if event.path.startswith(OUTPUT_DIRECTORY) and (event.has_succeeded or event.error == "FileNotFoundError"):
+            observations[event.path].append(Event(event, digest=event.digests and event.digests[0]))
+    for listing in history.list_events("list"):
+        if listing.has_succeeded:
+            for path in {*listing.entries, *(path for path in changes if path.startswith(f"{listing.path}/"))}:
+                metadata, is_complete = listing.entries.get(path, (None, None))
+                fields = {"path": path, "entries": None, "metadata": metadata, "is_complete": is_complete}
+                observations[path].append(Event(listing, **fields))
+    return observations
+
+
+def _matches_change(observation, change):
+    value = observation.digest or observation.metadata
+    if value is None or change.version is None:
+        return value is None and change.version is None
+    if not value.startswith(f"{get_size(change.version)}:"):
+        return False
+    if observation.digest:
+        return value == compute_expected_digest(change.version)
+    return value == compute_expected_metadata(change.version) and observation.is_complete != bool(change.is_partial)
+
+
+def _check_register(changes, observations, origin):
+    changes = [Event(kind="initial state", start=-math.inf, end=-math.inf), *changes]
+    # The time by which each change had certainly taken effect: its acknowledgement, or its first observation.
+    effect_times = [change.end if change.has_succeeded else math.inf for change in changes]
+    starts = [change.start - CLOCK_TOLERANCE for change in changes]
+    candidate_lists = []
+    for observation in observations:
+        end = observation.end
+        indexes = [i for i, change in enumerate(changes) if starts[i] <= end and _matches_change(observation, change)]
+        candidate_lists.append(indexes)
+        if len(indexes) == 1:
+            effect_times[indexes[0]] = min(effect_times[indexes[0]], end)
+    for observation, indexes in zip(observations, candidate_lists, strict=True):
+        if not indexes:
+            yield Violation("unwritten_output", "no close() or fsync() saved this content in this state", observation)
+            continue
+        latest_time, limit = max(effect_times[index] for index in indexes), observation.start - CLOCK_TOLERANCE
+        newer = [i for i, start in enumerate(starts) if start > latest_time and effect_times[i] < limit]
+        if newer:
+            change, effect_time = changes[newer[0]], effect_times[newer[0]] - origin
+            rule = "stale_output" if observation.digest or observation.metadata else "missing_output"
+            description = f"the {change.kind} of {change.version or change.path} took effect by {effect_time:.2f} s"
+            yield Violation(rule, description, observation)
+
+
+def check_observations(history):
+    changes = list_changes(history)
+    for path, observations in _list_observations(history, changes).items():
+        yield from _check_register(changes.get(path, []), observations, history.scenario.start)
+
+
+def _may_be_replaced(write, changes, time):
+    return any(
+        other is not write
+        and other["start"] <= time
+        and other.get("end", other["start"] + 60) >= write["start"] - CLOCK_TOLERANCE
+        for other in changes
+    )
+
+
+def _list_labelled_writes(changes):
+    return [each for each in changes if each.version and each.has_succeeded and get_size(each.version) >= HEADER_SIZE]
+
+
+def check_acknowledged_copies(history):
+    for changes in list_changes(history).values():
+        for write in _list_labelled_writes(changes):
+            blocks = history.disks.list_blocks(write.version, write.end - CLOCK_TOLERANCE, write.end + CLOCK_TOLERANCE)
+            sites = list_complete_sites(write.version, blocks)
+            if len(sites) >= 2:
+                continue
+            # A copy can disappear before the observer's next scan.
+            scan_end = history.disks.find_scan_end(write.end)
+            damaged_sites = {
+                target.split("-")[1]
+                for fault in history.list_faults(write.start, scan_end, DISK_LOSS_KINDS)
+                for target in fault.targets
+                if target.startswith("server-")
+            }
+            if len({*sites, *damaged_sites}) < 2 and not _may_be_replaced(write, changes, scan_end):
+                yield Violation("too_few_copies", f"at the acknowledgement, only {sites} had a copy on disk", write)
+
+
+def check_isolated_sites(history):
+    for fault in history.list_faults(-math.inf, math.inf, ("partition",)):
+        for site in history.scenario.slots:
+            members = set(history.scenario.list_processes(site=site))
+            sides = [set(fault.targets), set(fault.other_side)]
+            if members in sides and history.scenario.processes.keys() - members in sides:
+                for write in history.list_events("write"):
+                    is_inside = fault.applied_at < write.start and write.end < (fault.undone_at or fault.end)
+                    if write.site == site and write.has_succeeded and is_inside:
+                        yield Violation("isolated_acknowledgement", f"{site} was cut off from all other sites", write)
+
+
+def check_final_disks(history):
+    """After recovery, the listed outputs are at two sites again, and all other versions have been collected."""
+    for audit in history.list_events("disk_audit")[-1:]:
+        listings = [each for each in history.list_events("list") if each.path == OUTPUT_DIRECTORY and not each.error]
+        for listing in [each for each in listings if each.end <= audit.start][-1:]:
+            for write in history.list_events("write", "job_output", "abort"):
+                if get_size(write.version) < HEADER_SIZE:
+                    continue
+                blocks = history.disks.list_blocks(write.version, audit.start, audit.start)
+                metadata, is_complete = listing.entries.get(write.path, (None, None))
+                if _matches_change(Event(metadata=metadata, is_complete=is_complete), write):
+                    if len(sites := list_complete_sites(write.version, blocks)) < 2:
+                        yield Violation("not_rebuilt", f"after recovery, only {sites} have an intact copy", write)
+                elif blocks:
+                    servers = sorted({block.server for block in blocks})
+                    yield Violation("not_collected", f"{servers} still store a version without a name", write)

@@ -1,0 +1,40 @@
+"""What the manual promises besides: documented errors only, no hang and no crash. Also that the run itself worked."""
+
+import math
+
+from tests.history.checks.history import RECOVERY_TIME, Violation
+from tests.history.scenario import CORRUPT_DATASET
+
+OUTAGE_ERRORS = ("UnavailableError", "CostageTimeoutError", "CommandError", "GatewayError", "OSError")
+
+
+def _is_error_expected(history, event):
+    if event.kind == "fault":
+        return "stores too few" in event.message  # The disk had no piece to corrupt.
+    if event.error == "FileNotFoundError":
+        return event.kind in ("stat", "remove")
+    if event.error in ("JobRefusedError", "CommandError") and (event.is_oversized or event.dataset == CORRUPT_DATASET):
+        return True
+    is_outage = event.error in OUTAGE_ERRORS or (event.kind, event.error) == ("reserve", "ReservationRevokedError")
+    is_outage = is_outage and event.kind not in ("client", "snapshot")
+    return is_outage and history.list_faults(event.start - RECOVERY_TIME, event.end)
+
+
+def check_errors(history):
+    for event in history.events:
+        is_suspect = "error" in event and event.kind != "read" and not _is_error_expected(history, event)
+        if is_suspect and (event.site is None or history.find_kill_time(event) > event.end):
+            yield Violation(f"unexpected_{event.kind}_error", "no fault explains an error of this class", event)
+
+
+def check_termination(history):
+    for event in history.events:
+        is_pending = "end" not in event and event.process.startswith("client") and event.kind != "read"
+        if is_pending and history.find_kill_time(event) == math.inf:
+            yield Violation("blocked_operation", "the operation did not return after all faults had ended", event)
+
+
+def check_services(history):
+    for event in history.list_events("service_exit"):
+        if not history.list_faults(event.start - RECOVERY_TIME, event.end, ("full-disk",), event.name):
+            yield Violation("service_crash", "the process exited by itself", event)

@@ -1,0 +1,61 @@
+"""The client process of one site: `python -m tests.history.client load|audit_jobs|audit_files HISTORY_DIRECTORY`."""
+
+import faulthandler
+import os
+import random
+import signal
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from tests.history.file_load import FileLoad
+from tests.history.interfaces import INTERFACES
+from tests.history.job_load import JobLoad
+from tests.history.record import Recorder
+from tests.history.scenario import OUTPUT_DIRECTORY, Scenario
+
+AUDIT_THREAD_COUNT = 8
+
+
+def generate_load(scenario, site, files, jobs):
+    def repeat_step(index, step):
+        generator = random.Random(f"{scenario.seed} {site} {index} {max(0, time.time() - scenario.start) // 10}")
+        time.sleep(max(0, scenario.start - time.time()))
+        if step == files.write_new_output:
+            files.adopt_outputs()
+        while time.time() < scenario.end:
+            step(generator)
+            time.sleep(generator.uniform(0, 2 * scenario.think_time))
+
+    steps = [files.write_new_output, files.change_shared_output, files.observe_shared_output]
+    steps += [files.read_archive] * 3 + [jobs.run_job] * 2
+    with ThreadPoolExecutor(len(steps)) as executor:
+        list(executor.map(repeat_step, range(len(steps)), steps))
+
+
+def audit_jobs(scenario, site, files, jobs):
+    while not jobs.list_jobs():
+        time.sleep(3)
+    if scenario.slots[site]:
+        jobs.fill_slots()
+
+
+def audit_files(scenario, site, files, jobs):
+    with ThreadPoolExecutor(AUDIT_THREAD_COUNT) as executor:
+        list(executor.map(files.read_file, files.list_outputs(OUTPUT_DIRECTORY)))
+
+
+def run_client(phase, history_directory):
+    faulthandler.register(signal.SIGTERM, chain=True)  # Shows where a client that had to be stopped was blocked.
+    scenario, site = Scenario.load(history_directory), os.environ["COSTAGE_SITE"]
+    recorder = Recorder(history_directory, "client", site)
+    interfaces = {name: INTERFACES[name]() for name in scenario.interfaces}
+    files, jobs = FileLoad(scenario, site, recorder, interfaces), JobLoad(scenario, site, recorder, history_directory)
+    with recorder.record_operation("client", phase=phase):
+        {"load": generate_load, "audit_jobs": audit_jobs, "audit_files": audit_files}[phase](
+            scenario, site, files, jobs
+        )
+
+
+if __name__ == "__main__":
+    run_client(*sys.argv[1:])

@@ -1,0 +1,69 @@
+"""Break each promise on purpose in a running testbed, and require that the history checker reports it."""
+
+import argparse
+import os
+import sys
+import tempfile
+from collections import Counter
+from pathlib import Path
+
+from tests.history.checks import find_violations
+from tests.history.fault_schedule import Fault
+from tests.history.testbed_run import run_on_testbed
+
+DURATION = 28
+
+
+def corrupt_disks(scenario):
+    servers = [scenario.list_processes("blockserver", site)[0] for site in scenario.slots]
+    return [Fault("corrupt-disk", [name, "--mode=flip"], [name], offset=10, duration=18) for name in servers]
+
+
+def stall_storage(scenario):
+    """Brokers and agents are paused too, so that only the client library can notice."""
+    names = [name for role in ("broker", "agent", "blockserver") for name in scenario.list_processes(role)]
+    return [Fault("pause", names, names, offset=12, duration=12)]
+
+
+def restart_movers(scenario):
+    """While the movers reach no block server, recalled files stay in the spools."""
+    servers, movers = scenario.list_processes("blockserver"), scenario.list_processes("mover")
+    return [
+        Fault("partition", [",".join(movers), ",".join(servers)], movers, servers, offset=0, duration=16),
+        Fault("kill", movers, movers, offset=10, duration=1),
+    ]
+
+
+EXPERIMENTS = {
+    "integrity": (corrupt_disks, "wrong_data"),
+    "durability": (lambda scenario: [], "too_few_copies"),
+    "reservations": (stall_storage, "starved_without_notice"),
+    "one-recall": (restart_movers, "repeated_recall"),
+    "availability": (stall_storage, "failed_read"),
+}
+"""The faults that expose each defect, and the rule that must report it."""
+
+
+def main():
+    parser = argparse.ArgumentParser(prog="python -m tests.history.defects", description=__doc__)
+    parser.add_argument("--promises", nargs="+", choices=EXPERIMENTS, default=list(EXPERIMENTS))
+    parser.add_argument("--control", action="store_true", help="run the same faults without the defects")
+    parser.add_argument("--directory", type=Path, help="a new directory for the histories")
+    options = parser.parse_args()
+    directory = (options.directory or Path(tempfile.mkdtemp(prefix="costage-defects-"))).resolve()
+    os.environ["PYTHONPATH"] = str(Path(__file__).parent)
+    exit_status = 0
+    for promise in options.promises:
+        create_schedule, expected_rule = EXPERIMENTS[promise]
+        os.environ["HISTORY_DEFECT"] = "" if options.control else promise
+        settings = {"seed": 1, "duration": DURATION, "interfaces": ["python"], "think_time": 0.5}
+        history = run_on_testbed(directory / promise, create_schedule, should_audit=False, **settings)
+        counts = Counter(violation.rule for _, violation in find_violations(history))
+        is_expected = not counts if options.control else expected_rule in counts
+        print(f"{promise}: {'as expected' if is_expected else 'UNEXPECTED'}, violations {dict(counts)}", flush=True)
+        exit_status |= not is_expected
+    return exit_status
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,74 @@
+"""Injects the defect that $HISTORY_DEFECT names into every Python process that has this directory on PYTHONPATH."""
+
+import os
+import sys
+from importlib.machinery import PathFinder
+
+
+def skip_verification(tags):
+    tags.verify_block = tags.verify_pages = lambda *arguments: True
+    tags.find_corrupt_extents = lambda *arguments: []
+
+
+def skip_second_site(upload):
+    write_replica = upload.Uploader._write_replica
+
+    async def write_first_replica(self, ticket, replica, *arguments):
+        if replica == ticket.location.replicas[0]:
+            await write_replica(self, ticket, replica, *arguments)
+
+    upload.Uploader._write_replica = write_first_replica
+
+
+def ignore_starvation(starvation):
+    starvation.RateMeter.find_violation = lambda *arguments: None
+
+
+def discard_spool_at_restart(spool):
+    initialize = spool.Spool.__init__
+
+    def initialize_empty(self, directory, *arguments):
+        for path in directory.glob("*"):
+            path.unlink()
+        initialize(self, directory, *arguments)
+
+    spool.Spool.__init__ = initialize_empty
+
+
+def impose_read_timeout(reading):
+    open_input = reading.open_input
+    reading.open_input = lambda *arguments, **options: open_input(*arguments, **options | {"timeout": 5})
+
+
+DEFECTS = {
+    "integrity": ("costage.model.tags", skip_verification),
+    "durability": ("costage.client.upload", skip_second_site),
+    "reservations": ("costage.client.starvation", ignore_starvation),
+    "one-recall": ("costage.mover.spool", discard_spool_at_restart),
+    "availability": ("costage.client.reading", impose_read_timeout),
+}
+
+
+class PatchingFinder:
+    """Patches a module at its import, before another module can copy its names."""
+
+    def __init__(self, module_name, patch_module):
+        self._module_name = module_name
+        self._patch_module = patch_module
+
+    def find_spec(self, name, path, target=None):
+        if name != self._module_name:
+            return None
+        spec = PathFinder.find_spec(name, path)
+        execute_module = spec.loader.exec_module
+
+        def execute_and_patch(module):
+            execute_module(module)
+            self._patch_module(module)
+
+        spec.loader.exec_module = execute_and_patch
+        return spec
+
+
+if defect := os.environ.get("HISTORY_DEFECT"):
+    sys.meta_path.insert(0, PatchingFinder(*DEFECTS[defect]))

@@ -1,0 +1,146 @@
+"""A seeded schedule of overlapping faults, and its execution."""
+
+import itertools
+import random
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import asdict, dataclass, field
+
+from tests.history.scenario import COLD_DATASET_INTERVAL
+
+ROLES = ("blockserver", "broker", "agent", "mover", "etcd")
+VARIANTS = (
+    *itertools.product(("kill", "pause", "erase", "rollback", "full-disk"), ROLES),
+    *itertools.product(("partition", "one-way"), ("site", "link", "process")),
+    *itertools.product(("corrupt-disk",), ("flip", "swap", "truncate")),
+    *itertools.product(("kill", "pause"), ("two-servers", "all-brokers", "two-members")),
+    *itertools.product(("degrade",), ("--rate=1MB/s", "--round-trip=300ms", "--loss=0.05")),
+    ("fail-drive", "failed"),
+    ("fail-drive", "stalled"),
+    ("slow", "0.2"),
+    ("slow", "0.02"),
+    ("add-server", ""),
+    ("corrupt-tape", ""),
+    ("destroy", ""),
+)
+DISK_LOSS_KINDS = ("erase", "rollback", "corrupt-disk", "destroy", "add-server")
+"""The undo of add-server removes the server with its disk."""
+PERIOD = 150.0
+DISK_LOSS_TIME = 80.0
+QUIET_TIME = 20.0
+"""Outputs survive the loss of one site at a time. So only one site loses disks in a period, in its first
+DISK_LOSS_TIME seconds, and its last QUIET_TIME seconds have no fault."""
+SNAPSHOT_AGE = 8.0
+
+
+@dataclass
+class Fault:
+    fault: str
+    """A KIND of `costage testbed fault`."""
+    arguments: list
+    targets: list = field(default_factory=list)
+    """The affected processes; for a partition, those on the first side."""
+    other_side: list = field(default_factory=list)
+    offset: float = 0.0
+    duration: float = 0.0
+
+
+def get_added_server(scenario, site):
+    return f"server-{site}-{len(scenario.list_processes('blockserver', site))}"
+
+
+def _draw_partition(scenario, generator, variant, flags):
+    site, other_site = generator.sample(list(scenario.slots), 2)
+    side = generator.choice(list(scenario.processes)) if variant == "process" else site
+    targets = [side] if variant == "process" else scenario.list_processes(site=site)
+    if variant == "link":
+        return Fault("partition", [site, other_site, *flags], targets, scenario.list_processes(site=other_site))
+    return Fault("partition", [side, *flags], targets, [name for name in scenario.processes if name not in targets])
+
+
+def _draw_fault(scenario, generator, kind, variant, site, offset):
+    """Return None if `site` has no process for the variant."""
+    servers = generator.sample(scenario.list_processes("blockserver", site), 2)
+    mover = generator.choice(scenario.list_processes("mover"))
+    match kind:
+        case "partition" | "one-way":
+            return _draw_partition(scenario, generator, variant, ["--one-way"] * (kind == "one-way"))
+        case "degrade":
+            sites = sorted(generator.sample(list(scenario.slots), 2))
+            return Fault(kind, [*sites, variant], *(scenario.list_processes(site=each) for each in sites))
+        case "corrupt-disk" | "slow":
+            return Fault(kind, [servers[0], f"--{'fraction' if kind == 'slow' else 'mode'}={variant}"], servers[:1])
+        case "fail-drive":
+            return Fault(kind, [mover] + ["--stalled"] * (variant == "stalled"), [mover])
+        case "corrupt-tape":
+            dataset = scenario.get_cold_dataset(scenario.start + offset + COLD_DATASET_INTERVAL)
+            return Fault(kind, [generator.choice(scenario.list_files(dataset)), f"--reads={generator.randint(1, 2)}"])
+        case "add-server":
+            return Fault(kind, [site, "--capacity=150MB", "--rate=30MB/s"], [get_added_server(scenario, site)])
+        case "destroy":
+            return Fault(kind, [site], [*scenario.list_processes(site=site), get_added_server(scenario, site)])
+    candidates = scenario.list_processes(variant, site if kind in DISK_LOSS_KINDS else None)
+    targets = {
+        "two-servers": servers,
+        "all-brokers": scenario.list_processes("broker"),
+        "two-members": generator.sample(scenario.list_processes("etcd"), 2),
+    }.get(variant, candidates and [generator.choice(candidates)])
+    return Fault(kind, targets, targets) if targets else None
+
+
+def _has_conflict(first, second):
+    """Return whether the undo of one fault could end the other."""
+    starts = [each.offset - SNAPSHOT_AGE * (each.fault == "rollback") for each in (first, second)]
+    if max(starts) > min(each.offset + each.duration for each in (first, second)) + 2:
+        return False
+    if first.other_side or second.other_side:
+        return first.fault == second.fault
+    return bool({*first.targets} & {*second.targets})
+
+
+def build_schedule(scenario, mean_interval, kinds=None):
+    """Draw the variants without replacement, so that a few minutes cover all of them."""
+    generator = random.Random(scenario.seed)
+    sites = generator.sample(list(scenario.slots), len(scenario.slots))
+    variants = [variant for variant in VARIANTS if kinds is None or variant[0] in kinds]
+    schedule, pending, offset = [], [], 3.0
+    while (offset := offset + generator.uniform(0, 2 * mean_interval)) < scenario.duration - 3:
+        period_index, phase = divmod(offset, PERIOD)
+        if len(set(pending)) <= len(variants) // 2:
+            pending += generator.sample(variants, len(variants))
+        for kind, variant in pending:
+            loses_disk = kind in DISK_LOSS_KINDS
+            site = sites[int(period_index) % len(sites)] if loses_disk else generator.choice(sites)
+            limit = min((DISK_LOSS_TIME if loses_disk else PERIOD - QUIET_TIME) - phase, scenario.duration - offset)
+            fault = _draw_fault(scenario, generator, kind, variant, site, offset)
+            if fault is None or limit < 2:
+                continue
+            durations = [generator.uniform(1, 6), generator.uniform(6, 18), scenario.server_lost_timeout + 12]
+            fault.offset, fault.duration = offset, min(generator.choices(durations, [4, 5, 1])[0], limit)
+            if not any(_has_conflict(fault, other) for other in schedule):
+                schedule.append(fault)
+                pending.remove((kind, variant))
+                break
+    return schedule
+
+
+def run_schedule(scenario, schedule, recorder, injector):
+    def sleep_until(offset):
+        time.sleep(max(0, scenario.start + offset - time.time()))
+
+    def run_fault(fault):
+        if fault.fault == "rollback":
+            with recorder.record_operation("snapshot"):
+                injector.snapshot_disks(fault)
+        sleep_until(fault.offset)
+        with recorder.record_operation("fault", **asdict(fault)) as result:
+            injector.apply_fault(fault)
+            result["applied_at"] = time.time()
+            sleep_until(fault.offset + fault.duration)
+            result["undone_at"] = time.time()
+            injector.undo_fault(fault)
+
+    with ThreadPoolExecutor(32) as executor:
+        for fault in schedule:
+            sleep_until(fault.offset - SNAPSHOT_AGE)
+            executor.submit(run_fault, fault)

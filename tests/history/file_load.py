@@ -1,0 +1,140 @@
+"""A client's operations on archive files and outputs. Each public method performs one random step."""
+
+import itertools
+import time
+from collections import deque
+from contextlib import suppress
+
+import costage
+from tests.history.content import BLOCK_SIZE, HEADER_SIZE, compute_digest, generate_content, get_size
+from tests.history.interfaces import describe_metadata
+from tests.history.scenario import EDGE_SIZES, OUTPUT_DIRECTORY
+
+SHARED_DIRECTORY = f"{OUTPUT_DIRECTORY}/shared"
+SHARED_PATHS = [f"{SHARED_DIRECTORY}/output{index}" for index in range(8)]
+"""Clients at all sites replace, remove and read these outputs."""
+MAX_KEPT_COUNT = 300
+MAX_KEPT_SIZE = 30e6
+INTERFACE_WEIGHTS = {"python": 6, "fsspec": 3, "mount": 3, "https": 3, "command": 1}
+
+
+class AbortedWriteError(Exception):
+    """Raised on purpose inside the `with` block of an output."""
+
+
+def choose_ranges(generator, size):
+    """Return unsorted ranges that may overlap, and may cross a block boundary or the end of the file."""
+    ranges = []
+    for _ in range(generator.choice([1, 1, 3, 12])):
+        boundary = generator.choice([size, generator.randrange(size // BLOCK_SIZE + 1) * BLOCK_SIZE])
+        offset = generator.choice([generator.randint(0, size), max(0, boundary - generator.choice([0, 1, 5000]))])
+        ranges.append((offset, int(2 ** generator.uniform(0, 21))))
+    return ranges
+
+
+def choose_output_size(generator):
+    sizes = [generator.randint(HEADER_SIZE, 50_000), generator.randint(50_000, 3_500_000), generator.choice(EDGE_SIZES)]
+    return generator.choices(sizes, [85, 10, 5])[0]
+
+
+class FileLoad:
+    def __init__(self, scenario, site, recorder, interfaces):
+        self._scenario = scenario
+        self._recorder = recorder
+        self._interfaces = interfaces
+        self._client = costage.Client()
+        self._directory = f"{OUTPUT_DIRECTORY}/{site}"
+        self._version_numbers = itertools.count()
+        self._kept_paths = deque()
+
+    def _choose_interface(self, generator, candidates=INTERFACE_WEIGHTS):
+        names = [name for name in self._interfaces if name in candidates]
+        return generator.choices(names, [INTERFACE_WEIGHTS[name] for name in names])[0]
+
+    def _create_version(self, generator):
+        return f"{self._recorder.process}.{next(self._version_numbers)}-{choose_output_size(generator)}"
+
+    def read_file(self, path, interface="python"):
+        with self._recorder.record_operation("read", path=path, interface=interface) as result:
+            result["digests"] = [compute_digest(self._interfaces[interface].read_file(path))]
+
+    def list_outputs(self, directory):
+        with self._recorder.record_operation("list", path=directory) as result:
+            result["entries"] = {}
+            with suppress(FileNotFoundError):
+                for entry in self._client.list_directory(directory, recursive=True):
+                    result.entries[entry.path] = describe_metadata(entry.size, entry.checksum), entry.is_complete
+        return list(result.entries)
+
+    def _write_output(self, path, version, interface):
+        data = generate_content(version)
+        with self._recorder.record_operation("write", path=path, version=version, interface=interface) as result:
+            self._interfaces[interface].write_file(path, data)
+        return result.error is None
+
+    def _remove_output(self, path, interface):
+        with self._recorder.record_operation("remove", path=path, interface=interface):
+            self._interfaces[interface].remove_file(path)
+
+    def _abort_output(self, path, version, synced_version):
+        operation = self._recorder.record_operation("abort", path=path, version=version)
+        with operation, suppress(AbortedWriteError), self._client.open(path, "wb") as file:
+            if synced_version:
+                file.write(generate_content(synced_version))
+                with self._recorder.record_operation("write", path=path, version=synced_version, is_partial=True):
+                    file.fsync()
+                file.seek(0)
+            file.write(generate_content(version))
+            file.truncate()
+            file.flush()
+            raise AbortedWriteError
+
+    def read_archive(self, generator):
+        path = generator.choice(self._scenario.list_files(self._scenario.choose_dataset(generator, time.time())))
+        interface = self._choose_interface(generator)
+        if generator.random() < 0.3:
+            self.read_file(path, interface)
+            return
+        ranges = choose_ranges(generator, get_size(path))
+        with self._recorder.record_operation("read", path=path, ranges=ranges, interface=interface) as result:
+            result["digests"] = list(map(compute_digest, self._interfaces[interface].read_ranges(path, ranges)))
+
+    def adopt_outputs(self):
+        """Take over the outputs of this site's previous client, which a fault killed."""
+        self._kept_paths.extend(self.list_outputs(self._directory))
+
+    def write_new_output(self, generator):
+        """Write under a new name. The oldest outputs are read once more and removed, which bounds the space."""
+        version = self._create_version(generator)
+        path = f"{self._directory}/{version}"
+        if self._write_output(path, version, self._choose_interface(generator)) and generator.random() < 0.2:
+            self.read_file(path, self._choose_interface(generator))
+        self._kept_paths.append(path)
+        while len(self._kept_paths) > MAX_KEPT_COUNT or sum(map(get_size, self._kept_paths)) > MAX_KEPT_SIZE:
+            path = self._kept_paths.popleft()
+            self.read_file(path, self._choose_interface(generator))
+            self._remove_output(path, self._choose_interface(generator))
+
+    def change_shared_output(self, generator):
+        path, version = generator.choice(SHARED_PATHS), self._create_version(generator)
+        # A mount shows its own unfinished files, as a local disk does, so it only reads the shared names.
+        interface = self._choose_interface(generator, INTERFACE_WEIGHTS.keys() - {"mount"})
+        action = generator.choices(["write", "remove", "abort", "fsync"], [6, 1, 1, 1])[0]
+        if action == "write":
+            self._write_output(path, version, interface)
+        elif action == "remove":
+            self._remove_output(path, interface)
+        else:
+            self._abort_output(path, version, self._create_version(generator) if action == "fsync" else None)
+
+    def observe_shared_output(self, generator):
+        path = generator.choice(SHARED_PATHS)
+        action = generator.choices(["read", "stat", "list"], [3, 1, 1])[0]
+        if action == "read":
+            self.read_file(path, self._choose_interface(generator))
+        elif action == "list":
+            self.list_outputs(SHARED_DIRECTORY)
+        else:
+            interface = self._choose_interface(generator, ("python", "command"))
+            with self._recorder.record_operation("stat", path=path, interface=interface) as result:
+                result["metadata"], result["is_complete"] = self._interfaces[interface].stat_file(path)

@@ -1,0 +1,123 @@
+"""A client's operations on jobs."""
+
+import itertools
+import json
+import sys
+import time
+
+import costage
+from tests.history.checks.history import FINAL_STATES
+from tests.history.interfaces import PythonInterface, run_costage
+from tests.history.record import Recorder
+from tests.history.scenario import HOT_DATASETS
+from tests.history.worker import read_at_rate
+
+STATUS_FIELDS = ("id", "name", "state", "reason_code", "reason", "site", "attempt", "start_deadline", "started_at")
+POLL_INTERVAL = 1.0
+WORKER_RATE = 2e6
+
+
+def describe_status(status):
+    notices = [{"kind": notice.kind, "reason": notice.reason, "rate": notice.rate} for notice in status.notices]
+    return {name: getattr(status, name) for name in STATUS_FIELDS} | {"notices": notices}
+
+
+class JobLoad:
+    def __init__(self, scenario, site, recorder, history_directory):
+        self._scenario = scenario
+        self._site = site
+        self._recorder = recorder
+        self._history_directory = history_directory
+        self._client = costage.Client()
+        self._job_numbers = itertools.count()
+
+    def _create_name(self):
+        return f"{self._recorder.process}.{next(self._job_numbers)}"
+
+    def _submit_job(self, dataset, options, behavior, interface="python", **fields):
+        """Return the job's id, or None. Without `behavior`, which is the worker's argument, the job only stages."""
+        command = [sys.executable, "-m", "tests.history.worker", str(self._history_directory), json.dumps(behavior)]
+        fields |= {"name": options["name"], "dataset": dataset, "options": options, "behavior": behavior}
+        with self._recorder.record_operation("submit", interface=interface, **fields) as result:
+            if behavior is None:
+                result["job"] = self._client.stage(dataset, **options).id
+            elif interface == "command":
+                flags = [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
+                result["job"] = int(run_costage("submit", dataset, *flags, "--", *command))
+            else:
+                result["job"] = self._client.submit(dataset, command, **options).id
+        return result.job
+
+    def _follow_job(self, job_id, cancel_time=None):
+        while True:
+            if cancel_time is not None and time.time() > cancel_time:
+                with self._recorder.record_operation("cancel", job=job_id):
+                    self._client.get_job(job_id).cancel()
+                    cancel_time = None
+            with self._recorder.record_operation("status", job=job_id) as result:
+                result["status"] = describe_status(self._client.get_job(job_id).last_status)
+            if result.status and result.status["state"] in FINAL_STATES:
+                return
+            time.sleep(POLL_INTERVAL)
+
+    def _build_options(self, site, worker_count, duration):
+        limits = {"workers": worker_count, "rate": f"{WORKER_RATE:.0f}B/s", "time": f"{2 * duration + 20:.0f}s"}
+        return {"name": self._create_name(), "site": site, **limits}
+
+    def run_job(self, generator):
+        dataset = self._scenario.choose_dataset(generator, time.time())
+        site = generator.choice([site for site, slot_count in self._scenario.slots.items() if slot_count] + ["any"])
+        variants = {"plain": 10, "long": 1, "crash": 1, "cancel": 2, "stage": 2, "reserve": 2, "oversized": 1}
+        variant = generator.choices(list(variants), variants.values())[0]
+        duration = 75 if variant == "long" else generator.uniform(3, 25)
+        duration = max(1, min(duration, self._scenario.end - time.time()))
+        if variant == "reserve":
+            self._use_reservation(dataset, duration)
+            return
+        options = self._build_options(site, 1000 if variant == "oversized" else generator.randint(1, 3), duration)
+        options["on_revoke"] = generator.choices(["stop", "requeue", "continue"], [4, 1, 1])[0]
+        interface = generator.choice([name for name in self._scenario.interfaces if name not in ("command", "https")])
+        behavior = {"dataset": dataset, "duration": duration, "rate": WORKER_RATE, "interface": interface}
+        behavior |= {"should_crash": variant == "crash", "has_output_glob": generator.random() < 0.5}
+        if behavior["has_output_glob"]:
+            options["output"] = "result"
+        if variant == "stage":
+            options, behavior = {"name": options["name"], "site": generator.choice(list(self._scenario.slots))}, None
+        arguments = dataset, options, behavior, "command" if generator.random() < 0.2 else "python"
+        job_id = self._submit_job(*arguments, is_oversized=variant == "oversized")
+        if variant != "oversized" and (job_id is None or generator.random() < 0.3):
+            job_id = self._submit_job(*arguments) or job_id
+        if job_id is not None:
+            self._follow_job(job_id, time.time() + generator.uniform(0, 6) if variant == "cancel" else None)
+
+    def _use_reservation(self, dataset, duration):
+        options = self._build_options(self._site, 1, duration)
+        with self._recorder.record_operation("reserve", name=options["name"], dataset=dataset) as result:
+            reservation = self._client.reserve(dataset, **options)
+            result["job"] = reservation.id
+        if result.job is None:
+            return
+        recorder = Recorder(self._history_directory, "worker", self._site)
+        with recorder.record_operation("worker", job=result.job, index=0, rate=WORKER_RATE, is_external=True):
+            interface = PythonInterface(**reservation.storage_options)
+            read_at_rate(recorder, "python", interface, self._scenario.list_files(dataset), WORKER_RATE, duration)
+        with self._recorder.record_operation("release", job=result.job) as release:
+            reservation.release()
+        self._follow_job(result.job, time.time() if release.error else None)
+
+    def fill_slots(self):
+        """Run a job that needs every slot of the site, which starts only if no ended job still holds one."""
+        options = self._build_options(self._site, self._scenario.slots[self._site], 1)
+        behavior = {"dataset": HOT_DATASETS[0], "duration": 0.5, "rate": WORKER_RATE, "interface": "python"}
+        if job_id := self._submit_job(HOT_DATASETS[0], options, behavior, must_complete=True):
+            self._follow_job(job_id)
+
+    def list_jobs(self):
+        """Return whether all jobs have ended. Reservations are cancelled, since a killed client releases none."""
+        with self._recorder.record_operation("list_jobs") as result:
+            jobs = self._client.list_jobs(include_finished=True, limit=9999)
+            result["statuses"] = [describe_status(job.last_status) for job in jobs]
+        for job in [] if result.error else jobs:
+            if job.last_status.kind == "reserve" and job.last_status.state not in FINAL_STATES:
+                self._follow_job(job.id, time.time())
+        return not result.error and all(status["state"] in FINAL_STATES for status in result.statuses)

@@ -1,0 +1,58 @@
+"""The counts and violations of a history, as text."""
+
+from collections import Counter, defaultdict
+
+from tests.history.checks import find_violations
+from tests.history.checks.rates import list_starved_workers
+from tests.history.checks.recalls import list_repeated_passes
+
+MAX_EXAMPLE_COUNT = 4
+
+
+def format_counts(values):
+    counts = Counter(values)
+    return f"{counts.total()} ({', '.join(f'{name} {count}' for name, count in counts.most_common())})"
+
+
+def summarize_history(history):
+    reads = [read for read in history.list_events("read") if read.has_succeeded]
+    writes = [write for write in history.list_events("write") if write.has_succeeded]
+    power_losses = [fault.applied_at for fault in history.faults if fault.fault == "power-loss"]
+    return {
+        "seed, duration": f"{history.scenario.seed}, {history.scenario.duration:g} s",
+        "faults": format_counts(fault.fault for fault in history.faults),
+        "reads": format_counts(read.interface for read in reads),
+        "bytes read": f"{sum(int(digest.partition(':')[0]) for read in reads for digest in read.digests):,}",
+        "longest read": f"{max((read.end - read.start for read in reads), default=0):.1f} s",
+        "acknowledged writes": format_counts(write.interface or "fsync" for write in writes),
+        "of these, within 1 s before a power loss": sum(
+            any(0 <= time - write.end <= 1 for time in power_losses) for write in writes
+        ),
+        "jobs": format_counts(statuses[-1].state for statuses in history.job_statuses.values()),
+        "starved workers": len(list_starved_workers(history)),
+        "tape passes": sum(map(len, history.tape_passes.values())),
+        "of these, repeats within the window": len(list_repeated_passes(history)),
+        "errors": format_counts(f"{event.kind}:{event.error}" for event in history.events if event.error),
+    }
+
+
+def print_report(history):
+    """Return the exit status: 1 if there is a violation."""
+    for name, value in summarize_history(history).items():
+        print(f"{name}: {value}")
+    groups = defaultdict(list)
+    for promise, violation in find_violations(history):
+        groups[promise, violation.rule].append(violation)
+    origin = history.scenario.start
+    for (promise, rule), violations in groups.items():
+        print(f"\nVIOLATION of {promise}: {rule}, {len(violations)} times")
+        for _, description, event in violations[:: -(-len(violations) // MAX_EXAMPLE_COUNT)]:
+            fields = {name: value for name, value in event.items() if name not in ("start", "end")}
+            print(f"  {event.start - origin:.2f} to {event.end - origin:.2f} s: {description}\n    {fields!s:.900}")
+            faults = [
+                f"{fault.fault} {' '.join(fault.arguments)} ({fault.start - origin:.1f} to {fault.end - origin:.1f})"
+                for fault in history.list_faults(event.start - 10, event.end)
+            ]
+            print(f"    faults: {'; '.join(faults):.600}")
+    print(f"violations: {sum(map(len, groups.values()))}")
+    return int(bool(groups))

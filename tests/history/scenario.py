@@ -1,0 +1,81 @@
+"""What all processes of a run agree on: the cluster, the times and the archive."""
+
+import json
+import random
+from dataclasses import asdict, dataclass, field
+from pathlib import Path
+
+from tests.history.content import BLOCK_SIZE
+
+USER = "demo"
+OUTPUT_DIRECTORY = f"/outputs/{USER}"
+EDGE_SIZES = (0, 1, BLOCK_SIZE - 1, BLOCK_SIZE, BLOCK_SIZE + 1, 2 * BLOCK_SIZE + 4)
+EDGE_DATASET = "/data/edges"
+HOT_DATASETS = ("/data/hot0", "/data/hot1")
+CORRUPT_DATASET = "/data/corrupt"
+CORRUPT_PATH = f"{CORRUPT_DATASET}/file0-1500000"
+"""Permanently corrupt on tape."""
+COLD_DATASET_INTERVAL = 6.0
+"""All clients turn to a new cold dataset at this interval, so their recalls collide."""
+
+
+@dataclass
+class Scenario:
+    seed: int
+    duration: float
+    processes: dict
+    """The `role`, `site`, `address` and `data_directory` of each process name."""
+    slots: dict
+    """The slot count of each site."""
+    recall_window: float
+    server_lost_timeout: float
+    round_trip: float
+    interfaces: list = field(default_factory=list)
+    think_time: float = 1.0
+    """The mean delay between two operations of a client thread."""
+    start: float = 0.0
+
+    @property
+    def end(self):
+        return self.start + self.duration
+
+    def save(self, directory):
+        Path(directory, "scenario.json").write_text(json.dumps(asdict(self), indent=1))
+
+    @classmethod
+    def load(cls, directory):
+        return cls(**json.loads(Path(directory, "scenario.json").read_text()))
+
+    def list_processes(self, role=None, site=None):
+        return [
+            name
+            for name, process in self.processes.items()
+            if role in (None, process["role"]) and site in (None, process["site"])
+        ]
+
+    def get_cold_dataset(self, time):
+        return f"/data/cold{int(min(max(time - self.start, 0), self.duration) / COLD_DATASET_INTERVAL)}"
+
+    def list_files(self, dataset):
+        if dataset == CORRUPT_DATASET:
+            return [CORRUPT_PATH]
+        generator = random.Random(f"{self.seed} {dataset}")
+        sizes = [generator.randrange(count) * BLOCK_SIZE + generator.randrange(4096, BLOCK_SIZE) for count in (2, 4, 7)]
+        sizes = EDGE_SIZES if dataset == EDGE_DATASET else sizes
+        return [f"{dataset}/file{index}-{size}" for index, size in enumerate(sizes)]
+
+    def list_datasets(self):
+        cold_datasets = [f"/data/cold{index}" for index in range(int(self.duration / COLD_DATASET_INTERVAL) + 1)]
+        return [EDGE_DATASET, CORRUPT_DATASET, *HOT_DATASETS, *cold_datasets]
+
+    def choose_dataset(self, generator, now):
+        weights = {
+            self.get_cold_dataset(generator.uniform(self.start, now)): 1,
+            self.get_cold_dataset(now - generator.uniform(0, 1.5 * self.recall_window)): 15,
+            self.get_cold_dataset(now): 30,
+            HOT_DATASETS[0]: 30,
+            HOT_DATASETS[1]: 10,
+            EDGE_DATASET: 12,
+            CORRUPT_DATASET: 2,
+        }
+        return generator.choices(list(weights), weights.values())[0]

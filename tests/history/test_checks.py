@@ -1,0 +1,290 @@
+"""Each check accepts a correct history, and reports a doctored one."""
+
+import itertools
+import math
+import subprocess
+import sys
+
+import pytest
+
+from tests.history.checks import find_violations
+from tests.history.checks.history import History
+from tests.history.content import (
+    BLOCK_SIZE,
+    compute_expected_digest,
+    compute_expected_metadata,
+    find_intact_blocks,
+    generate_content,
+    get_key,
+    get_size,
+)
+from tests.history.record import Event
+from tests.history.scenario import CORRUPT_PATH, OUTPUT_DIRECTORY, Scenario
+from tests.history.testbed_run import REPOSITORY
+
+PATH = "/data/hot0/file0-1000000"
+OUTPUT = f"{OUTPUT_DIRECTORY}/result"
+SLOTS = {"archive": 0, "east": 1, "west": 1}
+PROCESSES = {"mover-0": {"role": "mover", "site": "archive"}} | {
+    name: {"role": role, "site": site}
+    for site in SLOTS
+    for role, name in (("agent", f"agent-{site}"), ("blockserver", f"server-{site}-0"))
+}
+
+
+class HistoryBuilder:
+    def __init__(self):
+        self.events, self.tape_reads, self.log_entries = [], [], []
+        self.add_event("observer_start", 0, 0, process="observer", servers=[])
+        for time in range(200):
+            self.add_event("scan", time, time + 0.1, process="observer")
+
+    def add_event(self, kind, start, end=None, **fields):
+        event = Event({"process": "client", "site": "east", "interface": "python"}, kind=kind, start=start, **fields)
+        self.events.append(event if end is None else Event(event, end=end))
+        return self.events[-1]
+
+    def add_fault(self, kind, start, end, *targets):
+        other_side = [name for name in PROCESSES if name not in targets and kind == "partition"]
+        fields = {"targets": targets, "arguments": targets, "other_side": other_side}
+        self.add_event("fault", start, end, process="driver", fault=kind, applied_at=start, undone_at=end, **fields)
+
+    def add_copy(self, name, site, start, end=None, operand_lists=([0],)):
+        fields = {"process": "observer", "server": f"server-{site}-0", "site": site, "file": name}
+        self.add_event("piece", start, start, blocks=[(get_key(name), each) for each in operand_lists], **fields)
+        if end is not None:
+            self.add_event("piece", end, end, blocks=[], **fields)
+
+    def add_write(self, version, start, sites=("east", "west"), **fields):
+        for site in sites:
+            self.add_copy(version, site, start + 0.5)
+        return self.add_event("write", start, start + 1, path=OUTPUT, version=version, **fields)
+
+    def add_output_read(self, version, start):
+        result = {"digests": [compute_expected_digest(version)]} if version else {"error": "FileNotFoundError"}
+        self.add_event("read", start, start + 1, path=OUTPUT, **result)
+
+    def add_recall(self, time, cause=None, path=PATH):
+        self.tape_reads.append(Event(time=time, drive="drive-0", path=path, offset=0, length=get_size(path)))
+        if cause:
+            self.log_entries.append(Event(start=time - 0.1, path=path, cause=cause))
+
+    def add_submission(self, time, job=1, **fields):
+        options = {"workers": 1}
+        self.add_event("submit", time, time, name="a", job=job, options=options, behavior={"rate": 1e6}, **fields)
+
+    def add_status(self, time, state, **fields):
+        status = {"id": 1, "name": "a", "state": state, "site": "east", "attempt": 0, "notices": []}
+        self.add_event("status", time, time, status=status | {"reason_code": "code", "reason": "2 of 3"} | fields)
+
+    def add_worker(self, read_times, process="worker", **fields):
+        """The worker's rate is 1 MB/s, and it reads 1 MB in each interval between `read_times`."""
+        self.add_event("worker", read_times[0], read_times[-1], process=process, job=1, index=0, rate=1e6, **fields)
+        for start, end in itertools.pairwise(read_times):
+            self.add_event("read", start, end, process=process, path=PATH, digests=[compute_expected_digest(PATH)])
+
+    def find_rules(self):
+        scenario = Scenario(0, 200, PROCESSES, SLOTS, recall_window=90, server_lost_timeout=30, round_trip=0.03)
+        events = sorted(self.events, key=lambda event: event.start)
+        return {each.rule for _, each in find_violations(History(scenario, events, self.tape_reads, self.log_entries))}
+
+
+@pytest.fixture
+def history():
+    return HistoryBuilder()
+
+
+def test_checks_import_nothing_from_costage():
+    code = "import sys, tests.history.checks; assert 'costage' not in sys.modules"
+    subprocess.run([sys.executable, "-c", code], cwd=REPOSITORY, check=True)
+
+
+def test_blocks_and_parity_are_found_on_disk_only_when_intact():
+    name = f"version-{BLOCK_SIZE + 1000}"
+    first, second = generate_content(name, 0, BLOCK_SIZE), generate_content(name, BLOCK_SIZE)
+    assert generate_content(name, BLOCK_SIZE - 3, 300) == first[-3:] + second[:297]
+    parity = bytes(left ^ right for left, right in zip(first, second, strict=False)) + first[len(second) :]
+    damaged = first[:-1] + bytes([first[-1] ^ 1])
+    found = find_intact_blocks(b"header".join([b"", second, damaged, parity, second[:-1]]))
+    assert found == [(get_key(name), [1]), (get_key(name), [0, 1])]
+
+
+@pytest.mark.parametrize(
+    ("received", "expected_rules"),
+    [
+        ((PATH, 500, 100), set()),
+        ((PATH, 508, 100), {"wrong_data"}),
+        ((PATH, 500, 99), {"wrong_data"}),
+        (("/data/hot0/file1-1000000", 500, 100), {"wrong_data"}),
+    ],
+)
+def test_read_content(history, received, expected_rules):
+    history.add_event("read", 1, 2, path=PATH, ranges=[(500, 100)], digests=[compute_expected_digest(*received)])
+    assert history.find_rules() == expected_rules
+
+
+def test_corrupt_tape_file(history):
+    history.add_event("read", 1, 9, path=CORRUPT_PATH, error="IntegrityError", message=CORRUPT_PATH)
+    for time in range(1, 5):
+        history.add_recall(time, "read_failed", CORRUPT_PATH)
+    assert history.find_rules() == set()
+    history.add_recall(5, "read_failed", CORRUPT_PATH)
+    history.add_event("read", 1, 9, path=CORRUPT_PATH, error="IntegrityError", message="mismatch")
+    history.add_event("read", 1, 9, path=CORRUPT_PATH, digests=[compute_expected_digest(CORRUPT_PATH)])
+    assert history.find_rules() == {"unbounded_retries", "unnamed_file", "unverified_data"}
+
+
+@pytest.mark.parametrize(
+    ("version", "start", "expected_rules"),
+    [
+        ("new-500", 12, set()),
+        ("old-500", 10.5, set()),
+        ("new-500", 9.5, set()),
+        ("old-500", 12, {"stale_output"}),
+        (None, 12, {"missing_output"}),
+        ("new-500", 5, {"unwritten_output"}),
+        ("aborted-500", 12, {"unwritten_output"}),
+    ],
+)
+def test_output_versions(history, version, start, expected_rules):
+    history.add_write("old-500", 1)
+    history.add_write("new-500", 10)
+    history.add_output_read(version, start)
+    assert history.find_rules() == expected_rules
+
+
+def test_failed_write_is_permanent_once_observed(history):
+    history.add_write("old-500", 1)
+    history.add_fault("kill", 9, 12, "agent-east")
+    history.add_write("new-500", 10, error="UnavailableError")
+    history.add_output_read("old-500", 20)
+    history.add_output_read("new-500", 30)
+    assert history.find_rules() == set()
+    history.add_output_read("old-500", 40)
+    assert history.find_rules() == {"stale_output"}
+
+
+@pytest.mark.parametrize(("is_complete", "expected_rules"), [(False, set()), (True, {"unwritten_output"})])
+def test_fsynced_output_is_incomplete(history, is_complete, expected_rules):
+    history.add_write("part-500", 1, is_partial=True)
+    metadata = compute_expected_metadata("part-500")
+    history.add_event("stat", 5, 6, path=OUTPUT, metadata=metadata, is_complete=is_complete)
+    assert history.find_rules() == expected_rules
+
+
+@pytest.mark.parametrize(
+    ("operand_lists", "time", "expected_rules"),
+    [
+        ([[0], [1]], 1.5, set()),
+        ([[0], [0, 1]], 1.5, set()),
+        ([[0, 1]], 1.5, {"too_few_copies"}),
+        ([[0], [1]], 2.5, {"too_few_copies"}),
+    ],
+)
+def test_second_copy_precedes_acknowledgement(history, operand_lists, time, expected_rules):
+    history.add_write("large-2000000", 1, sites=())
+    history.add_copy("large-2000000", "east", 1.5, operand_lists=[[0], [1]])
+    history.add_copy("large-2000000", "west", time, operand_lists=operand_lists)
+    assert history.find_rules() == expected_rules
+
+
+def test_isolated_site_acknowledges(history):
+    history.add_fault("partition", 1, 9, "agent-east", "server-east-0")
+    history.add_write("new-500", 2)
+    assert history.find_rules() == {"isolated_acknowledgement"}
+
+
+def test_final_disks(history):
+    history.add_write("new-500", 1, sites=["east"])
+    history.add_copy("new-500", "west", 1, 10)
+    history.add_event("abort", 3, 4, path=OUTPUT, version="aborted-500")
+    history.add_copy("aborted-500", "west", 3, 70)
+    entries = {OUTPUT: (compute_expected_metadata("new-500"), True)}
+    history.add_event("list", 50, 51, path=OUTPUT_DIRECTORY, entries=entries)
+    history.add_event("disk_audit", 60, 60)
+    assert history.find_rules() == {"not_rebuilt", "not_collected"}
+    history.add_copy("new-500", "archive", 70)
+    history.add_event("disk_audit", 80, 80)
+    assert history.find_rules() == set()
+    history.add_event("list", 90, 91, path=OUTPUT_DIRECTORY, entries={})
+    assert history.find_rules() == {"missing_output"}
+
+
+@pytest.mark.parametrize(("notice_time", "expected_rules"), [(27, set()), (29, {"starved_without_notice"})])
+def test_starvation(history, notice_time, expected_rules):
+    history.add_worker([*range(21), 32])
+    history.add_event("notice", notice_time, notice_time, process="worker")
+    assert history.find_rules() == expected_rules
+
+
+@pytest.mark.parametrize(("read_duration", "expected_rules"), [(1.05, set()), (1.3, {"shortfall_without_notice"})])
+def test_shortfall(history, read_duration, expected_rules):
+    history.add_worker([index * read_duration for index in range(70)])
+    assert history.find_rules() == expected_rules
+
+
+@pytest.mark.parametrize(
+    ("change_history", "expected_rules"),
+    [
+        (lambda history: history.add_submission(2), set()),
+        (lambda history: history.add_submission(2, job=2), {"duplicate_job"}),
+        (lambda history: history.add_submission(2, is_oversized=True), {"not_refused"}),
+        (lambda history: history.add_event("status", 2, 2, error="JobNotFoundError"), {"lost_job"}),
+        (lambda history: history.add_event("list_jobs", 50, 50, statuses=[]), {"lost_job"}),
+        (lambda history: history.add_status(2, "queued", reason="busy"), {"missing_reason"}),
+        (lambda history: history.add_status(2, "admitted", start_deadline=5), {"missed_deadline"}),
+        (lambda history: history.add_status(50, "running"), {"final_state_changed"}),
+        (lambda history: history.add_status(15, "failed"), {"final_state_changed", "unexplained_failure"}),
+        (lambda history: history.add_worker([10.5, 11], "worker2"), {"repeated_launch", "oversubscribed_slots"}),
+        (lambda history: [event.pop("is_finished", None) for event in history.events], {"false_completion"}),
+    ],
+)
+def test_jobs(history, change_history, expected_rules):
+    history.add_submission(1)
+    history.add_worker([10, 11, 12], is_finished=True)
+    history.add_status(20, "completed", started_at=10)
+    change_history(history)
+    assert history.find_rules() - {"unexpected_status_error"} == expected_rules
+
+
+@pytest.mark.parametrize(
+    ("fault", "copy_end", "recall_time", "cause", "expected_rules"),
+    [
+        (None, 92, 95, None, set()),
+        (None, None, 60, None, {"repeated_recall"}),
+        (None, 20, 60, "copies_lost", {"repeated_recall"}),
+        (("erase", 19, 25, "server-east-0"), 20, 60, "copies_lost", set()),
+        (("erase", 19, 25, "server-east-0"), 20, 60, None, {"unlogged_recall"}),
+        (("erase", 19, 25, "server-west-0"), None, 60, "copies_lost", {"repeated_recall"}),
+        (("erase", 19, 25, "mover-0"), None, 60, "copies_lost", {"repeated_recall"}),
+        (("pause", 40, 62, "server-east-0"), None, 60, "copies_lost", {"repeated_recall"}),
+        (("pause", 20, 62, "server-east-0"), None, 60, "copies_lost", set()),
+        (("corrupt-tape", 0, 5, PATH), None, 2, "read_failed", set()),
+    ],
+)
+def test_second_recall(history, fault, copy_end, recall_time, cause, expected_rules):
+    history.add_recall(1)
+    history.add_copy(PATH, "east", 3, copy_end)
+    if fault:
+        history.add_fault(*fault)
+    history.add_recall(recall_time, cause)
+    assert history.find_rules() == expected_rules
+
+
+@pytest.mark.parametrize(
+    ("paused_server", "end", "error", "expected_rules"),
+    [
+        ("server-west-0", 70, None, set()),
+        ("server-east-0", 30, None, set()),
+        ("server-east-0", 70, None, {"delayed_read"}),
+        ("server-west-0", 30, "UnavailableError", {"failed_read"}),
+        ("server-west-0", 30, "ReservationRevokedError", {"failed_read"}),
+        ("server-west-0", math.inf, None, {"blocked_read"}),
+    ],
+)
+def test_read_during_fault(history, paused_server, end, error, expected_rules):
+    history.add_copy(PATH, "west", 1)
+    history.add_fault("pause", 10, 70, paused_server)
+    result = {"error": error} if error else {"digests": [compute_expected_digest(PATH)]}
+    history.add_event("read", 11, None if end == math.inf else end, path=PATH, **result)
+    assert history.find_rules() == expected_rules

@@ -1,0 +1,16 @@
+"""A short run of the history checker. `python -m tests.history` runs longer ones."""
+
+import subprocess
+import sys
+
+import pytest
+
+from tests.history.testbed_run import REPOSITORY
+
+
+@pytest.mark.timeout(700)  # Each of the five recovery steps of a failing run can take 120 s.
+def test_random_faults_break_no_promise(tmp_path):
+    options = ["--seed=1", "--duration=50", "--fault-interval=3", f"--directory={tmp_path}"]
+    command = [sys.executable, "-m", "tests.history", *options]
+    result = subprocess.run(command, cwd=REPOSITORY, capture_output=True, text=True)
+    assert result.returncode == 0, result.stdout + result.stderr

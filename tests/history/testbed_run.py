@@ -1,0 +1,175 @@
+"""Records a history on a testbed."""
+
+import os
+import shutil
+import subprocess
+import time
+from contextlib import suppress
+from pathlib import Path
+
+from costage.testbed import ArchiveFile, LinkConditions, Server, Site, Tape, Testbed, Topology
+from tests.history.checks.durability import check_final_disks
+from tests.history.checks.history import History
+from tests.history.content import get_size
+from tests.history.disk_observer import DiskObserver
+from tests.history.fault_schedule import Fault, get_added_server, run_schedule
+from tests.history.interfaces import COSTAGE_COMMAND, run_costage
+from tests.history.record import Recorder
+from tests.history.scenario import CORRUPT_PATH, Scenario
+
+REPOSITORY = Path(__file__).parents[2]
+RECOVERY_TIMEOUT = 120.0
+"""The time that each step after the last fault may take."""
+
+
+def build_topology(has_gateways):
+    """The caches fill within minutes, and a degraded link carries less than one worker's rate."""
+    servers = (Server(count=4, capacity=150 * 10**6, rate=30e6),)
+    slots = {"archive": 0, "east": 5, "west": 5}
+    return Topology(
+        sites=tuple(Site(name, count, servers, gateway=has_gateways) for name, count in slots.items()),
+        default_link=LinkConditions(round_trip=0.03, rate=40e6),
+        tape=Tape(rate=20e6, mount_time=1.0, seek_time=0.1),
+        recall_window=90.0,
+        server_lost_timeout=30.0,
+        upload_timeout=20.0,
+        grace_period=3.0,
+    )
+
+
+def build_scenario(topology, config, **settings):
+    members = {"etcd": config.etcd, "broker": config.brokers, "agent": config.agents}
+    members |= {"blockserver": config.servers, "mover": config.movers, "gateway": config.gateways}
+    processes = {
+        each.name: {"role": role, "site": each.site, "address": each.address, "data_directory": each.data_directory}
+        for role in members
+        for each in members[role]
+    }
+    return Scenario(
+        processes=processes,
+        slots={site.name: site.slots for site in topology.sites},
+        recall_window=topology.recall_window,
+        server_lost_timeout=topology.server_lost_timeout,
+        round_trip=topology.default_link.round_trip,
+        **settings,
+    )
+
+
+def list_archive_files(scenario):
+    return [
+        ArchiveFile(path, get_size(path), f"T{index % 5}", content="tests.history.content:generate_content")
+        for index, dataset in enumerate(scenario.list_datasets())
+        for path in scenario.list_files(dataset)
+    ]
+
+
+class TestbedRun:
+    __test__ = False
+
+    def __init__(self, testbed, scenario, history_directory):
+        self._testbed = testbed
+        self._scenario = scenario
+        self._directory = history_directory
+        self._recorder = Recorder(history_directory, "driver")
+        self._clients = []
+
+    def _run_fault_command(self, *arguments):
+        run_costage("testbed", "--directory", self._testbed.directory, "fault", *arguments)
+
+    def snapshot_disks(self, fault):
+        self._run_fault_command("snapshot", *fault.targets)
+
+    def apply_fault(self, fault):
+        self._run_fault_command(fault.fault, *fault.arguments)
+
+    def undo_fault(self, fault):
+        self._run_fault_command(fault.fault, *fault.arguments, "--undo")
+        if fault.fault == "destroy":
+            self._start_client(fault.arguments[0], "load")
+        self._restart_exited_processes()
+
+    def _restart_exited_processes(self):
+        for process in self._testbed.list_processes():
+            if process.state == "exited":
+                self._recorder.record_event("service_exit", name=process.name)
+                self._testbed.faults.restart_process(process.name)
+
+    def _start_client(self, site, phase):
+        prefix = [*COSTAGE_COMMAND, "testbed", "--directory", self._testbed.directory, "exec", "--site", site, "--"]
+        command = [*prefix, COSTAGE_COMMAND[0], "-m", "tests.history.client", phase, self._directory]
+        with (self._testbed.directory / "logs" / f"client-{site}.log").open("ab") as log:
+            self._clients.append(subprocess.Popen(command, stdout=log, stderr=log, cwd=REPOSITORY))
+
+    def _wait_for_clients(self):
+        """Return whether all clients ended in time. The checks report the operations of those that did not."""
+        deadline = time.monotonic() + RECOVERY_TIMEOUT
+        for client in self._clients:
+            with suppress(subprocess.TimeoutExpired):
+                client.wait(max(0, deadline - time.monotonic()))
+            client.terminate()
+        return time.monotonic() < deadline
+
+    def _run_clients(self, sites, phase):
+        for site in sites:
+            self._start_client(site, phase)
+        return self._wait_for_clients()
+
+    def _wait_for_disks(self):
+        deadline = time.monotonic() + RECOVERY_TIMEOUT
+        while True:
+            self._recorder.record_event("disk_audit")
+            if not any(check_final_disks(History.load(self._directory))) or time.monotonic() > deadline:
+                return
+            time.sleep(3)
+
+    def _audit_cluster(self):
+        """Check the recovered cluster, then destroy a site for good and read every output again."""
+        sites = list(self._scenario.slots)
+        lost_site = sites.pop(self._scenario.seed % len(sites))
+        if not (
+            self._run_clients(self._scenario.slots, "audit_jobs") and self._run_clients([lost_site], "audit_files")
+        ):
+            return
+        self._wait_for_disks()
+        self._restart_exited_processes()
+        fault = Fault("destroy", [lost_site], self._scenario.list_processes(site=lost_site))
+        with self._recorder.record_operation("fault", **vars(fault)):
+            self.apply_fault(fault)
+            self._run_clients(sites[:1], "audit_files")
+
+    def record_history(self, schedule, should_audit):
+        scenario = self._scenario
+        self._testbed.archive_files(list_archive_files(scenario))
+        self._run_fault_command("corrupt-tape", CORRUPT_PATH)
+        servers = {name: scenario.processes[name] for name in scenario.list_processes("blockserver")}
+        for site in scenario.slots:
+            name = get_added_server(scenario, site)
+            servers[name] = {"site": site, "data_directory": self._testbed.directory / "data" / name}
+        scenario.start = time.time() + 2
+        scenario.save(self._directory)
+        with DiskObserver(Recorder(self._directory, "observer"), servers):
+            for site in scenario.slots:
+                self._start_client(site, "load")
+            run_schedule(scenario, schedule, self._recorder, self)
+            time.sleep(max(0, scenario.end - time.time()))
+            if self._wait_for_clients() and should_audit:
+                self._audit_cluster()
+            self._restart_exited_processes()
+
+
+def run_on_testbed(directory, create_schedule, should_audit=True, **settings):
+    """Return the history, which is also saved in `directory` with the services' logs."""
+    history_directory = directory / "history"
+    history_directory.mkdir(parents=True)
+    # Movers import the content function, and clients and workers this package.
+    os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [os.environ.get("PYTHONPATH"), str(REPOSITORY)]))
+    os.environ["OPENBLAS_NUM_THREADS"] = "1"
+    topology = build_topology("https" in settings["interfaces"])
+    with Testbed.start(directory / "testbed", topology) as testbed:
+        scenario = build_scenario(topology, testbed.config, **settings)
+        TestbedRun(testbed, scenario, history_directory).record_history(create_schedule(scenario), should_audit)
+        tape_log = testbed.get_status().tape_log
+    shutil.move(testbed.directory / "logs", history_directory / "logs")
+    shutil.move(tape_log, history_directory / "logs" / "tape.jsonl")
+    shutil.rmtree(testbed.directory)
+    return History.load(history_directory)

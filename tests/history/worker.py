@@ -1,0 +1,91 @@
+"""A job's worker: it reads at its reserved rate, records each read and notice, and saves an output."""
+
+import itertools
+import json
+import logging
+import os
+import signal
+import sys
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+from tests.history.content import compute_digest, generate_content, get_size
+from tests.history.interfaces import INTERFACES
+from tests.history.record import Recorder
+from tests.history.scenario import Scenario
+
+READ_SIZE = 2**19
+OUTPUT_SIZE = 3000
+
+
+class NoticeHandler(logging.Handler):
+    """A job that continues after a notice learns of it from a warning."""
+
+    def __init__(self, recorder):
+        super().__init__(logging.WARNING)
+        self._recorder = recorder
+
+    def emit(self, record):
+        message = record.getMessage()
+        if "revoked" in message or "reduced" in message:
+            self._recorder.record_event("notice", message=message, is_reduction="reduced" in message)
+
+
+def read_at_rate(recorder, interface_name, interface, paths, rate, duration):
+    """Read `rate * duration` bytes, catching up after delays. Return whether every read succeeded."""
+    start, byte_count = time.monotonic(), 0
+    for path in itertools.cycle(paths):
+        with ExitStack() as stack:
+            file = None
+            for offset in range(0, get_size(path) + 1, READ_SIZE):
+                time.sleep(max(0, start + byte_count / rate - time.monotonic()))
+                fields = {"path": path, "ranges": [(offset, READ_SIZE)], "interface": interface_name}
+                with recorder.record_operation("read", **fields) as result:
+                    file = file or stack.enter_context(interface.open_file(path, "rb"))
+                    data = file.read(READ_SIZE)
+                    result["digests"] = [compute_digest(data)]
+                    byte_count += len(data)
+                if result.error or byte_count >= rate * duration:
+                    return not result.error
+
+
+def save_output(recorder, interface, behavior):
+    version = f"{recorder.process}-{OUTPUT_SIZE}"
+    fields = {"path": f"{os.environ['COSTAGE_OUTPUT_DIRECTORY']}/result", "version": version}
+    if behavior.get("has_output_glob"):
+        recorder.record_event("job_output", job=int(os.environ["COSTAGE_JOB_ID"]), **fields)
+        Path("result").write_bytes(generate_content(version))
+        return True
+    with recorder.record_operation("write", interface=behavior["interface"], **fields) as result:
+        interface.write_file(fields["path"], generate_content(version))
+    return not result.error
+
+
+def run_worker(history_directory, behavior):
+    recorder = Recorder(history_directory, "worker", os.environ["COSTAGE_SITE"])
+
+    def handle_termination(*_):
+        recorder.record_event("notice", message="SIGTERM")
+        os._exit(1)
+
+    signal.signal(signal.SIGTERM, handle_termination)
+    logging.getLogger("costage").addHandler(NoticeHandler(recorder))
+    job_id, index = int(os.environ["COSTAGE_JOB_ID"]), int(os.environ["COSTAGE_WORKER_INDEX"])
+    paths = Scenario.load(history_directory).list_files(behavior["dataset"])
+    paths = paths[index % len(paths) :] + paths[: index % len(paths)]
+    name, rate = behavior["interface"], behavior["rate"]
+    interface = INTERFACES[name]()
+    exit_status = 1
+    with recorder.record_operation("worker", job=job_id, index=index, rate=rate) as result:
+        if not read_at_rate(recorder, name, interface, paths, rate, behavior["duration"]):
+            exit_status = 0  # Like a framework that skips unreadable files. The job must not count as completed.
+        elif behavior.get("should_crash") and index == 0:
+            os.kill(os.getpid(), signal.SIGKILL)
+        elif save_output(recorder, interface, behavior):
+            result["is_finished"], exit_status = True, 0
+    return exit_status
+
+
+if __name__ == "__main__":
+    sys.exit(run_worker(sys.argv[1], json.loads(sys.argv[2])))
