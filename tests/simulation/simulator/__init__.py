@@ -1,0 +1,1 @@
+"""A seeded simulation of a whole cluster: the real sans-I/O cores among modelled disks, tape, etcd and links."""

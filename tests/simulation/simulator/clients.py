@@ -1,0 +1,188 @@
+"""A client: reads through the real `ReadPlanner`, and saves outputs by the upload protocol."""
+
+import contextlib
+import functools
+import math
+
+from costage.model.errors import (
+    ConflictError,
+    CostageError,
+    CostageTimeoutError,
+    IntegrityError,
+    UnavailableError,
+    UploadExpiredError,
+)
+from costage.model.layout import BLOCK_SIZE, PAGE_SIZE, count_blocks
+from costage.model.tags import TAG_SIZE, count_pages
+from costage.protocol.block import PieceKey
+from costage.protocol.upload_api import MAX_PROVISIONAL_UPLOAD_SIZE, CommitUpload, ReserveUpload, UploadSpec
+from costage.transfer.parts import WHOLE_BLOCK, Read
+from costage.transfer.planner import ReadPlanner, ReadPolicy
+from costage.transfer.sources import SourceFile, SourceReplica
+from tests.simulation.simulator.brokers import BrokerClient
+from tests.simulation.simulator.kernel import Future, Process
+from tests.simulation.simulator.servers import list_up_servers, write_replica
+
+_REFRESH_INTERVAL = 1.0
+_MIN_TICK_DELAY = 0.3
+"""Coarser than the real timer, because a blocked read would otherwise take most of the simulation's CPU time."""
+
+
+class Client(Process):
+    def handle_start(self):
+        self.broker = BrokerClient(self)
+        round_trips = {site.name: 0.04 for site in self.cluster.config.sites if site.name != self.site}
+        self._planner = ReadPlanner(round_trips, ReadPolicy())
+        self._fetches = set()
+        self._has_timer = False
+
+    async def call_agent(self, method_name, *arguments):
+        """Ask the agents in turn, the local one first."""
+        for agent in sorted(self.cluster.agents, key=lambda agent: agent.site != self.site):
+            with contextlib.suppress(UnavailableError):
+                handler = getattr(agent, method_name)
+                return await self.cluster.network.call(self, agent, handler, *arguments, timeout=2.5, may_repeat=True)
+        raise UnavailableError("no agent answers")
+
+    async def read_file(self, identity, path, timeout=math.inf):
+        """Read a part of each block of `path`."""
+        record = self.cluster.reads.start_read(self, path)
+        try:
+            await self._read_parts(identity, record, self.kernel.now + timeout)
+        except CostageError as error:
+            self.cluster.reads.finish_read(record, error)
+            raise
+        self.cluster.reads.finish_read(record, None)
+
+    def _draw_part_key(self, size, number):
+        if self.random.random() < 0.1:
+            return number, WHOLE_BLOCK
+        length = min(BLOCK_SIZE, size - number * BLOCK_SIZE)
+        offset = self.random.randrange(0, length, PAGE_SIZE)
+        return number, ((offset, min(2 * PAGE_SIZE, length - offset)),)
+
+    async def _read_parts(self, identity, record, deadline):
+        read, pending_keys, wakeup = None, set(), Future()
+
+        def handle_part(part):
+            self.cluster.reads.check_data(read.file, part)
+            pending_keys.discard((part.block_number, part.runs))
+            if not pending_keys:
+                self.call_later(0.0, wakeup.set_result)
+
+        while read is None or pending_keys:
+            source, error = await self._locate_file(identity, record.path)
+            if source and read is None:
+                read, record.content_id = Read(source, handle_part, None), source.content_id
+                keys = [self._draw_part_key(source.size, number) for number in range(count_blocks(source.size))]
+                pending_keys.update(keys)
+                self._planner.request_parts(self.kernel.now, read, [(key, self.kernel.now) for key in keys])
+            elif source and source.content_id != read.file.content_id:
+                error = ConflictError(f"{record.path} was replaced while it was open")
+            elif source:
+                self._planner.relocate_file(self.kernel.now, read.file, source)
+            if self.kernel.now > deadline:
+                error = CostageTimeoutError(f"{record.path}: the read timed out")
+            if error and read:
+                self._planner.close_read(read)
+            self._execute_commands()
+            if error:
+                raise error
+            wakeup = self.sleep(_REFRESH_INTERVAL if read is None or pending_keys else 0.0)
+            await wakeup
+        self._planner.close_read(read)
+        self._execute_commands()
+
+    async def _locate_file(self, identity, path):
+        try:
+            file, replicas, cluster_map, failure = await self.call_agent("locate_file", identity, path, self.site)
+        except CostageError as error:
+            return None, None if isinstance(error, UnavailableError) else error
+        sources = [SourceReplica(replica.generation, cluster_map.layouts[replica.layout_id]) for replica in replicas]
+        source = SourceFile(file.content_id, file.size, b"", sources, cluster_map.servers)
+        return source, failure and IntegrityError(failure.message)
+
+    def _execute_commands(self):
+        commands, network, servers = self._planner.take_commands(), self.cluster.network, self.cluster.servers
+        for fetch in commands.fetches:
+            if fetch.parts:
+                self._fetches.add(fetch)
+                server, key = servers[fetch.server.name], PieceKey(fetch.file.content_id, fetch.generation)
+                numbers = [part.block_number for part in fetch.parts]
+                callback = functools.partial(self._handle_blocks, fetch)
+                network.call(self, server, server.read_blocks, key, numbers, callback=callback)
+        self._fetches.difference_update(commands.cancellations)
+        for file, endpoint, generation, _ in commands.corruption_reports:
+            server = servers[endpoint.name]
+            network.call(self, server, server.verify_piece, PieceKey(file.content_id, generation))
+        if not self._has_timer and self._planner.next_tick_at < math.inf:
+            self._has_timer = True
+            self.call_later(_MIN_TICK_DELAY, self._handle_timer)
+
+    def _handle_timer(self):
+        self._has_timer = False
+        self._planner.handle_tick(self.kernel.now)
+        self._execute_commands()
+
+    def _handle_blocks(self, fetch, blocks):
+        if fetch not in self._fetches:
+            return
+        self._fetches.remove(fetch)
+        if isinstance(blocks, CostageError):
+            self._planner.handle_failure(self.kernel.now, fetch, blocks)
+        else:
+            data, tags = bytearray(), b""
+            for part, block in zip(fetch.parts, blocks, strict=True):
+                for offset, length in part.runs or [(0, part.length)]:
+                    data += block.data[offset : offset + length]
+                    page_tags = block.tags[offset // PAGE_SIZE * TAG_SIZE : count_pages(offset + length) * TAG_SIZE]
+                    tags += page_tags if part.runs else block.tags
+            rate = self.cluster.servers[fetch.server.name].service_rate
+            self._planner.handle_reply(self.kernel.now, fetch, memoryview(data), tags, 0.0, rate)
+        self._execute_commands()
+
+    async def save_output(self, identity, path, size):
+        is_provisional = size <= MAX_PROVISIONAL_UPLOAD_SIZE
+        while True:
+            spec = UploadSpec(f"{self.random.getrandbits(64):x}", path, size, True, self.site)
+            with contextlib.suppress(UploadExpiredError, UnavailableError):
+                write_replicas = self._write_provisional_replicas if is_provisional else self._write_reserved_replicas
+                checksum = f"adler32:{self.random.getrandbits(32):08x}"
+                commit = CommitUpload(spec, checksum, True, await write_replicas(identity, spec))
+                self.cluster.durability.record_commit_request(commit)
+                output = await self.broker.call_until_answered(identity, commit)
+                return self.cluster.durability.check_acknowledgement(commit, output)
+            is_provisional = False
+
+    def _start_write(self, reservation, replica, size):
+        cluster_map, key = reservation.cluster_map, PieceKey(reservation.content_id, replica.generation)
+        self.cluster.copies.sizes[key.content_id] = size
+        return write_replica(self, cluster_map.layouts[replica.layout_id], list_up_servers(cluster_map), key, size)
+
+    async def _write_provisional_replicas(self, identity, spec):
+        reservation = await self.call_agent("place_provisionally", identity, spec)
+        for write in [self._start_write(reservation, replica, spec.size) for replica in reservation.replicas]:
+            await write
+        return reservation.replicas
+
+    async def _write_reserved_replicas(self, identity, spec):
+        writes, failed_sites = {}, ()
+        while True:
+            try:
+                reservation = await self.broker.call(identity, ReserveUpload(spec, failed_sites))
+            except UnavailableError as error:
+                self.kernel.trace(self.name, "cannot reserve", spec.path, error)
+                failed_sites = ()
+                await self.sleep(1.0)
+                continue
+            for replica in reservation.replicas:
+                writes[replica] = writes.get(replica) or self._start_write(reservation, replica, spec.size)
+            for replica in reservation.replicas:
+                try:
+                    await writes[replica]
+                except UnavailableError:
+                    del writes[replica]
+                    failed_sites += (replica.site,)
+            if all(replica in writes for replica in reservation.replicas):
+                return reservation.replicas
+            await self.sleep(0.2)

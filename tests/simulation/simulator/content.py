@@ -1,0 +1,51 @@
+"""The bytes of simulated files. Disks hold references to blocks, and only a client's read produces real bytes."""
+
+import random
+from functools import lru_cache
+from typing import NamedTuple
+
+from costage.model.layout import BLOCK_SIZE, PAGE_SIZE, count_blocks
+from costage.model.tags import compute_parity, tag_block
+
+_PATTERN = memoryview(random.Random(0).randbytes(2 * BLOCK_SIZE))
+
+
+class StoredBlock(NamedTuple):
+    size: int
+    """Of the file."""
+    data_count: int
+    corruption: str = ""
+    """`flipped` bits, or `swapped` for the same block of another file, with that file's valid tags."""
+
+
+def get_block_data(content_id, size, number):
+    offset = (content_id + 7919 * number) % BLOCK_SIZE
+    return _PATTERN[offset : offset + min(BLOCK_SIZE, size - number * BLOCK_SIZE)]
+
+
+@lru_cache(128)
+def build_block(content_id, number, stored):
+    size, data_count, corruption = stored
+    if corruption == "swapped":
+        return build_block(content_id ^ 1, number, StoredBlock(size, data_count))
+    if corruption:
+        block = build_block(content_id, number, StoredBlock(size, data_count))
+        data = bytearray(block.data)
+        data[::PAGE_SIZE] = bytes(value ^ 1 for value in data[::PAGE_SIZE])
+        return block._replace(data=data)
+    if number >= 0:
+        return tag_block(content_id, number, get_block_data(content_id, size, number))
+    numbers = range(count_blocks(size))[(-1 - number) * data_count :][:data_count]
+    return compute_parity(content_id, -1 - number, [build_block(content_id, each, stored) for each in numbers])
+
+
+def is_recoverable(size, pieces):
+    """Return whether the intact blocks of `pieces`, with parity, give every block of a file of `size` bytes."""
+    missing, stripes = set(range(count_blocks(size))), []
+    for piece in pieces:
+        for number, (_, data_count, corruption) in piece.items():
+            if not corruption and number >= 0:
+                missing.discard(number)
+            elif not corruption:
+                stripes.append(range((-1 - number) * data_count, -number * data_count))
+    return all(any(missing.intersection(stripe) == {number} for stripe in stripes) for number in missing)

@@ -1,0 +1,60 @@
+"""Promise 4: each block is read from tape once in a recall window, unless a read failed or the copies were lost."""
+
+import math
+from collections import Counter
+
+from costage.model.records import FileFailure, Recall, ReplicaState
+from tests.simulation.simulator.invariants import InvariantError
+
+MAX_FAILED_READ_COUNT = 4
+
+
+class RecallChecker:
+    def __init__(self, cluster):
+        self._cluster = cluster
+        self._read_times = {}
+        """The tape log: by content id and offset, the time of the latest read."""
+        self._permit_times = {}
+        self._unrecorded_ids = set()
+        """The files whose earlier read no disk may record, so that nobody can know the cause of a repeat."""
+        self._failed_read_counts = Counter()
+        cluster.state.observers.append(self._observe_change)
+
+    def permit_repeat(self, content_id):
+        self._permit_times[content_id] = self._cluster.kernel.now
+
+    def record_spool_loss(self, content_id):
+        self.permit_repeat(content_id)
+        self._unrecorded_ids.add(content_id)
+
+    def record_failed_read(self, file):
+        self.permit_repeat(file.content_id)
+        self._failed_read_counts[file.file_id] += 1
+        if self._failed_read_counts[file.file_id] > MAX_FAILED_READ_COUNT:
+            raise InvariantError("unbounded retries", f"{file.path} failed more than {MAX_FAILED_READ_COUNT} reads")
+
+    def _observe_change(self, old, new):
+        cluster = self._cluster
+        if isinstance(old, FileFailure) and new is None:
+            del self._failed_read_counts[old.file_id]
+        elif isinstance(new, Recall) and old is None:
+            if any(replica.state is ReplicaState.SEALED for replica in cluster.state.files.list_replicas(new.file_id)):
+                raise InvariantError("needless recall", f"file {new.file_id} has a sealed replica")
+        elif isinstance(new, Recall) and old.mover not in (None, new.mover) and cluster.copies.may_be_lost(old.mover):
+            self.permit_repeat(cluster.files[new.file_id].content_id)
+
+    def check_tape_read(self, mover, file, offset, cause):
+        cluster, now = self._cluster, self._cluster.kernel.now
+        cluster.kernel.trace(mover.name, "reads from tape", file.path, offset, cause)
+        cluster.event_counts["tape read"] += 1
+        previous_time = self._read_times.get((file.content_id, offset), -math.inf)
+        self._read_times[file.content_id, offset] = now
+        # The window is measured on the brokers' clocks, which differ by up to twice the skew.
+        if now - previous_time >= cluster.config.recall_window - 2 * cluster.max_clock_skew:
+            return
+        description = f"{mover.name} read {file.path} at offset {offset} again after {now - previous_time:.1f} s"
+        if self._permit_times.get(file.content_id, -math.inf) < previous_time:
+            raise InvariantError("repeated recall", f"{description}, with cause {cause}")
+        if cause is None and file.content_id not in self._unrecorded_ids:
+            raise InvariantError("missing cause", description)
+        cluster.event_counts["justified repeat"] += 1

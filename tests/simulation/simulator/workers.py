@@ -1,0 +1,64 @@
+"""The workers of one attempt of a job."""
+
+import contextlib
+
+from costage.agent.compute.tracker import count_processes
+from costage.model.errors import CostageError, CostageTimeoutError, UnavailableError
+from costage.model.identity import Identity
+from costage.model.jobs import Notice, NoticeKind, RevokePolicy
+from costage.model.shares import split_shares, split_workers
+from costage.worker.job_directory import ShareResult
+from tests.simulation.simulator.clients import Client
+from tests.simulation.simulator.kernel import Task
+
+_STARVATION_TIMEOUT = 5.0
+_STARVATION_NOTICE = Notice(NoticeKind.REVOKED, "starved", f"a worker waited {_STARVATION_TIMEOUT} s for data")
+
+
+class WorkerGroup(Client):
+    def __init__(self, cluster, site, attempt):
+        super().__init__(cluster, f"job-{attempt.job_id}.{attempt.attempt}", site)
+        self.attempt = attempt
+        self.results = []
+        self.is_stopping = False
+
+    def launch_workers(self, job, files):
+        self.start()
+        self.kernel.trace(self.name, "starts at", self.site)
+        self.cluster.reservations.check_launch(self)
+        shares = split_shares([file.size for file in files], split_workers(job.worker_count, count_processes(job)))
+        for index in self.attempt.share_indexes:
+            Task(self._run_worker(job, index, [files[file_index] for file_index in shares[index]]))
+
+    def stop_workers(self, delay):
+        self.is_stopping = True
+        self.call_later(delay + self.random.uniform(0, self.cluster.config.grace_period), self.crash)
+
+    async def _run_worker(self, job, index, files):
+        identity, result = Identity(job.user, job.scopes, job.job_id), ShareResult(index)
+        await self.sleep(self.random.uniform(0.05, 0.5))
+        try:
+            for file in files:
+                await self._read_input(identity, file.path)
+                await self.sleep(self.random.uniform(0, 2))
+            if index == 0:
+                await self.save_output(identity, f"/outputs/{job.user}/job-{job.job_id}", self.random.randint(0, 9999))
+            if self.random.random() < 0.04:
+                result = ShareResult(index, "exit_status", "the command exited with status 1")
+        except CostageTimeoutError:
+            result = ShareResult(index, "revoked", _STARVATION_NOTICE.reason)
+        except CostageError as error:
+            result = ShareResult(index, "read_error", str(error))
+        self.results.append(result)
+        if len(self.results) == len(self.attempt.share_indexes):
+            self.crash()
+
+    async def _read_input(self, identity, path):
+        try:
+            await self.read_file(identity, path, _STARVATION_TIMEOUT)
+        except CostageTimeoutError:
+            with contextlib.suppress(UnavailableError):
+                await self.call_agent("handle_notice", self.attempt.job_id, _STARVATION_NOTICE)
+            if self.attempt.on_revoke is not RevokePolicy.CONTINUE:
+                raise
+            await self.read_file(identity, path)
