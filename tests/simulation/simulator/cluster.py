@@ -6,11 +6,12 @@ from collections import Counter
 
 from msgspec.structs import replace
 
+from costage.model.jobs import JobState
 from costage.model.state import ClusterState
-from costage.protocol.job_api import CancelJob
+from costage.protocol.job_api import CancelJob, ListJobs
 from costage.store.catalog import Catalog
 from tests.simulation.simulator.agents import Agent
-from tests.simulation.simulator.brokers import Broker, Etcd
+from tests.simulation.simulator.brokers import SERVICE, Broker, Etcd
 from tests.simulation.simulator.faults import FaultInjector
 from tests.simulation.simulator.invariants import InvariantError
 from tests.simulation.simulator.invariants.convergence import find_divergence
@@ -125,7 +126,17 @@ class Cluster:
                     return
                 if self.kernel.now % 20 == 0:
                     self._remove_destroyed_outputs()
+                    self._cancel_jobs_of_destroyed_site()
+        if self.kernel.is_tracing and (leader := self.find_leader()):
+            for view in leader.core.handle_request(leader.get_leader_time(), SERVICE, ListJobs()):
+                self.kernel.trace("job", view.id, view.state, view.site, view.reason)
         raise error
+
+    def _cancel_jobs_of_destroyed_site(self):
+        """They rightly wait with a reason, since the broker cannot know that the site will never return."""
+        for job in self.state.jobs.values():
+            if job.site == self.destroyed_site and self.state.job_statuses[job.job_id].state is JobState.QUEUED:
+                self.workload.start_action(functools.partial(_cancel_job, job), job.user)
 
     def _remove_destroyed_outputs(self):
         """No promise covers an output whose two sites both lost it before a repair. Its owner removes the name."""
@@ -137,8 +148,12 @@ class Cluster:
     async def _remove_output(self, output, client, identity):
         for job in list(self.state.jobs.values()):
             if output.file_id in job.file_ids:
-                await client.broker.call_until_answered(identity, CancelJob(str(job.job_id)))
+                await _cancel_job(job, client, identity)
         await self.workload.remove_output(client, identity, output.path)
+
+
+async def _cancel_job(job, client, identity):
+    await client.broker.call_until_answered(identity, CancelJob(str(job.job_id)))
 
 
 async def _read_output(output, client, identity):

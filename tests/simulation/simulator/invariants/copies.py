@@ -8,7 +8,7 @@ from tests.simulation.simulator.content import is_recoverable
 from tests.simulation.simulator.invariants import InvariantError
 
 _DETECTION_TIME = 4.0
-"""A process that can be reached for this long has been heard: a probe or a report that was in flight times out first."""
+"""A process that can be reached for this long has been heard: an earlier probe or report has timed out by then."""
 
 
 class CopyChecker:
