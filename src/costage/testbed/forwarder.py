@@ -29,8 +29,7 @@ _IP_OFFSET = _VIRTIO_HEADER.size + 14
 _TCP_OFFSET = _IP_OFFSET + 20
 _MAX_FRAME_SIZE = _IP_OFFSET + 2**16
 
-# Under load, frames are collected at this interval and not one wake-up each. It bounds the added jitter.
-_BATCH_INTERVAL = 0.0005
+_MAX_JITTER_FRACTION = 0.1
 _MAX_BATCH_FRAME_COUNT = 64
 
 
@@ -40,6 +39,7 @@ class DirectionState(ctypes.Structure):
     _fields_ = (
         ("delay", ctypes.c_double),
         ("loss", ctypes.c_double),
+        ("batch_interval", ctypes.c_double),
         ("byte_count", ctypes.c_uint64),
         ("frame_count", ctypes.c_uint64),
         ("lost_packet_count", ctypes.c_uint64),
@@ -99,6 +99,12 @@ class Direction:
         """Batches of frames with their due times. The link's rate times its delay bounds the size."""
         self._destination = destination
 
+    def set_conditions(self, delay: float, loss: float, rate: float) -> None:
+        self.state.delay, self.state.loss = delay, loss
+        # Under load, frames are collected at an interval and not one wake-up each, and must fit the buffer meanwhile.
+        buffer_duration = self.source.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) / rate
+        self.state.batch_interval = min(delay * _MAX_JITTER_FRACTION, buffer_duration / 2)
+
     def receive_frames(self) -> int:
         frames: list[bytes] = []
         receive = self.source.recv
@@ -132,8 +138,9 @@ class Direction:
         ]
 
     def send_due_frames(self) -> None:
-        now = time.monotonic()
-        while self.queue and self.queue[0][0] <= now:
+        # Sending up to one interval early cancels, on average, the time that frames wait to be received.
+        next_batch_time = time.monotonic() + self.state.batch_interval
+        while self.queue and self.queue[0][0] <= next_batch_time:
             frames = self.queue.popleft()[1]
             byte_count = 0
             for frame in frames:
@@ -148,13 +155,12 @@ class Direction:
 def run_forwarder(forward: Direction, backward: Direction) -> None:
     with suppress(PermissionError):  # A real link does not slow down when the hosts are busy.
         os.nice(-15)
-    sources = [forward.source.fileno(), backward.source.fileno()]
+    directions = {direction.source.fileno(): direction for direction in (forward, backward)}
     while True:
-        frame_count = max(forward.receive_frames(), backward.receive_frames())
+        due_times = [direction.queue[0][0] for direction in (forward, backward) if direction.queue]
+        timeout = max(min(due_times) - time.monotonic(), 0) if due_times else None
+        frame_counts = [directions[source].receive_frames() for source in select.select(directions, (), (), timeout)[0]]
         forward.send_due_frames()
         backward.send_due_frames()
-        if frame_count == 0:
-            due_times = [direction.queue[0][0] for direction in (forward, backward) if direction.queue]
-            select.select(sources, (), (), max(min(due_times) - time.monotonic(), 0) if due_times else None)
-        elif frame_count < _MAX_BATCH_FRAME_COUNT:
-            time.sleep(_BATCH_INTERVAL)
+        if _MAX_BATCH_FRAME_COUNT not in frame_counts:
+            time.sleep(forward.state.batch_interval)

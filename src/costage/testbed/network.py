@@ -157,8 +157,7 @@ class Network:
     def set_link(self, link: Link) -> None:
         queue_size = max(round(link.rate * _QUEUE_DURATION), _MIN_LINK_QUEUE_SIZE)
         for source, destination in (link.sites, link.sites[::-1]):
-            state = self._directions[source, destination].state
-            state.delay, state.loss = link.round_trip / 2, link.loss
+            self._directions[source, destination].set_conditions(link.round_trip / 2, link.loss, link.rate)
             router = self._routers[self._subnets[source]]
             router.set_rate(self._link_interface_indexes[source, destination], link.rate, queue_size)
 
