@@ -49,7 +49,8 @@ def get_expected_data(block_number, runs):
 class ReadSimulator:
     def __init__(self, server_counts, **policy):
         self.now = 0.0
-        self.planner = ReadPlanner({"west": ROUND_TRIPS["west"]}, ReadPolicy(**policy))
+        self.planner = ReadPlanner({"west": ROUND_TRIPS["west"]})
+        self.planner.policy = ReadPolicy(**policy)
         self.servers = {}
         self.file = SourceFile(CONTENT_ID, len(CONTENT), b"", [], self.servers)
         for generation, (site, server_count) in enumerate(server_counts.items()):

@@ -169,7 +169,7 @@ def build_layout(
     if not 1 <= len(capacities) <= MAX_SERVER_COUNT or min(capacities.values()) <= 0:
         raise ValueError(f"a layout needs 1 to {MAX_SERVER_COUNT} servers with positive capacities, got {capacities}")
     parity_count = int(parity and len(capacities) > 1)
-    data_count = data_count or choose_data_count(capacities, parity_count)
+    data_count = min(data_count or choose_data_count(capacities, parity_count), len(capacities) - parity_count)
     width = data_count + parity_count
     weights = _clip_capacities(capacities, width)
     cells_per_weight = width / sum(weights.values())

@@ -47,8 +47,9 @@ class Commands:
 
 
 class ReadPlanner:
-    def __init__(self, round_trips: Mapping[str, float], policy: ReadPolicy) -> None:
-        self.policy = policy
+    policy = ReadPolicy()
+
+    def __init__(self, round_trips: Mapping[str, float]) -> None:
         self.routes = RouteFinder(round_trips)
         self.next_tick_at = math.inf
         self._pending: dict[Part, None] = {}

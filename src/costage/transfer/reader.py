@@ -11,7 +11,7 @@ from costage.model.tags import TaggedBlock
 from costage.protocol.block import PieceKey
 from costage.transfer.connection import PendingRequest
 from costage.transfer.parts import WHOLE_BLOCK, Fetch, Part, PartKey, Read
-from costage.transfer.planner import ReadPlanner, ReadPolicy
+from costage.transfer.planner import ReadPlanner
 from costage.transfer.pool import ConnectionPool
 from costage.transfer.sources import SourceFile
 
@@ -24,7 +24,7 @@ class BlockReader:
 
     def __init__(self, pool: ConnectionPool, round_trips: Mapping[str, float] | None = None) -> None:
         self.pool = pool
-        self.planner = ReadPlanner(round_trips or {}, ReadPolicy())
+        self.planner = ReadPlanner(round_trips or {})
         self._loop = asyncio.get_running_loop()
         self._requests: dict[Fetch, PendingRequest] = {}
         self._timer: asyncio.TimerHandle | None = None

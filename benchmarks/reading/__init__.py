@@ -1,0 +1,1 @@
+"""Benchmarks of the client's read path under slow servers, slow links and load."""

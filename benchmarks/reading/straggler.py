@@ -1,0 +1,83 @@
+"""Waiting of paced workers while some of 40 rate-capped servers run at 20% of their rate.
+
+python -m benchmarks.reading.straggler [--loads 0.5 0.85] [--policies none both] [--stragglers 0 1 3 moving] ...
+"""
+
+import argparse
+import itertools
+import random
+from functools import partial
+
+from benchmarks.reading.cluster import FaultPlan, run_load, stage_dataset, start_cluster
+from benchmarks.reading.worker import Load
+from costage.model.units import parse_rate, parse_size
+from costage.testbed import Server, Site, Testbed, Topology
+from costage.transfer.planner import ReadPolicy
+
+SERVER_NAMES = [f"server-east-{index}" for index in range(40)]
+STRAGGLER_FRACTION = 0.2
+MOVE_INTERVAL = 5.0
+POLICIES = {
+    "none": ReadPolicy(steering=False, hedging=False),
+    "steering": ReadPolicy(hedging=False),
+    "hedging": ReadPolicy(steering=False),
+    "both": ReadPolicy(),
+}
+REQUEST_SIZES = {"sequential": 2**20, "random": 2**18, "sparse": 1_490_000}
+
+
+def plan_faults(testbed: Testbed, stragglers: str, duration: float) -> FaultPlan:
+    names, faults = random.sample(SERVER_NAMES, len(SERVER_NAMES)), testbed.faults
+    if stragglers != "moving":
+        return [(-0.5, partial(faults.slow_server, name, STRAGGLER_FRACTION)) for name in names[: int(stragglers)]]
+    plan = []
+    for index in range(int(duration / MOVE_INTERVAL)):
+        plan.append((index * MOVE_INTERVAL, partial(faults.restore_server, names[index - 1])))
+        plan.append((index * MOVE_INTERVAL, partial(faults.slow_server, names[index], STRAGGLER_FRACTION)))
+    return plan
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--loads", nargs="+", type=float, default=[0.5, 0.85])
+    parser.add_argument("--patterns", nargs="+", choices=REQUEST_SIZES, default=list(REQUEST_SIZES))
+    parser.add_argument("--policies", nargs="+", choices=POLICIES, default=["both"])
+    parser.add_argument("--stragglers", nargs="+", choices=["0", "1", "3", "moving"], default=["1", "moving"])
+    parser.add_argument("--request-size", type=parse_size)
+    parser.add_argument("--data-count", type=int, help="data blocks in a stripe; 1 stores two copies")
+    parser.add_argument("--server-rate", type=parse_rate, default=25e6)
+    parser.add_argument("--workers", type=int, default=60)
+    parser.add_argument("--duration", type=float, default=30.0)
+    parser.add_argument("--repeats", type=int, default=1)
+    return parser.parse_args()
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    servers = (Server(len(SERVER_NAMES), rate=arguments.server_rate),)
+    sites = (Site("east", servers=servers, data_count=arguments.data_count), Site("west", servers=(Server(2),)))
+    cases = (range(arguments.repeats), arguments.patterns, arguments.loads, arguments.stragglers, arguments.policies)
+    wait_fractions = []
+    with start_cluster(Topology(sites)) as testbed:
+        sizes = stage_dataset(testbed, ["east"], file_count=12, file_size=200 * 10**6)
+        print("pattern    load stragglers policy   slowest  median  first read  sent/requested")
+        for _, pattern, fraction, stragglers, policy in itertools.product(*cases):
+            rate = fraction * len(SERVER_NAMES) * arguments.server_rate / arguments.workers
+            request_size = arguments.request_size or REQUEST_SIZES[pattern]
+            load = Load(sizes, arguments.workers, rate, arguments.duration, pattern, request_size, POLICIES[policy])
+            outcome = run_load(testbed, "east", load, plan_faults(testbed, stragglers, load.duration))
+            for name in SERVER_NAMES:
+                testbed.faults.restore_server(name)
+            fractions = sorted(trace.wait_fraction for trace in outcome.traces)
+            first_wait = max(trace.waits[0][1] for trace in outcome.traces)
+            print(
+                f"{pattern:10} {fraction:4.0%} {stragglers:>10} {policy:8} {fractions[-1]:7.1%} "
+                f"{fractions[len(fractions) // 2]:7.1%} {first_wait:9.2f} s {outcome.amplification:15.3f}",
+                flush=True,
+            )
+            wait_fractions.append(fractions[-1])
+    print(f"slowest worker's wait in the worst case: {max(wait_fractions):.2%}")
+
+
+if __name__ == "__main__":
+    main()
