@@ -18,7 +18,7 @@ def main() -> None:
             outcome = run_load(testbed, "east", Load(sizes, 2, rate, duration=10.0, holds_gil=holds_gil))
             peak_sizes.append(max(trace.peak_memory for trace in outcome.traces))
             print(
-                f"{format_rate(rate)}, {holds_gil=}: {peak_sizes[-1] / 1e6:.0f} MB, waits {outcome.max_wait_fraction:.1%}"
+                f"{format_rate(rate)} {holds_gil=}: {peak_sizes[-1] / 1e6:.0f} MB, wait {outcome.max_wait_fraction:.1%}"
             )
     print(f"peak worker memory: {max(peak_sizes) / 1e6:.0f} MB")
 
