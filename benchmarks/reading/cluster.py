@@ -8,13 +8,15 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
+import psutil
+
 import costage
 from benchmarks.reading.worker import Load, Trace, run_workers
 from costage.model.errors import CostageError
 from costage.testbed import ArchiveFile, Testbed, Topology
 
 DATASET = "/data/reading"
-START_DELAY = 2.0
+START_DELAY = 3.0
 """Time for the workers' interpreter to start."""
 
 FaultPlan = Sequence[tuple[float, Callable[[], None]]]
@@ -26,6 +28,8 @@ class Outcome:
     traces: list[Trace]
     sent_bytes: dict[str, int]
     """Counted at each server's network interface."""
+    cpu_fraction: float
+    """Of the whole machine."""
 
     @property
     def max_wait_fraction(self) -> float:
@@ -81,16 +85,18 @@ def _reserve_load(site: str, load: Load) -> tuple[int, dict[str, str]]:
 def run_load(testbed: Testbed, site: str, load: Load, faults: FaultPlan = (), *, reserve: bool = True) -> Outcome:
     job_id, options = testbed.run_function(site, _reserve_load, site, load) if reserve else (None, {})
     initial_traffic = testbed.get_server_traffic()
+    psutil.cpu_percent()
     start_time = time.time() + START_DELAY
     call = testbed.start_function(site, run_workers, load, options, start_time)
     for delay, inject_fault in faults:
         time.sleep(max(0.0, start_time + delay - time.time()))
         inject_fault()
     traces = call.wait_for_result(load.duration + 120)
+    cpu_fraction = psutil.cpu_percent() / 100
     sent_bytes = {
         name: traffic.sent_byte_count - initial_traffic[name].sent_byte_count
         for name, traffic in testbed.get_server_traffic().items()
     }
     if reserve:
         testbed.run_function(site, lambda: costage.Client().get_job(job_id).cancel())
-    return Outcome(traces, sent_bytes)
+    return Outcome(traces, sent_bytes, cpu_fraction)

@@ -47,6 +47,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--data-count", type=int, help="data blocks in a stripe; 1 stores two copies")
     parser.add_argument("--server-rate", type=parse_rate, default=25e6)
     parser.add_argument("--workers", type=int, default=60)
+    parser.add_argument("--threads", type=int, default=1, help="workers in each process")
+    parser.add_argument("--second-site", action="store_true", help="also cache the dataset 30 ms away")
     parser.add_argument("--duration", type=float, default=30.0)
     parser.add_argument("--repeats", type=int, default=1)
     return parser.parse_args()
@@ -59,12 +61,23 @@ def main() -> None:
     cases = (range(arguments.repeats), arguments.patterns, arguments.loads, arguments.stragglers, arguments.policies)
     wait_fractions = []
     with start_cluster(Topology(sites)) as testbed:
-        sizes = stage_dataset(testbed, ["east"], file_count=12, file_size=200 * 10**6)
-        print("pattern    load stragglers policy   slowest  median  first read  sent/requested")
+        sizes = stage_dataset(
+            testbed, ["east", "west"] if arguments.second_site else ["east"], file_count=12, file_size=200 * 10**6
+        )
+        print("pattern    load stragglers policy   slowest  median  first read  sent/requested   CPU")
         for _, pattern, fraction, stragglers, policy in itertools.product(*cases):
             rate = fraction * len(SERVER_NAMES) * arguments.server_rate / arguments.workers
             request_size = arguments.request_size or REQUEST_SIZES[pattern]
-            load = Load(sizes, arguments.workers, rate, arguments.duration, pattern, request_size, POLICIES[policy])
+            load = Load(
+                sizes,
+                arguments.workers,
+                rate,
+                arguments.duration,
+                pattern,
+                request_size,
+                POLICIES[policy],
+                thread_count=arguments.threads,
+            )
             outcome = run_load(testbed, "east", load, plan_faults(testbed, stragglers, load.duration))
             for name in SERVER_NAMES:
                 testbed.faults.restore_server(name)
@@ -72,7 +85,7 @@ def main() -> None:
             first_wait = max(trace.waits[0][1] for trace in outcome.traces)
             print(
                 f"{pattern:10} {fraction:4.0%} {stragglers:>10} {policy:8} {fractions[-1]:7.1%} "
-                f"{fractions[len(fractions) // 2]:7.1%} {first_wait:9.2f} s {outcome.amplification:15.3f}",
+                f"{fractions[len(fractions) // 2]:7.1%} {first_wait:9.2f} s {outcome.amplification:15.3f} {outcome.cpu_fraction:5.0%}",
                 flush=True,
             )
             wait_fractions.append(fractions[-1])

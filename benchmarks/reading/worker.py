@@ -1,4 +1,4 @@
-"""Paced workers, one process each, that check every byte and record their own waits."""
+"""Paced workers that check every byte and record their own waits."""
 
 import itertools
 import multiprocessing
@@ -7,15 +7,18 @@ import random
 import resource
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 from dataclasses import dataclass, field
+from functools import partial
 
-import costage
-from benchmarks.goodput.worker import SPARSE_EXTENT_SIZES, Pattern, Ranges
-from costage.client.reading import InputFile
+import costage.client.reading
+from benchmarks.goodput.worker import SPARSE_EXTENT_SIZES, InputFile, Pattern, Ranges
 from costage.testbed.tape_content import matches_content
 from costage.transfer.planner import ReadPlanner, ReadPolicy
 
+PATTERNS: list[Pattern] = ["sequential", "random", "sparse"]
 SPARSE_SPAN_FACTOR = 20
 """The extents of a sparse request lie within this many times its size."""
 
@@ -31,6 +34,8 @@ class Load:
     policy: ReadPolicy = field(default_factory=ReadPolicy)
     holds_gil: bool = False
     """Whether the workers process data with Python bytecode, instead of sleeping."""
+    thread_count: int = 1
+    """The workers in each process."""
 
 
 @dataclass
@@ -76,43 +81,47 @@ def process_until(load: Load, end_time: float) -> None:
     time.sleep(max(0.0, end_time - time.time()))
 
 
-def run_worker(load: Load, options: dict[str, str], start_time: float, index: int) -> Trace:
+def run_worker(load: Load, open_file: Callable[[str], InputFile], start_time: float, paths: list[str]) -> Trace:
     """Process each request for `bytes / rate` seconds, and issue the next one meanwhile."""
-    ReadPlanner.policy = load.policy
-    generator = random.Random(f"{start_time} {index}")
-    paths = generator.sample(sorted(load.sizes), len(load.sizes))
-    client, trace, busy_until = costage.Client(**options), Trace(), start_time
-    with tempfile.NamedTemporaryFile("w") as file_list:
-        print(*paths, sep="\n", file=file_list, flush=True)
-        os.environ["COSTAGE_FILE_LIST"] = file_list.name
-        time.sleep(max(0.0, start_time - time.time()))
-        for path in itertools.cycle(paths):
-            with client.open(path) as file:
-                for ranges in iterate_requests(load, file.size, generator):
-                    issue_time = time.time()
-                    parts = read_request(load, file, ranges)
-                    now = time.time()
-                    trace.latencies.append(now - issue_time)
-                    if now > busy_until:
-                        trace.waits.append((now - start_time, now - busy_until))
-                    for (offset, length), part in zip(ranges, parts, strict=True):
-                        if len(part) != length or not matches_content(path, offset, part):
-                            raise AssertionError(f"{path}: wrong bytes in the range with {offset=} and {length=}")
+    generator, trace, busy_until = random.Random(), Trace(), start_time
+    time.sleep(start_time - time.time())
+    for path in itertools.cycle(paths):
+        with closing(open_file(path)) as file:
+            for ranges in iterate_requests(load, load.sizes[path], generator):
+                issue_time = time.time()
+                parts = read_request(load, file, ranges)
+                now = time.time()
+                trace.latencies.append(now - issue_time)
+                if now > busy_until:
+                    trace.waits.append((now - start_time, now - busy_until))
+                for (offset, length), part in zip(ranges, parts, strict=True):
+                    if len(part) != length or not matches_content(path, offset, part):
+                        raise AssertionError(f"{path}: wrong bytes in the range with {offset=} and {length=}")
+                process_until(load, busy_until)
+                trace.byte_count += sum(map(len, parts))
+                busy_until = max(now, busy_until) + sum(map(len, parts)) / load.rate
+                if load.holds_gil:
+                    # One thread cannot both execute bytecode and wait for the next request.
                     process_until(load, busy_until)
-                    trace.byte_count += sum(map(len, parts))
-                    busy_until = max(now, busy_until) + sum(map(len, parts)) / load.rate
-                    if load.holds_gil:
-                        # One thread cannot both execute bytecode and wait for the next request.
-                        process_until(load, busy_until)
-                    trace.duration = busy_until - start_time
-                    if trace.duration >= load.duration:
-                        trace.peak_memory = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024
-                        return trace
+                trace.duration = busy_until - start_time
+                if trace.duration >= load.duration:
+                    trace.peak_memory = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024
+                    return trace
     raise AssertionError("the dataset is empty")
+
+
+def _run_process(load: Load, options: dict[str, str], start_time: float) -> list[Trace]:
+    ReadPlanner.policy = load.policy
+    shares = [random.sample(sorted(load.sizes), len(load.sizes)) for _ in range(load.thread_count)]
+    with tempfile.NamedTemporaryFile("w") as file_list, ThreadPoolExecutor(load.thread_count) as pool:
+        print(*shares[0], sep="\n", file=file_list, flush=True)
+        os.environ.update(COSTAGE_FILE_LIST=file_list.name, COSTAGE_WORKER_THREADS=str(load.thread_count))
+        return list(pool.map(partial(run_worker, load, costage.Client(**options).open, start_time), shares))
 
 
 def run_workers(load: Load, options: dict[str, str], start_time: float) -> list[Trace]:
     """`options` are the arguments of each worker's `Client`."""
-    with multiprocessing.get_context("fork").Pool(load.worker_count) as pool:
-        arguments = [(load, options, start_time, index) for index in range(load.worker_count)]
-        return pool.starmap(run_worker, arguments, chunksize=1)
+    process_count = load.worker_count // load.thread_count
+    with multiprocessing.get_context("fork").Pool(process_count) as pool:
+        results = pool.starmap(_run_process, [(load, options, start_time)] * process_count, chunksize=1)
+    return [trace for traces in results for trace in traces]

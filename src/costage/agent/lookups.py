@@ -99,6 +99,8 @@ class LookupService:
 
     async def locate_files(self, identity: Identity, request: LocateFiles) -> Locations:
         deadline = compute_poll_deadline(request.wait_seconds)
+        if request.requires_current_state and not self._follower.is_etcd_reachable:
+            raise UnavailableError("the agent has lost contact with etcd, so its locations may be stale")
         files = await self._resolve_files(identity, request.paths)
         estimates = await self._stage_files(identity, files, request.site) if request.should_stage else {}
         pending_ids = [file.file_id for file in files]
@@ -140,15 +142,11 @@ class LookupService:
         cold_files = [file for file in files if self._is_pending(file.file_id) and not is_output_path(file.path)]
         if not cold_files:
             return {}
-        for file in cold_files:
-            identity.require_stage(file.path)
+        # The broker checks the permission and the quota, and only for files that need a recall.
         file_ids = tuple(file.file_id for file in cold_files)
         try:
             reply = await self._broker.call(StageFiles(file_ids, site), token=current_token.get(), timeout=PEER_TIMEOUT)
         except UnavailableError:
-            # Another agent may reach the broker, or know of a newer replica.
-            if len(cold_files) == len(files) and not self._follower.is_etcd_reachable:
-                raise
             return dict.fromkeys(file_ids, StagingEstimate("the broker, which starts recalls, is unreachable"))
         return dict(zip(file_ids, reply, strict=True))
 

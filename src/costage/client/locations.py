@@ -1,4 +1,4 @@
-"""The cache of file locations. Its thread makes the lookups, so that no read or I/O callback waits for an agent."""
+"""The cache of file locations. Its threads make the lookups, so that no read or I/O callback waits for an agent."""
 
 import asyncio
 import functools
@@ -7,7 +7,7 @@ import math
 import threading
 import time
 from collections import OrderedDict
-from collections.abc import Sequence
+from collections.abc import Hashable, Sequence
 from dataclasses import dataclass, field
 
 from costage.client.reservation_monitor import ReservationMonitor
@@ -26,6 +26,8 @@ _MAX_LOCATION_AGE = 60.0
 _LOOKUP_TIMEOUT = 10.0
 _MIN_REFRESH_DELAY = 0.1
 _MAX_REFRESH_DELAY = 2.0
+_BLOCKED_TIME = 1.0
+"""A file counts as blocked for this long after one of its parts had no route."""
 
 _logger = logging.getLogger(__name__)
 
@@ -46,6 +48,9 @@ class RemoteFile:
     wait_reason: str = ""
     estimated_wait: float | None = None
     has_announced_wait: bool = False
+    is_queued: bool = False
+    requires_current_state: bool = False
+    """Set if reads were blocked at the last lookup, since an agent without etcd would repeat a stale answer forever."""
     lookup_deadline: float = -math.inf
     """When the last caller that waits for the first lookup times out."""
     reservation_version: int = -1
@@ -73,8 +78,8 @@ class Locator:
         self._reader = reader
         self._lock = threading.Lock()
         self._cache: OrderedDict[str, RemoteFile] = OrderedDict()
-        self._queue: dict[RemoteFile, None] = {}
-        self._has_thread = False
+        self._queues: dict[Hashable, list[RemoteFile]] = {}
+        """Each has a thread. Separate queues keep a lookup that waits for etcd or the broker from delaying others."""
 
     def get_cached_file(self, path: str) -> RemoteFile | None:
         file = self._cache.get(path)
@@ -87,7 +92,7 @@ class Locator:
             files[0].lookup_deadline = max(files[0].lookup_deadline, deadline)
             for file in files:
                 if not file.is_located:
-                    self._enqueue_file(file)
+                    self._enqueue_file(file, queue_key=files[0])
         return files[0]
 
     def check_freshness(self, file: RemoteFile) -> None:
@@ -95,9 +100,9 @@ class Locator:
             self.request_refresh(file)
 
     def request_refresh(self, file: RemoteFile) -> None:
-        if time.monotonic() >= file.looked_up_at + file.refresh_delay:
+        if not file.is_queued and time.monotonic() >= file.looked_up_at + file.refresh_delay:
             with self._lock:
-                self._enqueue_file(file)
+                self._enqueue_file(file, queue_key=(is_output_path(file.path), file.requires_current_state))
 
     def _get_file(self, path: str) -> RemoteFile:
         if is_output_path(path):
@@ -111,29 +116,33 @@ class Locator:
             self._cache.popitem(last=False)
         return file
 
-    def _enqueue_file(self, file: RemoteFile) -> None:
-        self._queue[file] = None
-        if not self._has_thread:
-            threading.Thread(target=self._run_lookups, name="costage-locator", daemon=True).start()
-            self._has_thread = True
+    def _enqueue_file(self, file: RemoteFile, queue_key: Hashable) -> None:
+        if file.is_queued:
+            return
+        if queue_key not in self._queues:
+            threading.Thread(target=self._run_lookups, args=(queue_key,), name="costage-locator", daemon=True).start()
+        self._queues.setdefault(queue_key, []).append(file)
+        file.is_queued = True
 
-    def _run_lookups(self) -> None:
+    def _run_lookups(self, queue_key: Hashable) -> None:
         while True:
             with self._lock:
-                files = list(self._queue)[:LOOKUP_BATCH_SIZE]
+                files = self._queues[queue_key][:LOOKUP_BATCH_SIZE]
+                del self._queues[queue_key][:LOOKUP_BATCH_SIZE]
                 if not files:
-                    self._has_thread = False
+                    del self._queues[queue_key]
                     return
             self._locate_files(files)
             with self._lock:
                 for file in files:
-                    del self._queue[file]
+                    file.is_queued = False
                     if not file.has_answer.is_set() and time.monotonic() < file.lookup_deadline:
-                        self._queue[file] = None
+                        self._enqueue_file(file, queue_key=file)
 
     def _locate_files(self, files: list[RemoteFile]) -> None:
         version = self._monitor.version
-        request = LocateFiles([file.path for file in files], self._session.site, should_stage=True)
+        paths, is_strict = [file.path for file in files], files[0].requires_current_state
+        request = LocateFiles(paths, self._session.site, should_stage=True, requires_current_state=is_strict)
         # The first attempt ends before the caller's timeout, so that the timeout's message can name the cause.
         remaining_times = [file.lookup_deadline - time.monotonic() for file in files if file.looked_up_at == -math.inf]
         timeout = min([_LOOKUP_TIMEOUT, *(0.9 * remaining for remaining in remaining_times if remaining > 0)])
@@ -142,6 +151,7 @@ class Locator:
         except UnavailableError as error:
             for file in files:
                 file.wait_reason, file.estimated_wait, file.looked_up_at = str(error), None, time.monotonic()
+                file.requires_current_state = False
         except CostageError as error:
             if len(files) == 1:
                 is_removed = files[0].is_located and isinstance(error, PathNotFoundError)
@@ -176,6 +186,7 @@ class Locator:
         lifetime = locations.capability.expires_at - time.time()
         file.expires_at = time.monotonic() + min(lifetime / 2, _MAX_LOCATION_AGE)
         file.is_reserved = located.is_reserved
+        file.requires_current_state = time.monotonic() - file.source.blocked_at < _BLOCKED_TIME
         file.wait_reason, file.estimated_wait = located.wait_reason, located.estimated_wait
         return IntegrityError(located.failure) if located.failure else None
 

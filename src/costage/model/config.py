@@ -10,6 +10,7 @@ import msgspec
 import msgspec.inspect
 
 from costage.model.errors import UsageError
+from costage.model.layout import MAX_DATA_COUNT
 from costage.model.units import parse_duration, parse_rate, parse_size
 
 CONFIG_VERSION = 1
@@ -54,6 +55,12 @@ class SiteConfig(Section, frozen=True):
     slots: Annotated[int, msgspec.Meta(ge=0)] = 0
     compute_backend: str = "local"
     compute_options: dict[str, Any] = msgspec.field(default_factory=dict)
+    data_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_DATA_COUNT)] | None = None
+    """The data blocks for each parity block in new layouts; by default the count that leaves the most space for data.
+
+    1 stores two copies, which keep random readers on rate beside a slow server even at full load, but take 1.8 times
+    the space of 8. Choose it where bandwidth is scarcer than space; see `journal/parity-or-copies.md`.
+    """
 
 
 class LinkConfig(Section, frozen=True):

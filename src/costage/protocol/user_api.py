@@ -67,6 +67,8 @@ class LocateFiles(Request[Locations], frozen=True):
     """Request a best-effort recall of each file without a sealed replica. Readers repeat it while they wait."""
     wait_seconds: float = 0.0
     """Delay the reply for up to this long, until every file has a sealed replica or a failure."""
+    requires_current_state: bool = False
+    """Makes an agent that has lost contact with etcd refuse, so that the caller turns to another."""
 
 
 class ReportCorruption(Request[None], frozen=True):

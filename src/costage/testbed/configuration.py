@@ -81,7 +81,10 @@ def build_config(layout: DirectoryLayout, topology: Topology, tape: TapeConfig, 
         version=CONFIG_VERSION,
         security_directory=str(layout.security),
         sites=(
-            *(SiteConfig(site.name, site.slots, site.compute_backend, site.compute_options) for site in topology.sites),
+            *(
+                SiteConfig(site.name, site.slots, site.compute_backend, site.compute_options, site.data_count)
+                for site in topology.sites
+            ),
             *(SiteConfig(name) for name in site_names[len(agent_sites) :]),
         ),
         links=tuple(LinkConfig(link.sites, link.rate, link.round_trip) for link in topology.list_links()),

@@ -36,6 +36,7 @@ class Site(Section, frozen=True):
     gateway: bool = False
     compute_backend: str = "local"
     compute_options: dict[str, Any] = msgspec.field(default_factory=dict)
+    data_count: int | None = None
 
 
 class LinkConditions(Section, frozen=True, kw_only=True):

@@ -50,7 +50,8 @@ class LayoutManager:
             group_count = -(-len(names) // MAX_SERVER_COUNT)
             for index in range(group_count):
                 group = {name: capacities[name] for name in names[index::group_count]}
-                context.apply(build_layout(context.state.next_layout_id, site, group))
+                data_count = context.config.get_site(site).data_count
+                context.apply(build_layout(context.state.next_layout_id, site, group, data_count=data_count))
         plain_groups = [layout.servers for layout in context.servers.list_active_layouts(site, parity=False)]
         for layout in context.servers.list_active_layouts(site):
             if layout.servers not in plain_groups:
