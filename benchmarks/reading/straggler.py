@@ -85,7 +85,8 @@ def main() -> None:
             first_wait = max(trace.waits[0][1] for trace in outcome.traces)
             print(
                 f"{pattern:10} {fraction:4.0%} {stragglers:>10} {policy:8} {fractions[-1]:7.1%} "
-                f"{fractions[len(fractions) // 2]:7.1%} {first_wait:9.2f} s {outcome.amplification:15.3f} {outcome.cpu_fraction:5.0%}",
+                f"{fractions[len(fractions) // 2]:7.1%} {first_wait:9.2f} s "
+                f"{outcome.amplification:15.3f} {outcome.cpu_fraction:5.0%}",
                 flush=True,
             )
             wait_fractions.append(fractions[-1])

@@ -102,6 +102,7 @@ def test_read_ahead_crosses_into_the_next_file_of_the_share(testbed, tmp_path):
         with costage.open(PATH) as file:
             while file.read(BLOCK_SIZE):
                 pass
+        (tmp_path / "finished").touch()
         wait_until((tmp_path / "partitioned").exists)
         return costage.open(NEXT_PATH, timeout=5).read(BLOCK_SIZE)
 
@@ -111,6 +112,7 @@ def test_read_ahead_crosses_into_the_next_file_of_the_share(testbed, tmp_path):
     (tmp_path / "share").write_text(f"{PATH}\n{NEXT_PATH}\n")
     initial_count = count_sent_bytes()
     call = testbed.start_function("east", read_first_file, env={"COSTAGE_FILE_LIST": str(tmp_path / "share")})
+    wait_until((tmp_path / "finished").exists)
     wait_until(lambda: count_sent_bytes() - initial_count > FILE_SIZE + 15 * BLOCK_SIZE)
     testbed.faults.partition_network("agent-east")
     try:

@@ -4,13 +4,15 @@ import random
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from pathlib import Path
+from threading import Thread
 
 import pytest
 
 import costage
 from benchmarks.reading.cluster import stage_dataset
 from benchmarks.reading.worker import Load, iterate_requests, read_request
-from costage.testbed import Topology, wait_until
+from costage.testbed import ArchiveFile, Server, Site, Tape, Topology, wait_until
 from costage.testbed.tape_content import generate_content
 
 PATTERNS = ["sequential", "random", "sparse"] * 2
@@ -57,6 +59,7 @@ def run_readers(testbed, sizes, directory):
         initial = count_files()
         wait_until(lambda: all(new >= old + 2 for old, new in zip(initial, count_files(), strict=True)), timeout)
 
+    directory.mkdir(exist_ok=True)
     call = testbed.start_function("east", read_until_stopped, sizes, directory)
     try:
         wait_for_progress()
@@ -115,9 +118,89 @@ def test_reads_block_while_no_copy_is_reachable_and_cause_no_recall(testbed, siz
     assert testbed.read_tape_log() == initial_log
 
 
+def test_lookups_that_need_etcd_delay_no_read_of_a_cached_file(testbed, sizes, tmp_path):
+    def read_beside_blocked_opens():
+        paths = ["/outputs/demo/result", "/data/missing", "/data/cold"]
+        threads = [Thread(target=lambda path: costage.open(path).read(), args=(path,), daemon=True) for path in paths]
+        for thread in threads:
+            thread.start()
+        time.sleep(0.5)
+        for path, size in sizes.items():
+            assert costage.open(path, timeout=5).read() == generate_content(path, 0, size)
+        return [thread.is_alive() for thread in threads]
+
+    testbed.archive_files([ArchiveFile("/data/cold", 1000)])
+    with run_readers(testbed, sizes, tmp_path):
+        for process in testbed.list_processes("etcd"):
+            testbed.faults.pause_process(process.name)
+        assert testbed.run_function("east", read_beside_blocked_opens) == [True] * 3
+
+
+def test_blocked_read_finds_a_new_copy_that_its_own_agent_has_not_heard_of(testbed, tmp_path):
+    def stage_file(site):
+        assert costage.Client().stage("/data/moved", site=site).wait(60).state == "completed"
+
+    testbed.archive_files([ArchiveFile("/data/moved", 5_000_000)])
+    testbed.run_function("archive", stage_file, "archive")
+    processes = testbed.list_processes()
+    names = [each.name for each in processes if each.role in ("etcd", "broker") or each.site == "archive"]
+    testbed.faults.partition_network("agent-east", names)
+    try:
+        call = testbed.start_function("east", lambda: costage.open("/data/moved").read())
+        testbed.run_function("west", stage_file, "west")
+        assert call.wait_for_result(60) == generate_content("/data/moved", 0, 5_000_000)
+    finally:
+        testbed.faults.heal_network()
+        testbed.wait_until_ready()
+
+
+def test_reads_continue_while_servers_join_and_return_with_empty_and_old_disks(testbed, sizes, tmp_path):
+    def stage_new_files(name):
+        files = [ArchiveFile(f"/data/{name}/{index}", 7_000_000) for index in range(2)]
+        testbed.archive_files(files)
+        status = testbed.run_function("east", lambda: costage.Client().stage(f"/data/{name}").wait(60))
+        assert status.state == "completed"
+        return {file.path: file.size for file in files}
+
+    faults = testbed.faults
+    faults.snapshot_disk(EAST_SERVERS[0])
+    with run_readers(testbed, sizes, tmp_path / "joining"):
+        new_server = faults.add_server("east")
+        testbed.wait_until_ready()
+        all_sizes = sizes | stage_new_files("after-joining")
+    with run_readers(testbed, all_sizes, tmp_path / "returning") as wait_for_progress:
+        for name, replace_disk in ((EAST_SERVERS[0], faults.roll_back_disk), (new_server, faults.erase_disk)):
+            pieces = list(Path(testbed.get_process(name).data_directory).glob("pieces/*"))
+            replace_disk(name)
+            assert not all(map(Path.exists, pieces))
+            faults.restart_process(name)
+            wait_until(lambda pieces=pieces: all(map(Path.exists, pieces)), timeout=60)
+            wait_for_progress()
+
+
 @pytest.mark.parametrize("mode", ["flip", "swap", "truncate"])
 def test_corrupt_pieces_cause_no_error(testbed, sizes, tmp_path, mode):
     with run_readers(testbed, sizes, tmp_path) as wait_for_progress:
         for name in EAST_SERVERS[:2]:
             assert testbed.faults.corrupt_disk(name, mode)
         wait_for_progress()
+
+
+def test_open_file_is_read_from_tape_after_its_only_site_is_lost(start_testbed, tmp_path):
+    def read_across_the_loss():
+        with costage.open("/data/file") as file:
+            head = file.pread(100, 100)
+            (tmp_path / "opened").touch()
+            wait_until((tmp_path / "destroyed").exists)
+            return head, file.read()
+
+    sites = tuple(Site(name, servers=(Server(2),)) for name in ("archive", "east", "west"))
+    testbed = start_testbed(Topology(sites, tape=Tape(drives=1, mount_time=0.2), server_lost_timeout=5.0))
+    testbed.archive_files([ArchiveFile("/data/file", 3_000_000)])
+    testbed.run_function("west", lambda: costage.Client().stage("/data/file", site="west").wait(60))
+    call = testbed.start_function("east", read_across_the_loss)
+    wait_until((tmp_path / "opened").exists)
+    testbed.faults.destroy_site("west")
+    (tmp_path / "destroyed").touch()
+    expected = generate_content("/data/file", 0, 3_000_000)
+    assert call.wait_for_result(90) == (expected[100:200], expected)

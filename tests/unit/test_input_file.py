@@ -9,12 +9,15 @@ import threading
 import time
 import types
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
 
 import psutil
 import pytest
 from hypothesis import given, settings, strategies
+from msgspec.structs import replace
 
 from costage.client.reading import open_input
+from costage.model.config import split_address
 from costage.model.errors import ConflictError, CostageTimeoutError, IntegrityError, PathNotFoundError, UnavailableError
 from costage.model.layout import BLOCK_SIZE, build_layout
 from costage.model.records import ClusterMap, FileLocation, ReplicaLocation, Server
@@ -233,6 +236,54 @@ def test_expired_capability_is_renewed(session, monkeypatch):
     file = open_input(session, "/data/expiry", timeout=20)
     threading.Timer(0.3, monkeypatch.undo).start()
     assert file.read() == b"abc"
+
+
+def test_capability_that_expires_during_an_agent_outage_only_delays_reads(session, monkeypatch):
+    monkeypatch.setattr(session, "capability_lifetime", 0.5)
+    session.store_file("/data/outage", CONTENT[:50000])
+    file = open_input(session, "/data/outage")
+    assert file.pread(10000, 10) == CONTENT[10000:10010]
+    monkeypatch.setattr(session, "is_reachable", False)
+    time.sleep(0.6)
+    with pytest.raises(CostageTimeoutError, match="capability of user 'demo' expired at"):
+        open_input(session, "/data/outage", timeout=1).read()
+    threading.Timer(0.3, monkeypatch.undo).start()
+    assert file.read() == CONTENT[:50000]
+
+
+@pytest.mark.parametrize("forwarded_size", [0, 200, 5 * BLOCK_SIZE // 2])
+@pytest.mark.parametrize("sends_remainder", [False, True])
+def test_failover_in_mid_stream_discards_partial_and_late_data(session, monkeypatch, forwarded_size, sends_remainder):
+    """A proxy in front of one server closes, or stays mute until the read has ended, after `forwarded_size` bytes."""
+    server, has_read_ended, was_interrupted = session.servers.servers["server0"], asyncio.Event(), threading.Event()
+
+    async def forward_stream(reader, writer):
+        while data := await reader.read(BLOCK_SIZE):
+            writer.write(data)
+
+    async def serve_client(client_reader, client_writer):
+        server_reader, server_writer = await asyncio.open_connection(*split_address(server.address))
+        with closing(server_writer), closing(client_writer), suppress(OSError):
+            requests = asyncio.create_task(forward_stream(client_reader, server_writer))
+            remaining_size = forwarded_size
+            while remaining_size and (data := await server_reader.read(remaining_size)):
+                client_writer.write(data)
+                remaining_size -= len(data)
+            was_interrupted.set()
+            if sends_remainder:
+                await has_read_ended.wait()
+                await forward_stream(server_reader, client_writer)
+            requests.cancel()
+
+    proxy = session.run_coroutine(asyncio.start_server(serve_client, "127.0.0.1", 0))
+    address = f"127.0.0.1:{proxy.sockets[0].getsockname()[1]}"
+    monkeypatch.setitem(session.servers.servers, "server0", replace(server, address=address))
+    monkeypatch.setattr(session, "key", object())
+    data = open_input(session, "/data/large").read()
+    assert was_interrupted.wait(10)
+    proxy.get_loop().call_soon_threadsafe(has_read_ended.set)
+    assert data == open_input(session, "/data/large").read() == CONTENT
+    proxy.get_loop().call_soon_threadsafe(proxy.close)
 
 
 def test_open_read_and_close_cycles_leak_nothing(session):
