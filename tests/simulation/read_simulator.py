@@ -7,6 +7,7 @@ import random
 from dataclasses import dataclass, field
 from functools import cache
 
+from costage.model.errors import AccessDeniedError
 from costage.model.layout import BLOCK_SIZE, PAGE_SIZE, build_layout
 from costage.model.tags import TAG_SIZE, count_pages
 from costage.protocol.block import BlockMissingError, ConnectionFailedError
@@ -18,6 +19,7 @@ from tests.striping import stripe_content
 
 CONTENT_ID = 12345
 CONTENT = random.Random(0).randbytes(20 * BLOCK_SIZE + 5000)
+ERROR_TYPES = {"erased": BlockMissingError, "denying": AccessDeniedError}
 ROUND_TRIPS = {"east": 0.0002, "west": 0.03}
 
 
@@ -29,7 +31,7 @@ class SimulatedServer:
     address: str = ""
     rate: float = 100e6
     fault: str | None = None
-    """`killed`, `mute`, `erased` or `corrupt`"""
+    """`killed`, `mute`, `erased`, `denying` or `corrupt`"""
     idle_at: float = 0.0
     sent_bytes: int = 0
     corruption_reports: list = field(default_factory=list)
@@ -72,10 +74,7 @@ class ReadSimulator:
             assert bytes(part.data) == get_expected_data(part.block_number, part.runs)
             delivered.add((part.block_number, part.runs))
 
-        def raise_error(error):
-            raise error
-
-        return Read(self.file, check_part, raise_error), delivered
+        return Read(self.file, check_part), delivered
 
     def read_parts(self, keys, timeout=60.0):
         """Return how long a blocking read takes, or infinity if it times out."""
@@ -120,8 +119,8 @@ class ReadSimulator:
     def _serve_fetch(self, fetch):
         server = fetch.server
         delay = ROUND_TRIPS[server.site]
-        if server.fault in ("killed", "mute", "erased"):
-            error_type = BlockMissingError if server.fault == "erased" else ConnectionFailedError
+        if server.fault in ("killed", "mute", "erased", "denying"):
+            error_type = ERROR_TYPES.get(server.fault, ConnectionFailedError)
             error = error_type(f"block server {server.name} is {server.fault}")
             delay = SILENCE_TIMEOUT if server.fault == "mute" else delay
             self._schedule_event(delay, fetch, self.planner.handle_failure, error)

@@ -10,7 +10,7 @@ from tests.simulation.read_simulator import CONTENT, ReadSimulator
 
 ALL_BLOCKS = [(number, WHOLE_BLOCK) for number in range(count_blocks(len(CONTENT)))]
 PAGES = (3, ((0, PAGE_SIZE), (8 * PAGE_SIZE, 2 * PAGE_SIZE)))
-FAULTS = ["killed", "mute", "erased", "corrupt"]
+FAULTS = ["killed", "mute", "erased", "denying", "corrupt"]
 
 
 @pytest.mark.parametrize("fault", FAULTS)

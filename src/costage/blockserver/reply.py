@@ -13,7 +13,8 @@ from costage.protocol.block import REPLY_HEADER, STATUS_OK, BlockMissingError, P
 
 # Only the event loop's thread uses it, within one call. Bytes that the socket refuses are read again later.
 _SEND_BUFFER = memoryview(bytearray(1 << 18))
-_PROBE_BUFFERS = [_SEND_BUFFER[:1]]
+# The scrubber's thread also probes, so this must not be a part of `_SEND_BUFFER`.
+_PROBE_BUFFERS = [bytearray(1)]
 
 
 class NotCachedError(Exception):

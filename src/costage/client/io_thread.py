@@ -1,6 +1,7 @@
 """The one thread of a client process that performs all block I/O."""
 
 import asyncio
+import atexit
 import concurrent.futures
 import os
 import threading
@@ -10,10 +11,30 @@ from typing import Any, TypeVar
 import uvloop
 
 _ResultT = TypeVar("_ResultT")
+_SUSPENSION_TIMEOUT = 2.0
 
 # A forked child keeps its parent's loop referenced and unused. Both processes share the loop's epoll instance, so
 # finalizing the loop in the child would unregister the parent's sockets.
 _loops: dict[int, asyncio.AbstractEventLoop] = {}
+
+
+class _ExitGuard:
+    """Suspends the I/O thread at exit: a uvloop callback after the interpreter's finalization crashes the process."""
+
+    def __del__(self) -> None:
+        if (loop := _loops.get(os.getpid())) is not None:
+            is_suspended = threading.Event()
+            loop.call_soon_threadsafe(_suspend_thread, is_suspended)
+            is_suspended.wait(_SUSPENSION_TIMEOUT)
+
+
+def _suspend_thread(is_suspended: threading.Event) -> None:
+    is_suspended.set()
+    threading.Event().wait()
+
+
+# `atexit` releases the arguments after it has run all handlers, so each of them can still read and write files.
+atexit.register(id, _ExitGuard())
 
 
 def get_io_loop() -> asyncio.AbstractEventLoop:

@@ -4,7 +4,6 @@ import threading
 from collections.abc import Iterator, Sequence
 
 from costage.client.read_context import ReadCall
-from costage.model.errors import CostageError
 from costage.model.layout import BLOCK_SIZE, PAGE_SIZE
 from costage.model.tags import Buffer
 from costage.transfer.parts import WHOLE_BLOCK, Part, PartKey, Read
@@ -79,7 +78,6 @@ def fetch_ranges(call: ReadCall, ranges: Sequence[Range]) -> list[bytes]:
 
 def _fetch_parts(call: ReadCall, keys: list[PartKey]) -> dict[int, Buffer]:
     blocks: dict[int, Buffer] = {}
-    errors: list[CostageError] = []
     # A lock that the I/O thread releases is the cheapest way to wake this thread.
     is_finished = threading.Lock()
     is_finished.acquire()
@@ -90,14 +88,9 @@ def _fetch_parts(call: ReadCall, keys: list[PartKey]) -> dict[int, Buffer]:
         if len(blocks) == len(keys):
             is_finished.release()
 
-    def store_error(error: CostageError) -> None:
-        errors.append(error)
-
     def poll_parts(timeout: float) -> bool:
         nonlocal recorded_size
         is_done = is_finished.acquire(timeout=timeout)
-        if errors:
-            call.raise_failure(errors[0])
         # At a low rate one batch can take longer than the starvation window, so bytes count as they arrive.
         received_size = sum(map(len, list(blocks.values())))
         call.context.monitor.record_bytes(received_size - recorded_size)
@@ -105,7 +98,7 @@ def _fetch_parts(call: ReadCall, keys: list[PartKey]) -> dict[int, Buffer]:
         return is_done
 
     loop, reader = call.context.loop, call.context.reader
-    read = Read(call.file.source, store_part, store_error)
+    read = Read(call.file.source, store_part)
     try:
         loop.call_soon_threadsafe(reader.request_parts, read, range(0), [(key, 0.0) for key in keys])
         call.wait_until(poll_parts)

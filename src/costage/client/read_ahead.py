@@ -14,7 +14,7 @@ from costage.client.budget import BlockBudget
 from costage.client.locations import RemoteFile
 from costage.client.read_context import ReadCall, ReadContext
 from costage.client.reservation_monitor import get_worker_thread_count
-from costage.model.errors import CostageError, UsageError
+from costage.model.errors import UsageError
 from costage.model.layout import BLOCK_SIZE, count_blocks
 from costage.model.paths import is_output_path
 from costage.model.tags import Buffer
@@ -88,7 +88,7 @@ class Stream:
         self._read_ahead = read_ahead
         self._context = context
         self._file = file
-        self._read = Read(file.source, self._store_part, self._store_error)
+        self._read = Read(file.source, self._store_part)
         self._pattern = AccessPattern()
         self._has_changed = threading.Condition(read_ahead.lock)
         self._blocks: dict[int, Buffer] = {}
@@ -96,7 +96,6 @@ class Stream:
         self._window = range(0)
         """The blocks charged to the budget: `_requested`, and the rest of its last stripe if memory allows."""
         self._awaited_numbers: list[int] = []
-        self._error: CostageError | None = None
         self._successor: Stream | None = None
 
     def record_read(self, offset: int, length: int) -> bool:
@@ -126,8 +125,6 @@ class Stream:
             with self._read_ahead.lock:
                 self._awaited_numbers.remove(number)
                 data = self._blocks.get(number)
-        if data is None and self._error is not None:
-            call.raise_failure(self._error)
         return data
 
     def shrink_window(self, block_count: int) -> None:
@@ -206,9 +203,7 @@ class Stream:
 
     def _poll_block(self, number: int, timeout: float) -> bool:
         with self._has_changed:
-            return self._has_changed.wait_for(
-                lambda: number in self._blocks or number not in self._requested or self._error is not None, timeout
-            )
+            return self._has_changed.wait_for(lambda: number in self._blocks or number not in self._requested, timeout)
 
     def _store_part(self, part: Part) -> None:
         with self._read_ahead.lock:
@@ -216,8 +211,3 @@ class Stream:
                 self._blocks[part.block_number] = part.data
                 if part.block_number in self._awaited_numbers:
                     self._has_changed.notify_all()
-
-    def _store_error(self, error: CostageError) -> None:
-        with self._has_changed:
-            self._error = error
-            self._has_changed.notify_all()

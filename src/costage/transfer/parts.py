@@ -4,7 +4,6 @@ import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from costage.model.errors import CostageError
 from costage.model.layout import PAGE_SIZE
 from costage.model.tags import (
     TAG_SIZE,
@@ -29,16 +28,11 @@ PartKey = tuple[int, PageRuns]
 
 @dataclass(slots=True, eq=False)
 class Read:
-    """Parts of one file that can serve as operands of each other's reconstruction.
-
-    The callbacks must not call the planner.
-    """
+    """Parts of one file that can serve as operands of each other's reconstruction."""
 
     file: SourceFile
     on_part: Callable[["Part"], None]
-    """Receives each requested part once it is verified."""
-    on_error: Callable[[CostageError], None]
-    """Receives an error that no retry can resolve."""
+    """Receives each requested part once it is verified. It must not call the planner."""
     parts: dict[PartKey, "Part"] = field(default_factory=dict)
     requested_count: int = 0
     window: range = range(0)

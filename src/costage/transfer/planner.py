@@ -113,11 +113,8 @@ class ReadPlanner:
 
     def handle_failure(self, now: float, fetch: Fetch, error: CostageError) -> None:
         parts = self._detach_fetch(fetch)
-        if isinstance(error, AccessDeniedError):
-            fetch.estimate.record_reply(now)
-            parts[0].read.on_error(error)
-            self.close_read(parts[0].read)
-        elif isinstance(error, BlockMissingError | DiskError | IntegrityError | AuthenticationError):
+        # No server's reply fails a read: only an agent can say that the user may not read the file.
+        if isinstance(error, BlockMissingError | DiskError | IntegrityError | AuthenticationError | AccessDeniedError):
             fetch.estimate.record_reply(now)
             fetch.file.request_refresh()
             self._handle_block_failure(now, fetch, parts, error)

@@ -5,7 +5,7 @@ import math
 import time
 from collections.abc import AsyncGenerator, Iterable, Mapping, Sequence
 
-from costage.model.errors import CostageError, UnavailableError
+from costage.model.errors import UnavailableError
 from costage.model.layout import MAX_DATA_COUNT
 from costage.model.tags import TaggedBlock
 from costage.protocol.block import PieceKey
@@ -51,8 +51,8 @@ class BlockReader:
 
         At most `window` blocks are requested ahead. Raises UnavailableError if one takes longer than `timeout`.
         """
-        outcomes: asyncio.Queue[Part | CostageError] = asyncio.Queue()
-        read = Read(file, outcomes.put_nowait, outcomes.put_nowait)
+        outcomes: asyncio.Queue[Part] = asyncio.Queue()
+        read = Read(file, outcomes.put_nowait)
         blocks: dict[int, TaggedBlock] = {}
         requested_count = 0
         try:
@@ -64,8 +64,7 @@ class BlockReader:
                 self.request_parts(read, retained, [((new_number, WHOLE_BLOCK), 0.0) for new_number in new_numbers])
                 async with asyncio.timeout(timeout):
                     while number not in blocks:
-                        if isinstance(part := await outcomes.get(), CostageError):
-                            raise part
+                        part = await outcomes.get()
                         blocks[part.block_number] = TaggedBlock(part.block_number, part.data, part.tags)
                 yield blocks.pop(number)
         except TimeoutError:

@@ -17,7 +17,7 @@ from costage.model.tags import TAG_SIZE, count_pages
 from costage.protocol.block import PieceKey
 from costage.protocol.upload_api import MAX_PROVISIONAL_UPLOAD_SIZE, CommitUpload, ReserveUpload, UploadSpec
 from costage.transfer.parts import WHOLE_BLOCK, Read
-from costage.transfer.planner import ReadPlanner, ReadPolicy
+from costage.transfer.planner import ReadPlanner
 from costage.transfer.sources import SourceFile, SourceReplica
 from tests.simulation.simulator.brokers import BrokerClient
 from tests.simulation.simulator.kernel import Future, Process
@@ -32,7 +32,7 @@ class Client(Process):
     def handle_start(self):
         self.broker = BrokerClient(self)
         round_trips = {site.name: 0.04 for site in self.cluster.config.sites if site.name != self.site}
-        self._planner = ReadPlanner(round_trips, ReadPolicy())
+        self._planner = ReadPlanner(round_trips)
         self._fetches = set()
         self._has_timer = False
 
@@ -73,7 +73,7 @@ class Client(Process):
         while read is None or pending_keys:
             source, error = await self._locate_file(identity, record.path)
             if source and read is None:
-                read, record.content_id = Read(source, handle_part, None), source.content_id
+                read, record.content_id = Read(source, handle_part), source.content_id
                 keys = [self._draw_part_key(source.size, number) for number in range(count_blocks(source.size))]
                 pending_keys.update(keys)
                 self._planner.request_parts(self.kernel.now, read, [(key, self.kernel.now) for key in keys])

@@ -1,0 +1,19 @@
+import subprocess
+import sys
+
+# The C handler extends the time between the interpreter's finalization and the process's end, as a busy machine does.
+SCRIPT = """
+import asyncio, atexit, ctypes
+
+atexit.register(lambda: print(run_coroutine(asyncio.sleep(0, "served"))))
+from costage.client.io_thread import run_coroutine, submit_coroutine
+
+libc = ctypes.CDLL(None)
+getattr(libc, "__cxa_atexit")(libc.usleep, ctypes.c_void_p(1_000_000), None)
+submit_coroutine(asyncio.sleep(0.7))
+"""
+
+
+def test_loop_serves_exit_handlers_and_runs_no_timer_after_finalization():
+    result = subprocess.run([sys.executable, "-c", SCRIPT], capture_output=True, text=True, timeout=60)
+    assert (result.returncode, result.stdout, result.stderr) == (0, "served\n", "")
