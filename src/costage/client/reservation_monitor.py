@@ -47,6 +47,8 @@ class ReservationMonitor:
         self._started_at = time.monotonic()
         self._process_meter = RateMeter(self._started_at) if get_worker_thread_count() == 1 else None
         self._thread_state = threading.local()
+        self._reader_id = int.from_bytes(os.urandom(7))
+        self._read_size = 0
         if session.job_id is None:
             return
         initial_reservation = os.environ.get("COSTAGE_RESERVATION")
@@ -66,6 +68,7 @@ class ReservationMonitor:
         if self._session.job_id is not None:
             with self._lock:
                 meter = self._get_meter()
+                self._read_size += byte_count
                 meter.record_bytes(time.monotonic(), byte_count)
                 self._check_meter(meter)
 
@@ -117,7 +120,8 @@ class ReservationMonitor:
         retry_delay = 0.0
         while not self._is_closed.wait(retry_delay):
             try:
-                self._apply_reservation(self._session.call(WatchReservation(self.version, _WATCH_TIME)))
+                request = WatchReservation(self.version, _WATCH_TIME, self._reader_id, self._read_size)
+                self._apply_reservation(self._session.call(request))
                 retry_delay = 0.0
             except UnavailableError:
                 retry_delay = _WATCH_RETRY_DELAY

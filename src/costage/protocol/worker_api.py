@@ -20,6 +20,10 @@ class Reservation(msgspec.Struct, frozen=True):
 class WatchReservation(Request[Reservation], frozen=True):
     known_version: int = -1
     wait_seconds: float = 0.0
+    reader_id: int = 0
+    """Random for each process."""
+    read_size: int = 0
+    """The bytes that the process has read so far, for the status page."""
 
 
 class ReportNotice(Request[None], frozen=True):
