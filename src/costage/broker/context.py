@@ -12,7 +12,7 @@ from costage.model.layout import Layout
 from costage.model.placement import ServerIndex
 from costage.model.records import FileInfo, Removal, Replica, ReplicaState, Upload
 from costage.model.state import Change, ClusterState
-from costage.protocol.service_api import REPORT_INTERVAL
+from costage.protocol.service_api import REPORT_INTERVAL, AgentReport
 from costage.store.namespace import Namespace
 
 SILENCE_TIMEOUT = 6 * REPORT_INTERVAL
@@ -31,6 +31,8 @@ class BrokerContext:
         self.space = SpaceLedger(state)
         self.servers = ServerIndex(state)
         self.agent_report_times: dict[str, float] = {}
+        self.agent_reports: dict[str, AgentReport] = {}
+        """The latest report of each site."""
         self.mover_report_times: dict[str, float] = {}
         self.space_requests: dict[int, list[Upload | Replica]] = {}
         """By layout id, the outputs that found no space. The scheduler evicts for them and removes the entry."""

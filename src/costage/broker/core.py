@@ -35,8 +35,8 @@ class BrokerCore:
         self._servers = ServerMonitor(context)
         self._layouts = LayoutManager(context)
         self._replicas = ReplicaTracker(context)
-        self._repairer = OutputRepairer(context)
-        self._drains = DrainMonitor(context)
+        self._repairer = OutputRepairer(context, self._replicas)
+        self._drains = DrainMonitor(context, self._layouts)
         names = OutputNames(context, content_key)
         self._uploads = UploadManager(context, names, content_key)
         self.scheduler = Scheduler(context, now)
@@ -73,9 +73,9 @@ class BrokerCore:
     def _handle_agent_report(self, now: float, identity: Identity, report: AgentReport) -> AgentReply:
         identity.require_service()
         self.context.agent_report_times[self.context.config.get_site(report.site).name] = now
+        self.context.agent_reports[report.site] = report
         probe_servers = self._servers.handle_agent_report(now, report)
         self._replicas.handle_agent_report(report)
-        self._drains.handle_agent_report(report)
         self.scheduler.handle_agent_report(now, report)
         return AgentReply(self.context.state.epoch, probe_servers)
 
@@ -95,7 +95,7 @@ class BrokerCore:
                 space.get_capacity(site),
                 space.get_used_size(site),
                 space.output_sizes[site],
-                self._drains.pending_repair_counts[site],
+                context.agent_reports[site].pending_repair_count if site in context.agent_reports else 0,
             )
             for site in (agent.site for agent in context.config.agents)
         ]

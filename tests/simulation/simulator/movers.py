@@ -39,9 +39,11 @@ class Mover(Process):
         return MoverDisk(self.disk.epoch, dict(self.disk.ledger), dict(self.disk.spool_sizes))
 
     def replace_disk(self, disk):
-        for content_id, size in self.disk.spool_sizes.items():
-            if disk.spool_sizes.get(content_id, 0) < size:
-                self.cluster.recalls.record_spool_loss(content_id)
+        for content_id, entry in self.disk.ledger.items():
+            if disk.spool_sizes.get(content_id, 0) < self.disk.spool_sizes.get(content_id, 0):
+                self.cluster.recalls.permit_repeat(content_id)
+            if disk.ledger.get(content_id) != entry:
+                self.cluster.recalls.record_ledger_loss(content_id)
         self.disk, self._flushed_ledger = disk, dict(disk.ledger)
 
     def cut_power(self):

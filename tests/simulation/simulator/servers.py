@@ -115,7 +115,9 @@ class BlockServer(Process):
         for key in keys:
             if key in self.disk.pieces:
                 self.kernel.trace(self.name, "deletes", key, is_final)
-                self.cluster.durability.check_deletion(self, key, self.disk.pieces.pop(key))
+                piece = self.disk.pieces.pop(key)
+                self.cluster.durability.check_deletion(self, key, piece)
+                self.cluster.copies.check_deletion(self, key, piece)
 
     async def write_piece(self, key, blocks):
         await self.sleep(self.random.uniform(0, 2) * (0.01 + len(blocks) * BLOCK_SIZE / self.service_rate))
@@ -184,10 +186,11 @@ def write_replica(writer, layout, server_names, key, size, held_pieces=None):
         elif not layout.is_readable(key.content_id, size, failed):
             sealed.set_result(UnavailableError(f"cannot seal replica {key}: {sorted(failed)} failed"))
 
-    for name, numbers in layout.map_blocks(key.content_id, size).items():
+    empty_pieces = dict.fromkeys(layout.get_row(key.content_id, 0), ())
+    for name, numbers in (layout.map_blocks(key.content_id, size) or empty_pieces).items():
         held = (held_pieces or {}).get(name, ())
         blocks = {number: StoredBlock(size, layout.data_count) for number in numbers if number not in held}
-        if blocks and name in server_names:
+        if (blocks or not size) and name in server_names:
             pending.add(name)
             server, callback = writer.cluster.servers[name], functools.partial(handle_reply, name)
             writer.cluster.network.call(writer, server, server.write_piece, key, blocks, callback=callback)

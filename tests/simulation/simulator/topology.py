@@ -27,9 +27,9 @@ def draw_config(generator):
     server_counts = [generator.choice([2, 3, 4]), generator.choice([2, 3, 3, 4, 5, 11]), generator.choice([0, 1, 2, 3])]
     servers = []
     for site, count in zip(_SITES, server_counts, strict=True):
-        site_capacity = generator.choice([36, 48, 100]) * BLOCK_SIZE
+        site_capacity = generator.choice([30, 40, 80]) * BLOCK_SIZE
         servers += [
-            build_server_config(site, index, int(site_capacity / min(count, 5) * generator.uniform(1, 1.3)))
+            build_server_config(site, index, int(site_capacity / min(count, 8) * generator.uniform(1, 1.3)))
             for index in range(count)
         ]
     spool_capacity = generator.choice([8, 100]) * BLOCK_SIZE

@@ -108,6 +108,8 @@ class Auditor:
                 self._deleter.delete_piece(name, piece.key)
         elif replica.state is ReplicaState.DELETING:
             self._deleter.delete_piece(name, piece.key)
+        elif not replica.size:
+            return  # The piece has no block, but it holds the manifest of an empty output.
         elif not (expected_numbers := self._list_expected_blocks(audit, replica)):
             self._inspector.add_surplus_piece(replica.file_id, name)
         elif replica.state is ReplicaState.SEALED and set(piece.block_numbers).issuperset(expected_numbers):

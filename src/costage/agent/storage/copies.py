@@ -11,6 +11,7 @@ from costage.agent.storage.replica_index import ReplicaIndex
 from costage.agent.storage.servers import ServerPoller, SiteServer
 from costage.model.config import ClusterConfig
 from costage.model.errors import CostageError
+from costage.model.layout import Layout
 from costage.model.placement import ServerIndex
 from costage.model.records import Replica, ReplicaState
 from costage.protocol.block_admin import CopyFile, CopyReplica, CopyResult, CopyServer
@@ -75,8 +76,8 @@ class CopyScheduler:
         self._poller = poller
         self._servers = servers
         self._handle_end = handle_end
-        self._is_self_sufficient: dict[int, bool] = {}
-        """Has an entry for each requested copy: whether the replica's own parity can restore its missing blocks."""
+        self._source_layouts: dict[int, Layout | None] = {}
+        """Has an entry for each requested copy: where the replica's own blocks are, if they can restore the others."""
         self._unclassified: OrderedDict[int, None] = OrderedDict()
         self._without_source: dict[int, None] = {}
         self._queues: dict[tuple[str, RequestClass, bool], _Queue] = {}
@@ -89,13 +90,13 @@ class CopyScheduler:
     def is_classifying(self) -> bool:
         return bool(self._unclassified)
 
-    def request_copy(self, file_id: int, *, is_self_sufficient: bool = False) -> None:
+    def request_copy(self, file_id: int, source_layout: Layout | None = None) -> None:
         if file_id not in self._copies:
-            self._is_self_sufficient[file_id] = is_self_sufficient
+            self._source_layouts[file_id] = source_layout
             self._unclassified[file_id] = None
 
     def cancel_copy(self, file_id: int) -> None:
-        self._is_self_sufficient.pop(file_id, None)
+        self._source_layouts.pop(file_id, None)
         self._without_source.pop(file_id, None)
         if copy := self._copies.pop(file_id, None):
             copy.queue.active_count -= 1
@@ -106,7 +107,7 @@ class CopyScheduler:
 
     def handle_source_change(self, file_id: int) -> None:
         """The file's recall, or one of its replicas elsewhere, has changed."""
-        if file_id in self._is_self_sufficient:
+        if file_id in self._source_layouts:
             self._unclassified[file_id] = None
 
     def handle_server_change(self) -> None:
@@ -127,7 +128,7 @@ class CopyScheduler:
         if copy := self._copies.get(file_id):
             if not any(map(self._is_usable_source, copy.sources)):
                 self._end_copy(now, copy, is_success=False)
-        elif file_id in self._is_self_sufficient and (replica := self._index.get_replica(file_id)):
+        elif file_id in self._source_layouts and (replica := self._index.get_replica(file_id)):
             if sources := self._list_sources(replica):
                 is_fill = replica.state is not ReplicaState.SEALED and not replica.is_durable
                 request_class = RequestClass.RESERVED_WRITE if is_fill else RequestClass.REPAIR
@@ -147,7 +148,7 @@ class CopyScheduler:
 
     def _list_sources(self, replica: Replica) -> list[Replica]:
         """Return the replicas to copy from, the best first; none if the copy cannot or should not run now."""
-        if self._is_self_sufficient[replica.file_id]:
+        if self._source_layouts[replica.file_id]:
             return [replica]
         recall = self._state.recalls.get(replica.file_id)
         if recall is not None and recall.site == replica.site:
@@ -170,7 +171,7 @@ class CopyScheduler:
         while queue.waiting and queue.active_count < per_server * len(self._poller.servers):
             file_id = next(iter(queue.waiting))
             replica = self._index.get_replica(file_id)
-            if replica is not None and file_id in self._is_self_sufficient and file_id not in self._copies:
+            if replica is not None and file_id in self._source_layouts and file_id not in self._copies:
                 if not (coordinator := self._choose_coordinator(now, replica)):
                     return
                 if sources := self._list_sources(replica):
@@ -211,6 +212,8 @@ class CopyScheduler:
             CopyReplica(replica.generation, self._state.layouts[replica.layout_id])
             for replica in (copy.replica, *copy.sources)
         )
+        if (layout := self._source_layouts[copy.replica.file_id]) and layout is not destination.layout:
+            sources.insert(0, CopyReplica(destination.generation, layout))
         endpoints = []
         for name in dict.fromkeys(name for replica in (destination, *sources) for name in replica.layout.servers):
             if server := self._poller.find_reachable(name):

@@ -9,12 +9,16 @@ import heapq
 from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from costage.agent.storage.calls import CallTable
 from costage.agent.storage.replica_index import ReplicaIndex, get_piece_key
 from costage.agent.storage.servers import ServerPoller, SiteServer
 from costage.model.errors import CostageError
 from costage.model.layout import Layout, count_blocks
+from costage.model.placement import ServerIndex
 from costage.model.records import Replica, ReplicaState
 from costage.protocol.block import PieceKey
 from costage.protocol.block_admin import MAX_PIECES_PER_REQUEST, DeletePieces, DescribePieces, PieceInfo
@@ -24,10 +28,20 @@ MAX_BATCH_BLOCK_COUNT = 30_000
 """Bounds the time for which one batch blocks the agent to some tens of milliseconds."""
 
 
+class Verdict(NamedTuple):
+    is_readable: bool
+    is_repairable: bool
+    """A writable server lacks a block."""
+    source_layout: Layout | None
+    """Where the site's own blocks are, if they suffice for the repair."""
+
+
 @dataclass
 class _Batch:
     replicas: list[tuple[Replica, dict[str, list[int]]]] = field(default_factory=list)
     """Each replica, with the block numbers that each server should hold."""
+    searched_ids: set[int] = field(default_factory=set)
+    """The file ids about which every server of the site is asked."""
     pending_servers: set[str] = field(default_factory=set)
     held_blocks: dict[str, dict[PieceKey, list[int]]] = field(default_factory=dict)
     """Has an entry for each server that answered."""
@@ -37,24 +51,33 @@ def _is_readable_without(layout: Layout, block_numbers: list[int]) -> bool:
     return max(Counter(map(layout.get_stripe_index, block_numbers)).values(), default=0) <= layout.parity_count
 
 
+def _relocate_cells(layout: Layout, content_id: int, holders: dict[int, str]) -> Layout:
+    """Return `layout` with the cell of each block number in `holders` given to the server that holds the block."""
+    rows = list(map(list, layout.rows))
+    for number, name in holders.items():
+        row_index = (content_id + layout.get_stripe_index(number)) % len(rows)
+        rows[row_index][layout.rows[row_index].index(layout.get_server(content_id, number))] = name
+    return replace(layout, rows=tuple(map(tuple, rows)))
+
+
 class Inspector:
     def __init__(
         self,
         index: ReplicaIndex,
         calls: CallTable,
         poller: ServerPoller,
-        lost_servers: set[str],
-        handle_verdict: Callable[[Replica, bool, bool], None],
+        servers: ServerIndex,
+        handle_verdict: Callable[[Replica, Verdict], None],
     ) -> None:
-        """`handle_verdict` receives a replica, whether it is readable, and whether a writable server lacks a block."""
         self.sealed: dict[ReplicaKey, None] = {}
         self.damaged: dict[ReplicaKey, None] = {}
         self._index = index
         self._calls = calls
         self._poller = poller
-        self._lost_servers = lost_servers
+        self._lost_servers, self._draining_servers = servers.lost, servers.draining
         self._handle_verdict = handle_verdict
         self._queue: OrderedDict[int, None] = OrderedDict()
+        self._search_ids: set[int] = set()
         self._delayed: list[tuple[float, int]] = []
         self._batch: _Batch | None = None
         self._awaiting_answer: defaultdict[str, dict[int, None]] = defaultdict(dict)
@@ -102,7 +125,7 @@ class Inspector:
         batch = self._batch = self._take_batch()
         keys = defaultdict(list)
         for replica, pieces in batch.replicas:
-            for name in pieces:
+            for name in self._poller.servers if replica.file_id in batch.searched_ids else pieces:
                 keys[name].append(get_piece_key(replica))
         for name, server_keys in keys.items():
             if server := self._poller.find_reachable(name):
@@ -114,7 +137,11 @@ class Inspector:
     def _take_batch(self) -> _Batch:
         batch, block_count = _Batch(), 0
         while self._queue and len(batch.replicas) < MAX_PIECES_PER_REQUEST and block_count < MAX_BATCH_BLOCK_COUNT:
-            replica = self._index.get_replica(self._queue.popitem(last=False)[0])
+            file_id = self._queue.popitem(last=False)[0]
+            if file_id in self._search_ids:
+                self._search_ids.remove(file_id)
+                batch.searched_ids.add(file_id)
+            replica = self._index.get_replica(file_id)
             if replica is not None and replica.state is not ReplicaState.DELETING:
                 layout = self._index.state.layouts[replica.layout_id]
                 batch.replicas.append((replica, layout.map_blocks(replica.content_id, replica.size)))
@@ -137,7 +164,8 @@ class Inspector:
             is_current = replica.file_id not in self._queue and self._index.get_replica(replica.file_id) == replica
             if is_current and self._judge_replica(replica, pieces, batch):
                 for name in self.take_surplus_servers(replica.file_id):
-                    if name not in pieces:
+                    # The audit at a lost server's return finds its surplus pieces again.
+                    if name not in pieces and (name not in self._lost_servers or self._poller.find_reachable(name)):
                         surplus[name].append(replica)
         for name, replicas in surplus.items():
             self._free_surplus_pieces(name, replicas)
@@ -163,10 +191,36 @@ class Inspector:
                 self._awaiting_answer[name][replica.file_id] = None
         layout = self._index.state.layouts[replica.layout_id]
         self.discard_facts(replica)
-        if replica.state is ReplicaState.SEALED and not _is_readable_without(layout, lost):
-            self.damaged[ReplicaKey(replica.file_id, replica.generation)] = None
-        self._handle_verdict(replica, _is_readable_without(layout, lost + unknown), is_repairable)
+        if _is_readable_without(layout, lost + unknown):
+            self._handle_verdict(replica, Verdict(True, is_repairable, layout))
+        elif not lost:
+            self._handle_verdict(replica, Verdict(False, False, None))
+        elif replica.file_id in batch.searched_ids:
+            source_layout = self._judge_search(replica, layout, lost, unknown, batch)
+            self._handle_verdict(replica, Verdict(False, is_repairable, source_layout))
+        else:
+            self._search_ids.add(replica.file_id)
+            self.request_inspection(replica.file_id)
         return not lost and not unknown
+
+    def _judge_search(
+        self, replica: Replica, layout: Layout, lost: list[int], unknown: list[int], batch: _Batch
+    ) -> Layout | None:
+        """Count the blocks on servers whose cells have moved: draining ones, and lost ones that have returned.
+
+        Return the layout in which the replica is readable with them, if there is one.
+        """
+        key = get_piece_key(replica)
+        found = {number: name for name, pieces in batch.held_blocks.items() for number in pieces.get(key, ())}
+        if _is_readable_without(layout, [number for number in lost + unknown if number not in found]):
+            holders = {number: found[number] for number in lost + unknown if number in found}
+            return _relocate_cells(layout, replica.content_id, holders)
+        draining = self._draining_servers.intersection(self._poller.servers) - self._lost_servers
+        if silent_names := sorted(draining.difference(batch.held_blocks)):
+            self._awaiting_answer[silent_names[0]][replica.file_id] = None
+        elif replica.state is ReplicaState.SEALED and not _is_readable_without(layout, list(set(lost) - found.keys())):
+            self.damaged[ReplicaKey(replica.file_id, replica.generation)] = None
+        return None
 
     def _free_surplus_pieces(self, name: str, replicas: list[Replica]) -> None:
         def handle_reply(now: float, error: CostageError | None) -> None:

@@ -7,7 +7,7 @@ from costage.agent.storage.audits import SCAN_BATCH_SIZE, Auditor
 from costage.agent.storage.calls import CallTable, CancelCall, StartCall
 from costage.agent.storage.copies import CopyScheduler
 from costage.agent.storage.deletions import Deleter
-from costage.agent.storage.inspections import Inspector
+from costage.agent.storage.inspections import Inspector, Verdict
 from costage.agent.storage.links import LinkController
 from costage.agent.storage.replica_index import ReplicaIndex, get_piece_key
 from costage.agent.storage.servers import ServerPoller, SiteServer
@@ -38,7 +38,7 @@ class StorageReconciler:
         self._servers = ServerIndex(state)
         self._poller = poller = ServerPoller(calls, self._handle_poll)
         self._deleter = Deleter(calls, poller)
-        self._inspector = Inspector(index, calls, poller, self._servers.lost, self._handle_verdict)
+        self._inspector = Inspector(index, calls, poller, self._servers, self._handle_verdict)
         self._auditor = Auditor(index, calls, self._inspector, self._deleter, config.upload_timeout)
         self._copies = CopyScheduler(config, index, calls, poller, self._servers, self._handle_copy_end)
         self._links = LinkController(config, site, state, calls, poller)
@@ -155,8 +155,9 @@ class StorageReconciler:
 
     def _reconcile_replica(self, now: float, replica: Replica) -> None:
         if replica.state is ReplicaState.DELETING:
-            pieces = self._state.layouts[replica.layout_id].count_piece_blocks(replica.content_id, replica.size)
-            self._deleter.delete_replica(replica, [*pieces, *self._inspector.take_surplus_servers(replica.file_id)])
+            layout = self._state.layouts[replica.layout_id]
+            names = layout.count_piece_blocks(replica.content_id, replica.size) or layout.get_row(replica.content_id, 0)
+            self._deleter.delete_replica(replica, [*names, *self._inspector.take_surplus_servers(replica.file_id)])
         elif replica.state is ReplicaState.SEALED:
             self._inspector.schedule_inspection(now + STRAGGLER_DELAY, replica.file_id)
         elif replica.state is ReplicaState.FILLING:
@@ -186,19 +187,19 @@ class StorageReconciler:
                 if not server.is_reconciled and not self._deleter.has_pending_deletions(name):
                     server.is_reconciled = self._auditor.is_audited(server)
 
-    def _handle_verdict(self, replica: Replica, is_readable: bool, is_repairable: bool) -> None:
+    def _handle_verdict(self, replica: Replica, verdict: Verdict) -> None:
         file_id = replica.file_id
         # The mover or the uploading client, not the agent, seals a replica that it is writing.
         if replica.state is ReplicaState.FILLING and file_id not in self._copy_counts:
             return
         self._degraded_ids.discard(file_id)
-        if is_readable and replica.state is not ReplicaState.SEALED:
+        if verdict.is_readable and replica.state is not ReplicaState.SEALED:
             self._inspector.sealed[ReplicaKey(file_id, replica.generation)] = None
-        elif is_repairable:
-            self._copies.request_copy(file_id, is_self_sufficient=is_readable)
-            if replica.state is ReplicaState.SEALED:
+        elif verdict.is_repairable:
+            self._copies.request_copy(file_id, verdict.source_layout)
+            if replica.state is ReplicaState.SEALED or verdict.source_layout:
                 self._degraded_ids.add(file_id)
-        elif is_readable:
+        elif verdict.is_readable:
             self._copy_counts.pop(file_id, None)
 
     def _handle_copy_end(self, now: float, replica: Replica, is_success: bool) -> None:

@@ -5,24 +5,19 @@ from collections import Counter
 from msgspec.structs import replace
 
 from costage.broker.context import SILENCE_TIMEOUT, BrokerContext
+from costage.broker.storage.layouts import LayoutManager
 from costage.model.errors import UsageError
 from costage.model.identity import Identity
 from costage.model.records import Replica, ReplicaState
 from costage.protocol.admin_api import SetDraining
-from costage.protocol.service_api import AgentReport
 
 
 class DrainMonitor:
-    def __init__(self, context: BrokerContext) -> None:
+    def __init__(self, context: BrokerContext, layouts: LayoutManager) -> None:
         self._context = context
+        self._layouts = layouts
         self._changed_at = context.started_at
         self._changed_sequence = context.state.sequence
-        self._reported_sequences: dict[str, int] = {}
-        self.pending_repair_counts: Counter[str] = Counter()
-
-    def handle_agent_report(self, report: AgentReport) -> None:
-        self._reported_sequences[report.site] = report.sequence
-        self.pending_repair_counts[report.site] = report.pending_repair_count
 
     def set_draining(self, now: float, identity: Identity, request: SetDraining) -> list[str]:
         identity.require_admin()
@@ -41,10 +36,13 @@ class DrainMonitor:
         context = self._context
         if not context.is_site_reachable(now, site):
             return [f"the agent of {site} is unreachable"]
-        if now - self._changed_at < SILENCE_TIMEOUT or self._reported_sequences[site] <= self._changed_sequence:
+        report = context.agent_reports[site]
+        if now - self._changed_at < SILENCE_TIMEOUT or report.sequence <= self._changed_sequence:
             return [f"the agent of {site} has not yet reported on the new layouts"]
-        if count := self.pending_repair_counts[site]:
-            return [f"{count} replicas at {site} are being rebuilt"]
+        if report.pending_repair_count:
+            return [f"{report.pending_repair_count} replicas at {site} are being rebuilt"]
+        if site in self._layouts.draining_sites:
+            return [f"the blocks of the draining servers at {site} are moving, one server at a time"]
         stopped = context.servers.unavailable | context.servers.draining
         layout_ids = {
             layout.layout_id

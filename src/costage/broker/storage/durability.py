@@ -5,6 +5,7 @@ import itertools
 from msgspec.structs import replace
 
 from costage.broker.context import SILENCE_TIMEOUT, BrokerContext
+from costage.broker.storage.replicas import ReplicaTracker
 from costage.model.layout import Layout
 from costage.model.placement import OUTPUT_SITE_COUNT
 from costage.model.records import Replica, ReplicaState, Server, Upload, UploadState
@@ -40,8 +41,9 @@ def get_output_allowance(context: BrokerContext, site: str) -> int:
 
 
 class OutputRepairer:
-    def __init__(self, context: BrokerContext) -> None:
+    def __init__(self, context: BrokerContext, tracker: ReplicaTracker) -> None:
         self._context = context
+        self._tracker = tracker
         self._uploading_file_ids = {
             upload.file_id for upload in context.state.uploads.values() if upload.state is UploadState.OPEN
         }
@@ -113,6 +115,17 @@ class OutputRepairer:
                 )
                 if layout.site not in occupied_sites and context.is_site_reachable(now, layout.site)
             ]
-            for layout in choose_output_layouts(context, replicas[0], candidates, OUTPUT_SITE_COUNT - len(required)):
+            layouts = choose_output_layouts(context, replicas[0], candidates, OUTPUT_SITE_COUNT - len(required))
+            for layout in layouts:
                 context.create_replica(replicas[0], layout, is_durable=True)
+            if not layouts and any(map(context.servers.is_replica_reachable, sealed)):
+                self._vacate_site(now, replicas)
         return is_safe
+
+    def _vacate_site(self, now: float, replicas: list[Replica]) -> None:
+        """Delete a replica that lost servers have damaged. It is the last resort, since they may yet return."""
+        context = self._context
+        for replica in replicas:
+            is_sealable = context.servers.is_usable_without(replica, context.servers.lost)
+            if not is_sealable and self._tracker.can_replace_replicas(now, replica.site):
+                return context.set_replica_state(replica, ReplicaState.DELETING)

@@ -13,6 +13,10 @@ class LayoutManager:
     def __init__(self, context: BrokerContext) -> None:
         self._context = context
         self._changed_sites = {server.site for server in context.state.servers.values()}
+        self.draining_sites: set[str] = set()
+        """The sites where a draining server may have cells left to move."""
+        self._moved_sequences = {site.name: context.state.sequence for site in context.config.sites}
+        """By site, the latest delta that may have moved cells."""
         context.state.observers.append(self._observe_change)
         for site in sorted(self._changed_sites):
             self._create_layouts(site)
@@ -27,8 +31,15 @@ class LayoutManager:
             # Without its agent nothing can be written or rebuilt at a site, and its servers may all return.
             if context.is_site_reachable(now, site):
                 self._changed_sites.remove(site)
-                self._replace_servers(site)
+                for server in self._list_servers(site):
+                    if server.state is ServerState.LOST:
+                        self._move_cells(server)
+                    elif server.is_draining:
+                        self.draining_sites.add(site)
                 self._create_layouts(site)
+        for site in sorted(self.draining_sites):
+            if context.is_site_reachable(now, site):
+                self._continue_drain(site)
         for layout in list(context.state.layouts.values()):
             if not context.space.count_replicas(layout.layout_id) and not self._is_needed(layout):
                 context.remove_record(Layout, layout.layout_id)
@@ -58,23 +69,32 @@ class LayoutManager:
                 group = {name: capacities[name] for name in layout.servers}
                 context.apply(build_layout(context.state.next_layout_id, site, group, parity=False))
 
-    def _replace_servers(self, site: str) -> None:
-        """Move the cells of lost and draining servers, in the rows that parity can rebuild.
+    def _continue_drain(self, site: str) -> None:
+        """Move the cells of one draining server, once the site is whole: parity rebuilds only one block of a stripe."""
+        report = self._context.agent_reports[site]
+        if report.pending_repair_count or report.sequence < self._moved_sequences[site]:
+            return
+        if not any(self._move_cells(server) for server in self._list_servers(site) if server.is_draining):
+            self.draining_sites.remove(site)
+        self._create_layouts(site)
+
+    def _move_cells(self, source: Server) -> bool:
+        """Give the cells of `source` to other servers in the rows that parity can rebuild; return whether any moved.
 
         Every other row keeps the server's name, so that its blocks are found if it returns.
         """
-        context = self._context
-        servers = self._list_servers(site)
+        context, has_moved = self._context, False
         capacities = {
             server.name: server.capacity
-            for server in servers
+            for server in self._list_servers(source.site)
             if server.state is ServerState.UP and accepts_replicas(server)
         }
-        for name in (server.name for server in servers if server.state is ServerState.LOST or server.is_draining):
-            other_unavailable = context.servers.unavailable - {name}
-            for layout in list(context.state.layouts.values()):
-                if layout.parity_count and name in layout.servers:
-                    pairs = zip(layout.rows, replace_server(layout, name, capacities).rows, strict=True)
-                    rows = tuple(new_row if other_unavailable.isdisjoint(row) else row for row, new_row in pairs)
-                    if rows != layout.rows:
-                        context.apply(replace(layout, rows=rows))
+        other_unavailable = context.servers.unavailable - {source.name}
+        for layout in list(context.state.layouts.values()):
+            if layout.parity_count and source.name in layout.servers:
+                pairs = zip(layout.rows, replace_server(layout, source.name, capacities).rows, strict=True)
+                rows = tuple(new_row if other_unavailable.isdisjoint(row) else row for row, new_row in pairs)
+                if rows != layout.rows:
+                    context.apply(replace(layout, rows=rows))
+                    has_moved, self._moved_sequences[source.site] = True, context.state.sequence + 1
+        return has_moved

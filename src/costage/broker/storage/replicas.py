@@ -1,6 +1,7 @@
 """Replica transitions that follow from agents' reports and from lost servers."""
 
 import itertools
+import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 
@@ -19,7 +20,10 @@ class ReplicaTracker:
         self._scans: dict[str, Iterator[Replica]] = {}
         """By site, the replicas not yet compared with the lost servers."""
         self._unsealable: defaultdict[str, dict[int, None]] = defaultdict(dict)
-        """By site, the file ids of damaged replicas whose rows name too many lost servers for a repair in place."""
+        """By site, the file ids of replicas whose rows may name too many lost servers for a repair in place."""
+        self._postponed: defaultdict[str, dict[int, None]] = defaultdict(dict)
+        self._return_times: dict[str, float] = {}
+        """By site, when a lost server last returned. After an outage of the site, the others are likely to follow."""
         for server in context.state.servers.values():
             self._observe_change(None, server)
         context.state.observers.append(self._observe_change)
@@ -27,6 +31,10 @@ class ReplicaTracker:
     def _observe_change(self, old: Change | None, new: Change | None) -> None:
         if isinstance(new, Server) and new.state is ServerState.LOST:
             self._scans[new.site] = self._context.state.files.iterate_replicas(new.site)
+        elif isinstance(old, Server) and old.state is ServerState.LOST:
+            self._return_times[old.site] = self._context.agent_report_times.get(old.site, self._context.started_at)
+        elif isinstance(new, Replica) and new.state is ReplicaState.DAMAGED:
+            self._unsealable[new.site][new.file_id] = None
 
     def _find_replicas(self, site: str, keys: Iterable[ReplicaKey], *states: ReplicaState) -> Iterator[Replica]:
         for key in keys:
@@ -53,9 +61,17 @@ class ReplicaTracker:
         for site, file_ids in self._unsealable.items():
             # The replicas of an unreachable site stay, since they are whole again if the site was only cut off.
             if self._context.is_site_reachable(now, site):
+                if site in self._postponed and self.can_replace_replicas(now, site):
+                    file_ids.update(self._postponed.pop(site))
                 for file_id in list(itertools.islice(file_ids, _SCAN_BATCH_SIZE)):
                     del file_ids[file_id]
-                    self._discard_unsealable(file_id, site)
+                    self._discard_unsealable(now, file_id, site)
+
+    def can_replace_replicas(self, now: float, site: str) -> bool:
+        """Return whether `site` can take new replicas, and has stopped getting its lost servers back."""
+        context = self._context
+        is_settled = now - self._return_times.get(site, -math.inf) >= context.config.server_lost_timeout
+        return is_settled and context.is_site_reachable(now, site) and bool(context.servers.list_active_layouts(site))
 
     def _continue_scan(self, site: str) -> None:
         replicas = list(itertools.islice(self._scans[site], _SCAN_BATCH_SIZE))
@@ -67,24 +83,24 @@ class ReplicaTracker:
                 if replica.state is ReplicaState.SEALED:
                     self._context.set_replica_state(replica, ReplicaState.DAMAGED)
 
-    def _discard_unsealable(self, file_id: int, site: str) -> None:
+    def _discard_unsealable(self, now: float, file_id: int, site: str) -> None:
         """Tombstone the replica, so that the site can hold the file again in a layout without the lost servers."""
         context = self._context
         replica = context.state.files.get_replica(file_id, site)
         if replica is None or replica.state is ReplicaState.DELETING or self._is_sealable(replica):
             return
-        siblings = context.state.files.list_replicas(file_id)
-        is_irreplaceable = (
-            replica.state is ReplicaState.DAMAGED
-            and any(sibling.is_durable for sibling in siblings)
-            and not any(
-                sibling.state is ReplicaState.SEALED and context.servers.is_replica_reachable(sibling)
-                for sibling in siblings
-            )
-        )
-        if is_irreplaceable or (
-            replica.state is ReplicaState.DAMAGED and not context.servers.list_active_layouts(site)
-        ):
+        if replica.state is ReplicaState.DAMAGED and replica.is_durable:
+            return  # `OutputRepairer` decides, and a replica that it releases is examined again.
+        if replica.state is ReplicaState.DAMAGED and not self.can_replace_replicas(now, site):
+            self._postponed[site][file_id] = None
+        elif replica.state is ReplicaState.DAMAGED and self._is_irreplaceable(file_id):
             self._unsealable[site][file_id] = None
         else:
             context.set_replica_state(replica, ReplicaState.DELETING)
+
+    def _is_irreplaceable(self, file_id: int) -> bool:
+        replicas = self._context.state.files.list_replicas(file_id)
+        return any(replica.is_durable for replica in replicas) and not any(
+            replica.state is ReplicaState.SEALED and self._context.servers.is_replica_reachable(replica)
+            for replica in replicas
+        )

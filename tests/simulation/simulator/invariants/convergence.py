@@ -75,7 +75,7 @@ def _iterate_leaks(cluster):
         for name, numbers in layout.map_blocks(replica.content_id, replica.size).items():
             assigned_pieces.add((name, key))
             used_sizes[replica.site] += sum(get_stored_size(layout.get_block_length(replica.size, n)) for n in numbers)
-        if replica.state is not ReplicaState.SEALED:
+        if replica.state is not ReplicaState.SEALED or not replica.size:
             assigned_pieces.update((server.name, key) for server in cluster.list_servers(replica.site))
     for server in cluster.list_servers():
         for key in server.disk.pieces:

@@ -51,6 +51,18 @@ class CopyChecker:
     def is_stored(self, site, key, is_usable=lambda server: True):
         return is_recoverable(self.sizes[key.content_id], self.list_pieces(site, key, is_usable))
 
+    def check_deletion(self, server, key, piece):
+        """Only a committed tombstone may cost a replica a block, or an empty output its manifest."""
+        state = self._cluster.state
+        for replica in state.files.iterate_replicas(server.site):
+            if (replica.content_id, replica.generation) == key and replica.state is ReplicaState.SEALED:
+                is_needed = server.name in state.layouts[replica.layout_id].get_row(key.content_id, 0)
+                if replica.size:
+                    was_stored = is_recoverable(replica.size, [piece, *self.list_pieces(server.site, key)])
+                    is_needed = was_stored and not self.is_stored(server.site, key)
+                if is_needed and not self.detect_loss(server.site, key):
+                    raise InvariantError("deleted live piece", f"{server.name} deleted a piece of {replica}")
+
     def _is_counted(self, server):
         record = self._cluster.state.servers.get(server.name)
         return record is None or record.state is not ServerState.LOST

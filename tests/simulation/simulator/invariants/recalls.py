@@ -23,20 +23,20 @@ class RecallChecker:
     def permit_repeat(self, content_id):
         self._permit_times[content_id] = self._cluster.kernel.now
 
-    def record_spool_loss(self, content_id):
-        self.permit_repeat(content_id)
+    def record_ledger_loss(self, content_id):
+        del self._failed_read_counts[content_id]
         self._unrecorded_ids.add(content_id)
 
     def record_failed_read(self, file):
         self.permit_repeat(file.content_id)
-        self._failed_read_counts[file.file_id] += 1
-        if self._failed_read_counts[file.file_id] > MAX_FAILED_READ_COUNT:
+        self._failed_read_counts[file.content_id] += 1
+        if self._failed_read_counts[file.content_id] > MAX_FAILED_READ_COUNT:
             raise InvariantError("unbounded retries", f"{file.path} failed more than {MAX_FAILED_READ_COUNT} reads")
 
     def _observe_change(self, old, new):
         cluster = self._cluster
         if isinstance(old, FileFailure) and new is None:
-            del self._failed_read_counts[old.file_id]
+            del self._failed_read_counts[cluster.files[old.file_id].content_id]
         elif isinstance(new, Recall) and old is None:
             if any(replica.state is ReplicaState.SEALED for replica in cluster.state.files.list_replicas(new.file_id)):
                 raise InvariantError("needless recall", f"file {new.file_id} has a sealed replica")
