@@ -231,6 +231,31 @@ def test_orders_of_an_older_epoch_or_an_overtaken_reply_are_ignored(shell):
     assert not shell.list_commands(messages.MountCartridge)
 
 
+def test_limit_of_reads_holds_across_movers(shell):
+    order = replace(create_order("A0"), failed_read_count=1)
+    shell.exchange_report([order])
+    shell.run_drive(read_count=1, is_corrupt=True)
+    shell.send_event(messages.DriveStalled("no progress"))
+    assert shell.exchange_report([]).failed_read_counts == {order.file.file_id: 2}
+    other_shell = Shell()
+    other_shell.exchange_report([replace(order, failed_read_count=2)])
+    other_shell.run_drive(is_corrupt=True)
+    assert other_shell.list_read_paths() == ["A0"] * (MAX_READ_COUNT - 2)
+    assert "cannot recall A0" in other_shell.exchange_report([]).results[0].error
+
+
+def test_deferred_read_blocks_no_other_file_and_never_fails(shell):
+    orders = [create_order("A0"), create_order("A1")]
+    shell.exchange_report(orders)
+    for _ in range(MAX_READ_COUNT + 1):
+        shell.run_drive(read_count=0)
+        shell.send_event(messages.ReadDeferred(orders[0].file))
+        shell.run_drive()
+        shell.advance_time(1)
+    assert shell.list_read_paths()[:3] == ["A0", "A1", "A0"]
+    assert shell.exchange_report(orders).results == ()
+
+
 def test_busy_cartridge_is_skipped_and_retried(shell):
     shell.exchange_report([create_order("A0"), create_order("B0")])
     shell.send_event(messages.CartridgeBusy("A"))

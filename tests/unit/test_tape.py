@@ -7,8 +7,16 @@ from hypothesis import strategies as st
 
 from costage.model.config import TapeConfig
 from costage.model.errors import UsageError
-from costage.tape.drive import CartridgeBusyError, DriveFailedError, TapeFile, TapeReadError, open_drive
-from costage.testbed.tape import CHUNK_SIZE, ArchiveFile, TapeLibrary
+from costage.tape.drive import (
+    CHUNK_SIZE,
+    CartridgeBusyError,
+    DriveFailedError,
+    FileUnavailableError,
+    TapeFile,
+    TapeReadError,
+    open_drive,
+)
+from costage.testbed.tape import ArchiveFile, TapeLibrary
 from costage.testbed.tape_content import generate_content, matches_content
 from costage.testbed.tape_log import summarize_tape_log
 
@@ -108,11 +116,22 @@ def test_command_backend_resumes_with_and_without_an_offset_argument():
     assert read_file(open_command_drive(script, "{path}", "{offset}"), file, 2) == b" b;$c"
 
 
-@pytest.mark.parametrize(("status", "error_type"), [(1, TapeReadError), (75, DriveFailedError)])
+@pytest.mark.parametrize(
+    ("status", "error_type"), [(1, TapeReadError), (69, FileUnavailableError), (75, DriveFailedError)]
+)
 def test_command_backend_reports_the_exit_status_and_message(status, error_type):
     drive = open_command_drive(f"import sys; print('no medium', file=sys.stderr); sys.exit({status})")
     with pytest.raises(error_type, match=f"status {status}: no medium"):
         read_file(drive, TapeFile("/a", 1, "", "A", 0))
+
+
+def test_aborted_command_ends_with_its_children_and_takes_the_drive_out_of_service():
+    script = f"head -c {CHUNK_SIZE} /dev/zero; sleep 1000 & wait"
+    drive = open_drive(TapeConfig("command", {"command": ["sh", "-c", script]}), "drive-0")
+    with pytest.raises(DriveFailedError):
+        drive.read_file(TapeFile("/a", SIZE, "", "", 0), 0, lambda _: drive.abort_operation())
+    with pytest.raises(DriveFailedError):
+        drive.check_health()
 
 
 @pytest.mark.parametrize(

@@ -16,7 +16,7 @@ from costage.transfer.admin import ServerAdmin
 from costage.transfer.pool import ConnectionPool
 from costage.transfer.reader import BlockReader
 from costage.transfer.sources import SourceFile
-from costage.transfer.writer import ReplicaWriter, StragglerSet
+from costage.transfer.writer import ReplicaWriter, StragglerSet, cancel_tasks
 
 MEMORY_BUDGET = 96 * BLOCK_SIZE
 # The windows of one copy's reader and writer hold about this much.
@@ -69,6 +69,8 @@ class Copier:
             key = PieceKey(request.content_id, request.destination.generation)
             servers = {server.name: server for server in request.servers}
             missing_blocks, record = await _find_missing_blocks(reader.pool, request, servers)
+            if not record and request.request_class is RequestClass.REPAIR:
+                record = await _fetch_source_record(reader.pool, request, servers)
             numbers = [number for piece in missing_blocks.values() for number in piece]
             source_numbers = {
                 operand
@@ -116,6 +118,27 @@ class Copier:
         finally:
             self._free_memory += size
             self._memory_released.set()
+
+
+async def _fetch_source_record(pool: ConnectionPool, request: CopyFile, servers: dict[str, CopyServer]) -> bytes:
+    """Return the record of an output from the first server at another site that has one."""
+    queries = [
+        asyncio.create_task(
+            ServerAdmin(pool, servers[name]).describe_pieces([PieceKey(request.content_id, source.generation)])
+        )
+        for source in request.sources
+        for name in source.layout.get_row(request.content_id, 0)
+        if source != request.destination and name in servers
+    ]
+    try:
+        for query in asyncio.as_completed(queries):
+            with contextlib.suppress(UnavailableError):
+                for piece in await query:
+                    if piece.record:
+                        return piece.record
+        return b""
+    finally:
+        await cancel_tasks(queries)
 
 
 async def _find_missing_blocks(

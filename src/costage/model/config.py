@@ -154,13 +154,16 @@ def _map_quantities(value: Any, schema: msgspec.inspect.Type, convert: Callable[
     return value
 
 
-def read_toml(path: Path, section_type: type[Section]) -> Any:
-    """Read a TOML file, in which every size, rate and duration has a unit, as a `section_type`."""
+def convert_section(document: dict[str, Any], section_type: type[Section]) -> Any:
+    """Convert a TOML table, in which every size, rate and duration has a unit, to a `section_type`."""
     schema = msgspec.inspect.type_info(section_type)
+    document = _map_quantities(document, schema, lambda text, unit: _PARSERS[unit](text), "$")
+    return msgspec.convert(document, section_type)
+
+
+def read_toml(path: Path, section_type: type[Section]) -> Any:
     try:
-        document = tomllib.loads(path.read_text(encoding="utf-8-sig"))
-        document = _map_quantities(document, schema, lambda text, unit: _PARSERS[unit](text), "$")
-        return msgspec.convert(document, section_type)
+        return convert_section(tomllib.loads(path.read_text(encoding="utf-8-sig")), section_type)
     except (OSError, ValueError, msgspec.ValidationError) as error:
         raise UsageError(f"{path}: {error}") from None
 

@@ -31,6 +31,7 @@ class Ledger:
     def __init__(self, path: Path) -> None:
         self._lock = threading.Lock()
         self._log_path = f"{path}-wal"
+        self._is_dirty = False
         try:
             self._database = sqlite3.connect(path, isolation_level=None, check_same_thread=False)
             (version,) = self._database.execute("PRAGMA user_version").fetchone()
@@ -52,7 +53,7 @@ class Ledger:
 
     def save_epoch(self, epoch: int) -> None:
         self._write("REPLACE INTO settings VALUES ('epoch', ?)", epoch)
-        self.flush()
+        self._sync_log()
 
     def save_entry(self, entry: LedgerEntry) -> None:
         encoded_entry = msgspec.msgpack.encode(entry)
@@ -63,6 +64,11 @@ class Ledger:
         self._write(statement, read_before, str(list(retained_ids)))
 
     def flush(self) -> None:
+        if self._is_dirty:
+            self._is_dirty = False
+            self._sync_log()
+
+    def _sync_log(self) -> None:
         # Syncing SQLite's log from outside takes no lock, so the drive never waits for an fsync.
         with open(self._log_path, "rb") as log:
             os.fdatasync(log.fileno())
@@ -75,5 +81,6 @@ class Ledger:
         try:
             with self._lock:
                 self._database.execute(statement, parameters)
+                self._is_dirty = True
         except sqlite3.OperationalError as error:
             raise OSError(f"cannot write the ledger: {error}") from None

@@ -27,10 +27,17 @@ class CheckDrive(msgspec.Struct, frozen=True):
     """Release the cartridge, and check the drive and the spool. Answered by `DriveReady` or `DriveFailed`."""
 
 
+class PrefetchFiles(msgspec.Struct, frozen=True):
+    """Announce all unread files to a tape system that has a queue. Answered by `FilesPrefetched` or `DriveFailed`."""
+
+    files: list[FileInfo]
+
+
 class ReadFile(msgspec.Struct, frozen=True):
     """Save `entry`, read what the spool lacks of the file, and verify the whole file.
 
-    Answered by `ReadSucceeded`, by `ReadFailed`, which empties the spool file, or by `DriveFailed`, which keeps it.
+    Answered by `ReadSucceeded`, by `ReadFailed`, which empties the spool file, or by `ReadDeferred` or `DriveFailed`,
+    which keep it.
     """
 
     entry: LedgerEntry
@@ -55,7 +62,7 @@ class DeleteSpoolFile(msgspec.Struct, frozen=True):
     entry: LedgerEntry
 
 
-Command = MountCartridge | CheckDrive | ReadFile | SendFile | CancelSend | DeleteSpoolFile
+Command = MountCartridge | CheckDrive | PrefetchFiles | ReadFile | SendFile | CancelSend | DeleteSpoolFile
 
 
 class CartridgeMounted(msgspec.Struct, frozen=True):
@@ -76,6 +83,20 @@ class DriveFailed(msgspec.Struct, frozen=True):
     message: str
 
 
+class DriveStalled(msgspec.Struct, frozen=True):
+    """The present drive command makes no progress. Its answer is still due."""
+
+    message: str
+
+
+class FilesPrefetched(msgspec.Struct, frozen=True):
+    ready_paths: set[str]
+
+
+class ReadDeferred(msgspec.Struct, frozen=True):
+    file: FileInfo
+
+
 class ReadSucceeded(msgspec.Struct, frozen=True):
     file: FileInfo
 
@@ -94,5 +115,6 @@ class SendFailed(msgspec.Struct, frozen=True):
     is_spool_damaged: bool = False
 
 
-DriveEvent = CartridgeMounted | CartridgeBusy | DriveReady | DriveFailed | ReadSucceeded | ReadFailed
-Event = DriveEvent | SendSucceeded | SendFailed
+ReadEvent = ReadSucceeded | ReadFailed | ReadDeferred
+DriveEvent = CartridgeMounted | CartridgeBusy | DriveReady | DriveFailed | FilesPrefetched | ReadEvent
+Event = DriveEvent | DriveStalled | SendSucceeded | SendFailed

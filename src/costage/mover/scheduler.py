@@ -23,6 +23,7 @@ MAX_READ_COUNT = 3
 MAX_SWEEP_COUNT = 2
 """While other cartridges wait, a mounted cartridge gets this many passes in position order."""
 DRIVE_CHECK_INTERVAL = 1.0
+PREFETCH_INTERVAL = 0.5
 MOUNT_RETRY_INTERVAL = 0.2
 SEND_RETRY_INTERVAL = 0.5
 MAX_SENDS_PER_SITE = 16
@@ -41,7 +42,10 @@ class _SpoolFile:
 
 
 class DriveScheduler:
-    """`spool_sizes` has the byte count of each existing spool file. All tables are keyed by content id."""
+    """`spool_sizes` has the byte count of each existing spool file. All tables are keyed by content id.
+
+    `queue_depth` and `retry_delay` are those of the `TapeDrive`.
+    """
 
     def __init__(
         self,
@@ -50,12 +54,16 @@ class DriveScheduler:
         epoch: int = 0,
         ledger: Iterable[LedgerEntry] = (),
         spool_sizes: Mapping[int, int] = {},
+        queue_depth: int = 0,
+        retry_delay: float = 0.0,
     ) -> None:
         self.epoch = epoch
         """The highest broker epoch seen. The shell saves it before it executes any further command."""
         self.cluster_map = ClusterMap({}, {})
         self._config = config
         self._mover = mover
+        self._queue_depth = queue_depth
+        self._retry_delay = retry_delay
         self._ledger = {entry.file.content_id: entry for entry in sorted(ledger, key=lambda entry: entry.read_at)}
         """In order of `read_at`."""
         self._spool = {
@@ -76,6 +84,9 @@ class DriveScheduler:
         self._holds_cartridge = False
         self._head_position = self._sweep_count = 0
         self._mount_retry_times: dict[str, float] = {}
+        self._read_retry_times: dict[int, float] = {}
+        self._prefetch_time = -math.inf
+        self._prefetched_paths: set[str] = set()
 
     @property
     def has_orders(self) -> bool:
@@ -95,6 +106,11 @@ class DriveScheduler:
             returned_file_ids=tuple(order.file.file_id for order in self._returned.values()),
             results=tuple(self._results.values()),
             sent_at=self._sent_at,
+            failed_read_counts={
+                order.file.file_id: count for order in self._returned.values() if (count := self._count_failures(order))
+            },
+            has_new_ledger=not self.epoch,
+            queue_depth=self._queue_depth,
         )
 
     def handle_orders(self, now: float, report: MoverReport, reply: MoverOrders) -> list[Command]:
@@ -138,11 +154,19 @@ class DriveScheduler:
             case messages.DriveFailed(message):
                 self._drive_error, self._check_time = message, now + DRIVE_CHECK_INTERVAL
                 self._cartridge, self._holds_cartridge = None, False
+            case messages.DriveStalled(message):
+                self._drive_error = message
+            case messages.FilesPrefetched(ready_paths):
+                self._prefetched_paths, self._prefetch_time = ready_paths, now + PREFETCH_INTERVAL
+            case messages.ReadDeferred(file):
+                self._read_retry_times[file.content_id] = now + max(self._retry_delay, PREFETCH_INTERVAL)
             case messages.ReadSucceeded(file):
                 self._spool[file.content_id] = _SpoolFile(is_complete=True, is_verified=True)
                 self._record_read(replace(self._ledger[file.content_id], read_at=now))
             case messages.ReadFailed(file, message):
                 entry = self._ledger[file.content_id]
+                self._read_retry_times[file.content_id] = now + self._retry_delay
+                self._prefetched_paths.discard(file.path)
                 commands.append(self._delete_spool_file(replace(entry, failed_read_count=entry.failed_read_count + 1)))
                 if entry.failed_read_count + 1 >= MAX_READ_COUNT and file.content_id in self._orders:
                     self._fail_order(self._orders[file.content_id], f"{MAX_READ_COUNT} tape reads failed: {message}")
@@ -213,24 +237,35 @@ class DriveScheduler:
         """Return the commands for an idle drive. The last one occupies it."""
         # The broker gives the orders of a mover that is silent for this long to another one.
         has_lease = now < self._answered_at + self._config.server_lost_timeout
+        is_prefetching = self._queue_depth > 0 and not self._drive_error
+        if is_prefetching and now >= self._prefetch_time:
+            orders = filter(self._needs_tape, self._list_readable(now))
+            return [messages.PrefetchFiles([order.file for order in orders])]
         if has_lease and (order := self._choose_order(now, self._list_readable(now))):
             if self._needs_tape(order) and not (self._holds_cartridge and _get_cartridge(order) == self._cartridge):
                 return [messages.MountCartridge(_get_cartridge(order))]
             deletions = self._reserve_spool_space(order)
             return [] if deletions is None else [*deletions, self._start_read(now, order)]
-        return [messages.CheckDrive()] if self._holds_cartridge or now >= self._check_time else []
+        is_check_due = self._holds_cartridge or now >= self._check_time
+        return [messages.CheckDrive()] if is_check_due and not is_prefetching else []
+
+    def _count_failures(self, order: RecallOrder) -> int:
+        """Return the failed reads for `order`, by this mover and by those that had it before."""
+        entry = self._ledger.get(order.file.content_id)
+        own_count = entry.failed_read_count if entry and entry.requested_at == order.requested_at else 0
+        return max(own_count, order.failed_read_count)
 
     def _list_readable(self, now: float) -> list[RecallOrder]:
         """Return the orders that may be read now, and fail those that never may."""
         orders = []
+        self._read_retry_times = {key: time for key, time in self._read_retry_times.items() if time > now}
         for order in self._list_unread():
-            entry = self._ledger.get(order.file.content_id)
             if order.file.size > self._mover.spool_capacity:
                 size, capacity = format_size(order.file.size), format_size(self._mover.spool_capacity)
                 self._fail_order(order, f"its {size} exceed the spool_capacity of {self._mover.name}, {capacity}")
-            elif entry and entry.requested_at == order.requested_at and entry.failed_read_count >= MAX_READ_COUNT:
+            elif self._count_failures(order) >= MAX_READ_COUNT:
                 self._fail_order(order, f"{MAX_READ_COUNT} tape reads failed or did not match {order.file.checksum}")
-            elif not self._is_refused(now, order):
+            elif not self._is_refused(now, order) and order.file.content_id not in self._read_retry_times:
                 orders.append(order)
         return orders
 
@@ -241,6 +276,10 @@ class DriveScheduler:
             return order
         self._mount_retry_times = {name: time for name, time in self._mount_retry_times.items() if time > now}
         orders = [order for order in orders if _get_cartridge(order) not in self._mount_retry_times]
+        if self._queue_depth:
+            orders = [order for order in orders if order.file.path in self._prefetched_paths]
+        # An interrupted read holds spool space, which the other files may be waiting for.
+        orders = [order for order in orders if order.file.content_id in self._spool] or orders
         mounted = [order for order in orders if _get_cartridge(order) == self._cartridge]
         other = next((order for order in orders if _get_cartridge(order) != self._cartridge), None)
         candidates = [order for order in mounted if order.file.position >= self._head_position]
@@ -264,17 +303,21 @@ class DriveScheduler:
 
     def _start_read(self, now: float, order: RecallOrder) -> Command:
         content_id = order.file.content_id
-        cause = order.cause
-        if cause is None and content_id not in self._spool and (recent := self._get_recent_entry(now, order)):
-            cause = RecallCause.READ_FAILED if recent.failed_read_count else RecallCause.COPIES_LOST
+        cause = None
         if self._needs_tape(order):
+            cause = self._find_cause(now, order)
             self._sweep_count += order.file.position < self._head_position
             self._head_position = order.file.position
-        previous = self._ledger.get(content_id)
-        failed_count = previous.failed_read_count if previous and previous.requested_at == order.requested_at else 0
         self._spool.setdefault(content_id, _SpoolFile())
-        self._record_read(LedgerEntry(order.file, order.requested_at, now, failed_count))
+        self._record_read(LedgerEntry(order.file, order.requested_at, now, self._count_failures(order)))
         return messages.ReadFile(self._ledger[content_id], cause)
+
+    def _find_cause(self, now: float, order: RecallOrder) -> RecallCause | None:
+        entry = self._get_recent_entry(now, order)
+        # An incomplete spool file is an interrupted read, or one whose last bytes a power loss has dropped.
+        if entry and not entry.is_delivered and (entry.failed_read_count or order.file.content_id in self._spool):
+            return RecallCause.READ_FAILED
+        return order.cause or (RecallCause.COPIES_LOST if entry else None)
 
     def _record_read(self, entry: LedgerEntry) -> None:
         """Append `entry` to the ledger, and drop the entries that have left the recall window."""

@@ -3,8 +3,6 @@
 import asyncio
 import contextlib
 import logging
-import queue
-import threading
 import time
 from collections.abc import Awaitable, Callable
 from pathlib import Path
@@ -15,6 +13,7 @@ from costage.model.config import ClusterConfig, MoverConfig, load_config
 from costage.model.errors import CostageError, UsageError
 from costage.model.records import FileInfo, ReplicaLocation, ServerState
 from costage.mover import messages
+from costage.mover.drive_runner import DriveRunner
 from costage.mover.ledger import Ledger
 from costage.mover.scheduler import DriveScheduler
 from costage.mover.spool import Spool, SpoolDamagedError
@@ -25,14 +24,18 @@ from costage.protocol.rpc_async import AsyncRpcClient, BrokerClient
 from costage.protocol.service_api import REPORT_INTERVAL
 from costage.protocol.tls import create_client_context
 from costage.protocol.tokens import TokenIssuer
-from costage.tape.drive import CartridgeBusyError, DriveFailedError, TapeReadError, open_drive
+from costage.tape.drive import open_drive
 from costage.transfer.pool import ConnectionPool
 from costage.transfer.writer import ReplicaWriter, StragglerSet
 
 TICK_INTERVAL = 0.1
 BUSY_REPORT_INTERVAL = 0.1
 """How soon a busy mover learns of further files on the mounted cartridge."""
+REPORT_INTERVAL_PER_ORDER = 0.001
+"""Each reply lists all orders, so a mover with many reports less often, which bounds its load on the broker."""
 REPORT_TIMEOUT = 3.0
+LEDGER_SYNC_INTERVAL = 0.1
+SPOOL_SYNC_INTERVAL = 1.0
 MAINTENANCE_INTERVAL = 10.0
 
 _logger = logging.getLogger(__name__)
@@ -49,35 +52,40 @@ class Mover:
         self._config = config
         self._pool = pool
         self._send_report = send_report
-        self._drive = open_drive(config.tape, mover.drive)
+        drive = open_drive(config.tape, mover.drive)
         self._spool = Spool(Path(mover.data_directory, "spool"))
         self._ledger = Ledger(Path(mover.data_directory, "ledger.sqlite"))
         entries, spool_sizes = self._ledger.list_entries(), self._spool.list_sizes()
         # Only a power loss leaves a spool file without its entry.
         for content_id in spool_sizes.keys() - {entry.file.content_id for entry in entries}:
             self._spool.delete_file(content_id)
-        self._scheduler = DriveScheduler(config, mover, self._ledger.get_epoch(), entries, spool_sizes)
+        mover = replace(mover, spool_capacity=min(mover.spool_capacity, self._spool.disk_size * 9 // 10))
+        self._scheduler = DriveScheduler(
+            config, mover, self._ledger.get_epoch(), entries, spool_sizes, drive.queue_depth, drive.retry_delay
+        )
+        stall_timeout = config.server_lost_timeout + 3 * (config.tape.mount_time + config.tape.seek_time)
+        self._drive_runner = DriveRunner(drive, self._spool, self._ledger, stall_timeout)
         self._clock_offset = time.time() - time.monotonic()
         self._tasks = asyncio.TaskGroup()
-        self._drive_commands: queue.SimpleQueue[messages.Command | None] = queue.SimpleQueue()
-        self._drive_events: asyncio.Queue[messages.DriveEvent | Exception] = asyncio.Queue()
         self._sends: dict[int, asyncio.Task[None]] = {}
         self._stragglers = StragglerSet()
         self._report_due = asyncio.Event()
 
     async def run(self) -> None:
-        # A daemon thread, because a tape operation can take minutes, and resumes after an exit at any point.
-        threading.Thread(target=self._run_drive, args=(asyncio.get_running_loop(),), daemon=True).start()
+        self._drive_runner.start_thread()
         try:
             async with self._tasks:
                 self._tasks.create_task(self._exchange_reports())
                 self._tasks.create_task(self._handle_drive_events())
                 self._tasks.create_task(self._maintain_ledger())
+                self._tasks.create_task(_sync_periodically(self._ledger.flush, LEDGER_SYNC_INTERVAL))
+                self._tasks.create_task(_sync_periodically(self._spool.sync_waiting_files, SPOOL_SYNC_INTERVAL))
                 while True:
+                    self._drive_runner.detect_stall()
                     self._execute_commands(self._scheduler.handle_tick(self._get_time()))
                     await asyncio.sleep(TICK_INTERVAL)
         finally:
-            self._drive_commands.put(None)
+            self._drive_runner.stop_thread()
             await self._stragglers.drain(0)
 
     def _get_time(self) -> float:
@@ -98,6 +106,7 @@ class Mover:
                 await asyncio.sleep(BUSY_REPORT_INTERVAL)
                 continue
             self._execute_commands(self._scheduler.handle_orders(self._get_time(), report, reply))
+            await asyncio.sleep(min(len(reply.orders) * REPORT_INTERVAL_PER_ORDER, REPORT_INTERVAL))
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(report.sent_at + BUSY_REPORT_INTERVAL - self._get_time()):
                     await self._report_due.wait()
@@ -123,7 +132,7 @@ class Mover:
                 case messages.DeleteSpoolFile(entry):
                     self._delete_spool_file(entry)
                 case _:
-                    self._drive_commands.put(command)
+                    self._drive_runner.submit_command(command)
         if self._scheduler.has_urgent_report:
             self._report_due.set()
 
@@ -160,55 +169,21 @@ class Mover:
 
     async def _handle_drive_events(self) -> None:
         previous_event = None
-        while not isinstance(event := await self._drive_events.get(), Exception):
-            if isinstance(event, messages.DriveFailed) and event != previous_event:
+        while True:
+            event = await self._drive_runner.receive_event()
+            if isinstance(event, messages.DriveFailed | messages.DriveStalled) and event != previous_event:
                 _logger.error("the drive is out of service: %s", event.message)
-            if isinstance(event, messages.ReadSucceeded | messages.ReadFailed):
-                self._tasks.create_task(asyncio.to_thread(self._ledger.flush))
             previous_event = event
             self._execute_commands(self._scheduler.handle_event(self._get_time(), event))
-        raise event
 
-    def _run_drive(self, loop: asyncio.AbstractEventLoop) -> None:
-        for command in iter(self._drive_commands.get, None):
-            event: messages.DriveEvent | Exception
-            try:
-                event = self._execute_drive_command(command)
-            except DriveFailedError as error:
-                event = messages.DriveFailed(str(error))
-            except OSError as error:
-                event = messages.DriveFailed(f"the spool of drive {self._drive.name} is unusable: {error}")
-            except Exception as error:
-                event = error
-            with contextlib.suppress(RuntimeError):  # The loop is closed if the process is exiting.
-                loop.call_soon_threadsafe(self._drive_events.put_nowait, event)
-        self._drive.release_cartridge()
-        self._ledger.close()
 
-    def _execute_drive_command(self, command: messages.Command) -> messages.DriveEvent:
-        match command:
-            case messages.MountCartridge(cartridge):
-                try:
-                    self._drive.mount_cartridge(cartridge)
-                except CartridgeBusyError:
-                    return messages.CartridgeBusy(cartridge)
-                return messages.CartridgeMounted(cartridge)
-            case messages.ReadFile(entry, cause):
-                if cause is not None:
-                    fields = {"path": entry.file.path, "cause": cause}
-                    _logger.warning("recalling %s again, with cause %s", entry.file.path, cause, extra=fields)
-                self._ledger.save_entry(entry)
-                try:
-                    self._spool.recall_file(entry.file, self._drive)
-                except TapeReadError as error:
-                    _logger.error("the tape read of %s failed: %s", entry.file.path, error)
-                    return messages.ReadFailed(entry.file, str(error))
-                return messages.ReadSucceeded(entry.file)
-            case _:
-                self._drive.release_cartridge()
-                self._drive.check_health()
-                self._spool.check_writable()
-                return messages.DriveReady()
+async def _sync_periodically(sync: Callable[[], None], interval: float) -> None:
+    while True:
+        await asyncio.sleep(interval)
+        try:
+            await asyncio.to_thread(sync)
+        except OSError as error:
+            _logger.warning("cannot fsync in data_directory: %s", error)
 
 
 async def run_service(config_path: Path, name: str) -> None:

@@ -1,12 +1,17 @@
 """The mover's local copies of recalled files. Methods block, and different files may be used concurrently.
 
 A data file is a prefix of the archive file, so its size is the offset at which an interrupted read resumes. Nothing
-here is fsynced or trusted after a restart: the archive checksum is then computed again from the data file.
+here is trusted after a restart: the archive checksum is then computed again from the data file.
 """
 
+import contextlib
+import errno
 import os
+import shutil
 import tempfile
+import time
 import weakref
+from collections.abc import Callable
 from pathlib import Path
 from typing import BinaryIO
 
@@ -15,7 +20,15 @@ from costage.model.errors import IntegrityError
 from costage.model.layout import BLOCK_SIZE
 from costage.model.records import FileInfo
 from costage.model.tags import TAGS_SIZE, TaggedBlock, tag_block, verify_block
+from costage.model.units import format_size
 from costage.tape.drive import TapeDrive, TapeFile, TapeReadError
+
+SHORTAGE_TIMEOUT = 60.0
+"""After a file did not fit on the disk, the spool is out of service until it would fit, but at most this long."""
+
+
+def convert_to_tape_file(file: FileInfo) -> TapeFile:
+    return TapeFile(file.path, file.size, file.checksum, file.cartridge or "", file.position)
 
 
 class SpoolDamagedError(IntegrityError):
@@ -92,19 +105,45 @@ class Spool:
     def __init__(self, directory: Path) -> None:
         self._directory = directory
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        self.disk_size = shutil.disk_usage(directory).total
+        self._shortage_size, self._shortage_end = 0, 0.0
+        self._previous_sizes: dict[int, int] = {}
+        self._synced_sizes: dict[int, int] = {}
 
     def _get_paths(self, content_id: int) -> tuple[Path, Path]:
         return self._directory / f"{content_id:016x}.data", self._directory / f"{content_id:016x}.tags"
 
     def list_sizes(self) -> dict[int, int]:
         """Return the byte count of each spool file, by content id."""
-        return {int(path.stem, 16): path.stat().st_size for path in self._directory.glob("*.data")}
+        sizes = {}
+        for path in self._directory.glob("*.data"):
+            with contextlib.suppress(FileNotFoundError):
+                sizes[int(path.stem, 16)] = path.stat().st_size
+        return sizes
+
+    def sync_waiting_files(self) -> None:
+        """Fsync the files that are unchanged since the previous call. Those that are sent sooner cost no disk write."""
+        sizes = self.list_sizes()
+        waiting_sizes = sizes.items() & self._previous_sizes.items()
+        for content_id, _ in waiting_sizes - self._synced_sizes.items():
+            with contextlib.suppress(FileNotFoundError), self._get_paths(content_id)[0].open("rb") as data_file:
+                os.fsync(data_file)
+        self._previous_sizes, self._synced_sizes = sizes, dict(waiting_sizes)
+
+    def _check_free_space(self, size: int) -> None:
+        if size > (free_size := shutil.disk_usage(self._directory).free):
+            if time.monotonic() >= self._shortage_end:
+                self._shortage_size, self._shortage_end = size, time.monotonic() + SHORTAGE_TIMEOUT
+            text = f"a file needs {format_size(size)}, but {self._directory} has {format_size(free_size)} free"
+            raise OSError(errno.ENOSPC, text)
 
     def check_writable(self) -> None:
+        if time.monotonic() < self._shortage_end:
+            self._check_free_space(self._shortage_size)
         with tempfile.TemporaryFile(dir=self._directory) as probe:
             probe.write(bytes(2 * BLOCK_SIZE))
 
-    def recall_file(self, file: FileInfo, drive: TapeDrive) -> None:
+    def recall_file(self, file: FileInfo, drive: TapeDrive, report_progress: Callable[[], None]) -> None:
         """Complete the spool file from `drive`, and raise `TapeReadError` unless it matches the archive's checksum."""
         data_path, tags_path = self._get_paths(file.content_id)
         with data_path.open("a+b") as data_file, tags_path.open("wb") as tags_file:
@@ -115,15 +154,17 @@ class Spool:
             data_file.seek(0)
             while chunk := data_file.read(BLOCK_SIZE):
                 digester.update(chunk)
+                report_progress()
 
             def write_chunk(chunk: bytes) -> None:
+                report_progress()
                 digester.update(chunk)
                 data_file.write(chunk)
                 data_file.flush()
 
             if digester.size < file.size:
-                tape_file = TapeFile(file.path, file.size, file.checksum, file.cartridge or "", file.position)
-                drive.read_file(tape_file, digester.size, write_chunk)
+                self._check_free_space(file.size - digester.size)
+                drive.read_file(convert_to_tape_file(file), digester.size, write_chunk)
             digester.finish_and_verify()
 
     def open_file(self, file: FileInfo) -> SpoolReader:

@@ -12,6 +12,8 @@ class RecallOrder(msgspec.Struct, frozen=True):
     """None while no site has space for the file: it stays in the spool."""
     requested_at: float
     cause: RecallCause | None = None
+    failed_read_count: int = 0
+    """By the movers that had the order before."""
 
 
 class RecallResult(msgspec.Struct, frozen=True):
@@ -41,3 +43,9 @@ class MoverReport(BrokerRequest[MoverOrders], frozen=True):
     """Delay the reply for up to this long while there are no orders."""
     sent_at: float = 0.0
     """The mover's clock. It orders the mover's reports, so that a delayed one cannot return an order twice."""
+    failed_read_counts: dict[int, int] = msgspec.field(default_factory=dict)
+    """By file id, for the returned orders."""
+    has_new_ledger: bool = False
+    """The mover's disk is empty, so it may have lost spool files of the orders that it already has."""
+    queue_depth: int = 0
+    """If positive, the mover takes further cartridges until it has this many unread orders."""

@@ -2,14 +2,19 @@
 
 import pkgutil
 from abc import ABC, abstractmethod
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from typing import TypeVar
 
 import msgspec
 
-from costage.model.config import TapeConfig
+from costage.model.config import Section, TapeConfig, convert_section
 from costage.model.errors import CostageError, UsageError
 
-_BUILT_IN_BACKENDS = {"command": "costage.tape.command:CommandDrive"}
+OptionsT = TypeVar("OptionsT", bound=Section)
+
+CHUNK_SIZE = 2**20
+"""The unit of transfer from a drive."""
+_BUILT_IN_BACKENDS = {"command": "costage.tape.command:CommandDrive", "rest": "costage.tape.rest:RestDrive"}
 
 
 class TapeFile(msgspec.Struct, frozen=True):
@@ -34,11 +39,20 @@ class TapeReadError(CostageError):
     """The drive works, but could not read the file."""
 
 
+class FileUnavailableError(CostageError):
+    """The file cannot be read at present. This does not count as a failed read."""
+
+
 class TapeDrive(ABC):
     """One drive. Methods block, are never called concurrently, and may raise `DriveFailedError`.
 
     The defaults suit a tape system that mounts cartridges by itself.
     """
+
+    queue_depth = 0
+    """If positive, the tape system schedules its own reads, and `prefetch_files` gets about this many files."""
+    retry_delay = 0.0
+    """The seconds from a failed or deferred read to the next attempt at that file."""
 
     def __init__(self, config: TapeConfig, name: str) -> None:
         self.config = config
@@ -53,9 +67,24 @@ class TapeDrive(ABC):
     def release_cartridge(self) -> None:  # noqa: B027
         """Allow another drive to take the loaded cartridge."""
 
+    def prefetch_files(self, files: Sequence[TapeFile]) -> set[str]:
+        """Start to stage `files`, all the unread ones, and return the paths that `read_file` need not wait for."""
+        return {file.path for file in files}
+
+    def abort_operation(self) -> None:  # noqa: B027
+        """Make a stalled method raise `DriveFailedError`. Another thread calls this, and it must not block."""
+
     @abstractmethod
     def read_file(self, file: TapeFile, offset: int, write: Callable[[bytes], None]) -> None:
         """Pass the bytes of `file` from `offset` to its end to `write`, in order, or raise `TapeReadError`."""
+
+
+def parse_options(config: TapeConfig, options_type: type[OptionsT]) -> OptionsT:
+    try:
+        options: OptionsT = convert_section(config.options, options_type)
+    except (UsageError, msgspec.ValidationError) as error:
+        raise UsageError(f"invalid tape.options for the {config.backend} backend: {error}") from None
+    return options
 
 
 def open_drive(config: TapeConfig, name: str) -> TapeDrive:

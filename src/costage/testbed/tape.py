@@ -17,11 +17,8 @@ import msgspec
 from costage.model.checksums import Hasher
 from costage.model.config import TapeConfig
 from costage.model.errors import UsageError
-from costage.tape.drive import TapeFile, TapeReadError
+from costage.tape.drive import CHUNK_SIZE, TapeFile, TapeReadError
 from costage.testbed.tape_content import CONTENT_FUNCTION
-
-CHUNK_SIZE = 2**20
-"""The unit of transfer from a drive, and of the log's read events."""
 
 DriveFault = Literal["failed", "stalled"]
 

@@ -13,6 +13,8 @@ from costage.testbed.tape import TapeLibrary
 _BUFFER_DURATION = 0.25
 """Within a file, the drive streams at most this far ahead of a slow consumer. An LTO-9 buffer holds 2.5 s."""
 _FAULT_POLL_INTERVAL = 0.05
+_IDLE_DISMOUNT_TIME = 5.0
+"""The library gives a held cartridge to another drive once its own has been idle for this long."""
 
 
 class SimulatedDrive(TapeDrive):
@@ -27,14 +29,22 @@ class SimulatedDrive(TapeDrive):
         """The cartridge and the descriptor of its lock, which the kernel releases if this process dies."""
         self._head: tuple[int, int] | None = None
         """The position and offset of the next byte, if known."""
+        self._abort_count = 0
+
+    def abort_operation(self) -> None:
+        self._abort_count += 1
 
     def check_health(self) -> None:
-        while self._stalled_path.exists() and not self._failed_path.exists():
+        abort_count = self._abort_count
+        while self._stalled_path.exists() and not self._failed_path.exists() and self._abort_count == abort_count:
             time.sleep(_FAULT_POLL_INTERVAL)
-        if self._failed_path.exists():
+        is_dismounted = self._held is not None and not os.fstat(self._held[1]).st_nlink
+        if self._failed_path.exists() or self._abort_count != abort_count or is_dismounted:
             self._loaded_path.write_text("")
             self.release_cartridge()
             raise DriveFailedError(f"drive {self.name} has failed")
+        if self._held is not None:
+            os.utime(self._held[1])
 
     def _sleep_until(self, deadline: float) -> None:
         self.check_health()
@@ -54,9 +64,12 @@ class SimulatedDrive(TapeDrive):
         try:
             fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
+            if time.time() - os.fstat(descriptor).st_mtime > _IDLE_DISMOUNT_TIME:
+                owner_path.unlink(missing_ok=True)
             os.close(descriptor)
             raise CartridgeBusyError(f"cartridge {cartridge} is in use in another drive") from None
         self._held = cartridge, descriptor
+        os.utime(descriptor)
         if owner_path.read_text() == self.name and self._loaded_path.read_text() == cartridge:
             return
         self._loaded_path.write_text("")

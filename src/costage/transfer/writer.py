@@ -151,7 +151,7 @@ class ReplicaWriter:
                 await piece
                 self._raise_if_unsealable()
         finally:
-            await _cancel_tasks(pieces)
+            await cancel_tasks(pieces)
 
     async def _finish_piece(self, server: str) -> None:
         if server in self._skipped_blocks and server in self._writes:
@@ -196,7 +196,7 @@ class ReplicaWriter:
             while loads:
                 await send_first_stripe()
         finally:
-            await _cancel_tasks([read for _, reads in loads for read in reads])
+            await cancel_tasks([read for _, reads in loads for read in reads])
 
     async def _send_blocks(self, blocks: list[TaggedBlock], may_skip: bool) -> None:
         unsent = {self._get_server(block.number): block for block in blocks}
@@ -237,7 +237,7 @@ class ReplicaWriter:
         connection_window.add(future)
 
 
-async def _cancel_tasks(tasks: Sequence[asyncio.Future[Any]]) -> None:
+async def cancel_tasks(tasks: Sequence[asyncio.Future[Any]]) -> None:
     for task in tasks:
         task.cancel()
     await asyncio.gather(*tasks, return_exceptions=True)
@@ -263,4 +263,4 @@ class StragglerSet:
         """Wait up to `timeout` seconds for the present writers, and abort those that remain."""
         if tasks := list(self._tasks):
             await asyncio.wait(tasks, timeout=timeout)
-            await _cancel_tasks(tasks)
+            await cancel_tasks(tasks)

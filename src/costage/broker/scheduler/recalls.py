@@ -60,6 +60,8 @@ class RecallDispatcher:
             # The shell repeats a long poll's report, by when its returned orders may have been assigned anew.
             if report.sent_at != self._report_times.get(report.mover):
                 self._take_back_orders(report)
+                if report.has_new_ledger:
+                    self._record_spool_loss(report.mover)
             self._report_times[report.mover] = report.sent_at
             if report.drive_error:
                 tape.mounted_cartridges.pop(report.mover, None)
@@ -75,6 +77,7 @@ class RecallDispatcher:
         if result.error:
             if recall.mover == mover:
                 context.remove_record(Recall, result.file_id)
+                context.apply(RecallCompletion(result.file_id, now))  # A retry within the window needs a cause.
                 context.apply(FileFailure(result.file_id, result.error, now))
                 self._resources.stager.discard_incomplete_replicas(result.file_id)
             return
@@ -93,8 +96,13 @@ class RecallDispatcher:
         spooled_ids = set(report.spooled_file_ids)
         for file_id in report.returned_file_ids:
             if (recall := self._recalls.get(file_id)) and recall.mover == report.mover:
-                cause = RecallCause.READ_FAILED if file_id in spooled_ids else recall.cause
-                self._context.apply(replace(recall, mover=None, cause=cause))
+                count = report.failed_read_counts.get(file_id, recall.failed_read_count)
+                cause = RecallCause.READ_FAILED if count or file_id in spooled_ids else recall.cause
+                self._context.apply(replace(recall, mover=None, cause=cause, failed_read_count=count))
+
+    def _record_spool_loss(self, mover: str) -> None:
+        for recall in [recall for recall in self._recalls.values() if recall.mover == mover and not recall.cause]:
+            self._context.apply(replace(recall, cause=RecallCause.COPIES_LOST))
 
     def _assign_recalls(self, now: float, report: MoverReport) -> None:
         mover, config = report.mover, self._context.config.tape
@@ -114,7 +122,11 @@ class RecallDispatcher:
             is_overstaying = queue.name != latest_cartridge and is_next_overdue
             if owners.get(queue.name) == mover and queue.file_counts[None] and not (is_overdue or is_overstaying):
                 self._assign_queue(mover, queue)
-        if free_queues and self._sum_unread_size(report, queues) <= 2 * REPORT_INTERVAL * config.drive_rate:
+        unread_count = sum(queue.file_counts[mover] for queue in queues) - len(report.spooled_file_ids)
+        if free_queues and (
+            max(unread_count, 0) < report.queue_depth
+            or self._sum_unread_size(report, queues) <= 2 * REPORT_INTERVAL * config.drive_rate
+        ):
             self._assignments[mover] = (free_queues[0].name, now)
             self._assign_queue(mover, free_queues[0])
 
@@ -143,7 +155,9 @@ class RecallDispatcher:
                     destination = (
                         ReplicaLocation(replica.site, replica.generation, replica.layout_id) if replica else None
                     )
-                    orders.append(RecallOrder(file, destination, recall.requested_at, recall.cause))
+                    orders.append(
+                        RecallOrder(file, destination, recall.requested_at, recall.cause, recall.failed_read_count)
+                    )
         layout_ids = sorted({order.destination.layout_id for order in orders if order.destination})
         return MoverOrders(self._context.state.epoch, orders, self._context.state.build_cluster_map(layout_ids))
 

@@ -109,7 +109,10 @@ class Stager:
                 self.redirect_to_existing_replica(recall)
         elif not (self._index.sealed[file.file_id] or file.file_id in state.file_failures or is_output_path(file.path)):
             # Eviction spares a last replica until its window ends, so only a loss can have removed it earlier.
-            cause = RecallCause.COPIES_LOST if self._index.retention_ends[file.file_id] > now else None
+            # The index has no retention time for a file whose replicas were removed before this broker's term.
+            recall_time = state.files.get_recall_time(file.file_id)
+            is_repeat = recall_time is not None and now < recall_time + self._context.config.recall_window
+            cause = RecallCause.COPIES_LOST if is_repeat else None
             self._context.apply(Recall(file.file_id, site, requested_at, cause=cause))
 
     def discard_incomplete_replicas(self, file_id: int) -> None:

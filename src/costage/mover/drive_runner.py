@@ -1,0 +1,114 @@
+"""Executes the drive scheduler's drive commands on a thread, and detects a stalled drive."""
+
+import asyncio
+import contextlib
+import logging
+import queue
+import threading
+import time
+
+from costage.model.units import format_duration
+from costage.mover import messages
+from costage.mover.ledger import Ledger
+from costage.mover.spool import Spool, convert_to_tape_file
+from costage.tape.drive import CartridgeBusyError, DriveFailedError, FileUnavailableError, TapeDrive, TapeReadError
+
+_logger = logging.getLogger(__name__)
+
+
+class DriveRunner:
+    def __init__(self, drive: TapeDrive, spool: Spool, ledger: Ledger, stall_timeout: float) -> None:
+        self._drive = drive
+        self._spool = spool
+        self._ledger = ledger
+        self._stall_timeout = stall_timeout
+        self._stall_count = 0
+        """Stalls since the last byte. Each doubles the timeout, so that a slow tape system still gets to deliver."""
+        self._stall_message = ""
+        self._progress_time: float | None = None
+        self._commands: queue.SimpleQueue[messages.Command | None] = queue.SimpleQueue()
+        self._events: asyncio.Queue[messages.Event | Exception] = asyncio.Queue()
+
+    def start_thread(self) -> None:
+        # A daemon thread, because a tape operation can take minutes, and resumes after an exit at any point.
+        threading.Thread(target=self._run_commands, args=(asyncio.get_running_loop(),), daemon=True).start()
+
+    def stop_thread(self) -> None:
+        self._commands.put(None)
+        self._drive.abort_operation()
+
+    def submit_command(self, command: messages.Command) -> None:
+        self._stall_message, self._progress_time = "", time.monotonic()
+        self._commands.put(command)
+
+    async def receive_event(self) -> messages.Event:
+        if isinstance(event := await self._events.get(), Exception):
+            raise event
+        if isinstance(event, messages.DriveEvent):
+            self._progress_time = None
+        return event
+
+    def detect_stall(self) -> None:
+        if self._progress_time is None or self._stall_message or not self._events.empty():
+            return
+        if time.monotonic() - self._progress_time > (timeout := self._stall_timeout * 2**self._stall_count):
+            self._stall_count += 1
+            self._stall_message = f"drive {self._drive.name} has made no progress for {format_duration(timeout)}"
+            self._events.put_nowait(messages.DriveStalled(self._stall_message))
+            self._drive.abort_operation()
+
+    def _record_progress(self) -> None:
+        if self._stall_message:
+            raise DriveFailedError(self._stall_message)  # Another mover may have the order by now.
+        self._progress_time, self._stall_count = time.monotonic(), 0
+
+    def _run_commands(self, loop: asyncio.AbstractEventLoop) -> None:
+        for command in iter(self._commands.get, None):
+            event: messages.DriveEvent | Exception
+            try:
+                event = self._execute_command(command)
+            except DriveFailedError as error:
+                event = messages.DriveFailed(self._stall_message or str(error))
+            except OSError as error:
+                event = messages.DriveFailed(f"the spool of drive {self._drive.name} is unusable: {error}")
+            except Exception as error:
+                event = error
+            with contextlib.suppress(RuntimeError):  # The loop is closed if the process is exiting.
+                loop.call_soon_threadsafe(self._events.put_nowait, event)
+        self._drive.release_cartridge()
+        self._ledger.close()
+
+    def _execute_command(self, command: messages.Command) -> messages.DriveEvent:
+        match command:
+            case messages.MountCartridge(cartridge):
+                try:
+                    self._drive.mount_cartridge(cartridge)
+                except CartridgeBusyError:
+                    return messages.CartridgeBusy(cartridge)
+                return messages.CartridgeMounted(cartridge)
+            case messages.PrefetchFiles(files):
+                return messages.FilesPrefetched(self._drive.prefetch_files(list(map(convert_to_tape_file, files))))
+            case messages.ReadFile():
+                return self._read_file(command)
+            case _:
+                self._drive.release_cartridge()
+                self._drive.check_health()
+                self._spool.check_writable()
+                return messages.DriveReady()
+
+    def _read_file(self, command: messages.ReadFile) -> messages.ReadEvent:
+        file = command.entry.file
+        if command.cause is not None:
+            fields = {"path": file.path, "cause": command.cause}
+            _logger.warning("recalling %s again, with cause %s", file.path, command.cause, extra=fields)
+        self._ledger.save_entry(command.entry)
+        try:
+            self._spool.recall_file(file, self._drive, self._record_progress)
+        except FileUnavailableError as error:
+            _logger.warning("the tape read of %s is deferred: %s", file.path, error)
+            self._drive.check_health()
+            return messages.ReadDeferred(file)
+        except TapeReadError as error:
+            _logger.error("the tape read of %s failed: %s", file.path, error)
+            return messages.ReadFailed(file, str(error))
+        return messages.ReadSucceeded(file)

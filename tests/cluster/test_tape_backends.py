@@ -1,0 +1,76 @@
+"""Jobs on real tape backends, chosen in the configuration, with a catalog that has no cartridges or positions."""
+
+import socket
+import sys
+
+import costage
+from costage.model import segments
+from costage.model.checksums import Hasher
+from costage.mover.scheduler import MAX_READ_COUNT
+from costage.protocol import pki
+from costage.testbed import Server, Site, Tape, Topology, wait_until
+from costage.testbed.archiving import register_entries
+from costage.testbed.tape_content import generate_content
+from tests.cold_dataset import FILE_SIZE, JOB_TIMEOUT, WORKER_SCRIPT, read_mover_logs
+from tests.tape_rest_server import TapeRestServer
+
+ALGORITHMS = {"/data/a": "adler32", "/data/b": "md5", "/data/c": "sha256", "/data/missing": "adler32"}
+*PATHS, MISSING_PATH = ALGORITHMS
+
+
+def start_cluster(start_testbed, backend, options):
+    tape = {"backend": backend, "options": options | {"retry_delay": "0.2s"}}
+    sites = (Site("archive", servers=(Server(),)), Site("east", 4, (Server(2),)))
+    testbed = start_testbed(Topology(sites=sites, tape=Tape(drives=1), config_overrides={"tape": tape}))
+    entries = []
+    for path, algorithm in ALGORITHMS.items():
+        hasher = Hasher(algorithm)
+        hasher.update(generate_content(path, 0, FILE_SIZE))
+        entries.append(segments.ArchiveFile(path, FILE_SIZE, hasher.get_checksum()))
+    testbed.run_function("east", register_entries, testbed.config, entries, user="admin")
+    return testbed
+
+
+def submit_jobs():
+    command = [sys.executable, "-c", WORKER_SCRIPT]
+    return [costage.Client().submit(paths, command, workers=1, rate="1MB/s") for paths in (PATHS, MISSING_PATH)]
+
+
+def check_jobs(jobs, expected_cause):
+    complete, incomplete = (job.wait(JOB_TIMEOUT) for job in jobs)
+    assert (complete.state, incomplete.state) == ("completed", "failed"), (complete, incomplete)
+    assert MISSING_PATH in incomplete.reason and expected_cause in incomplete.reason
+
+
+def test_command_backend(start_testbed, tmp_path):
+    (tmp_path / "data").mkdir()
+    for path in PATHS:
+        (tmp_path / path[1:]).write_bytes(generate_content(path, 0, FILE_SIZE))
+    testbed = start_cluster(start_testbed, "command", {"command": ["cat", f"{tmp_path}{{path}}"]})
+    testbed.run_function("east", lambda: check_jobs(submit_jobs(), "No such file"))
+
+
+def test_rest_backend_survives_an_expired_token_and_an_interrupted_download(start_testbed, tmp_path):
+    pki.create_security_directory(tmp_path / "security", ["127.0.0.1"])
+    (tmp_path / "token").write_text("first")
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        port = listener.getsockname()[1]
+    files = {"token_file": str(tmp_path / "token"), "ca_path": str(tmp_path / "security/ca.pem")}
+    testbed = start_cluster(start_testbed, "rest", {"url": f"https://127.0.0.1:{port}", **files})
+
+    def run_jobs_beside_the_mover():
+        contents = {path: generate_content(path, 0, FILE_SIZE) for path in PATHS}
+        with TapeRestServer(tmp_path / "security", contents, port=port) as server:
+            server.truncated_paths.add(PATHS[0])
+            jobs = submit_jobs()
+            wait_until(lambda: server.submissions, interval=0.01)
+            server.token = "second"
+            wait_until(lambda: "401: the token has expired" in read_mover_logs(testbed))
+            (tmp_path / "token").write_text("second")
+            check_jobs(jobs, "no such file")
+            wait_until(lambda: not server.requests and not server.pins)
+            return sorted(path for paths in server.submissions for path in paths), list(filter(None, server.ranges))
+
+    staged_paths, ranges = testbed.run_function("mover-0", run_jobs_beside_the_mover)
+    assert staged_paths == PATHS + [MISSING_PATH] * MAX_READ_COUNT
+    assert ranges == [f"bytes={9 * 2**20}-"]

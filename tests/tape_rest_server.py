@@ -1,0 +1,114 @@
+"""A mock of the WLCG Tape REST API v1 with its WebDAV door, in the dialect of EOS (CTA) or of dCache."""
+
+import json
+import re
+import threading
+import uuid
+from collections import Counter
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from urllib.parse import unquote
+
+from costage.protocol.tls import create_server_context
+
+
+class TapeRestServer(ThreadingHTTPServer):
+    """A requested file comes online at the second poll of its request, and goes offline when no request pins it."""
+
+    def __init__(self, security_directory, contents, dialect="eos", port=0):
+        super().__init__(("127.0.0.1", port), _Handler)
+        self.socket = create_server_context(security_directory).wrap_socket(self.socket, server_side=True)
+        self.url = f"https://127.0.0.1:{self.server_port}"
+        self.endpoint = f"{self.url}/api/v1/"
+        self.contents, self.dialect, self.token = contents, dialect, "first"
+        self.requests, self.poll_counts, self.pins, self.submissions = {}, Counter(), set(), []
+        self.unavailable_paths, self.truncated_paths, self.ranges = set(), set(), []
+        self.supports_ranges = True
+
+    def __enter__(self):
+        threading.Thread(target=self.serve_forever, args=(0.01,), daemon=True).start()
+        return self
+
+    def __exit__(self, *exception):
+        self.shutdown()
+        self.server_close()
+
+    def describe_file(self, request_id, path):
+        if path not in self.contents:
+            fields = {"error": "no such file", "onDisk": False, "state": "FAILED"}
+        elif self.poll_counts[request_id] < 2:
+            fields = {"onDisk": False, "state": "STARTED"}
+        else:
+            fields = {"onDisk": (request_id, path) in self.pins, "state": "COMPLETED"}
+        del fields["state" if self.dialect == "eos" else "onDisk"]
+        return {"path": path, **fields}
+
+    def handle_api_call(self, method, route, body):
+        match method, route:
+            case "POST", ["stage"]:
+                assert list(body) == ["files"] and all(
+                    re.fullmatch(r"PT\d+S", f["diskLifetime"]) for f in body["files"]
+                )
+                request_id = str(uuid.uuid4())
+                self.requests[request_id] = [file["path"] for file in body["files"]]
+                self.submissions.append(self.requests[request_id])
+                return 201, {"requestId": request_id}
+            case "POST", ["archiveinfo"]:
+                return 200, [{"path": path, "error": "not a file"} for path in body["paths"]]
+            case "GET", ["stage", request_id] if request_id in self.requests:
+                self.poll_counts[request_id] += 1
+                paths = self.requests[request_id][::-1]
+                if self.poll_counts[request_id] == 2:
+                    self.pins |= {(request_id, path) for path in paths if path in self.contents}
+                return 200, {"id": request_id, "files": [self.describe_file(request_id, path) for path in paths]}
+            case "POST", ["release", request_id] if request_id in self.requests:
+                self.pins -= {(request_id, path) for path in body["paths"]}
+                return 200, None
+            case "DELETE", ["stage", request_id] if request_id in self.requests:
+                del self.requests[request_id]
+                return 200, None
+        return 404, {"status": 404, "title": "Not found"}
+
+
+class _Handler(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+    disable_nagle_algorithm = True
+
+    def log_message(self, *arguments):
+        pass
+
+    def send_body(self, status, body=b"", **headers):
+        self.send_response(status)
+        for name, value in ({"Content-Length": len(body)} | headers).items():
+            self.send_header(name, value)
+        self.end_headers()
+        self.wfile.write(body)
+
+    def send_file(self, path):
+        server = self.server
+        if path in server.unavailable_paths:
+            return self.send_body(503, b"the pool is down")
+        if path not in {pinned_path for _, pinned_path in server.pins}:
+            return self.send_body(404, b"not on disk")
+        server.ranges.append(self.headers["Range"])
+        offset = int(self.headers.get("Range", "bytes=0-")[6:-1]) * server.supports_ranges
+        status, body = 206 if offset else 200, server.contents[path][offset:]
+        self.close_connection = path in server.truncated_paths
+        server.truncated_paths.discard(path)
+        self.send_body(status, body[:-10] if self.close_connection else body, **{"Content-Length": len(body)})
+
+    def handle_request(self):
+        server, body = self.server, self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        if self.path == "/.well-known/wlcg-tape-rest-api":
+            endpoints = [{"uri": f"{server.url}/api/v0", "version": "v0.1"}, {"uri": server.endpoint, "version": "v1"}]
+            self.send_body(200, json.dumps({"sitename": "mock", "endpoints": endpoints}).encode())
+        elif self.path.endswith("?transfer"):
+            self.send_file(unquote(self.path.removesuffix("?transfer")))
+        elif self.headers["Authorization"] != f"Bearer {server.token}" and not self.connection.getpeercert():
+            self.send_body(401, b"the token has expired")
+        elif self.path.startswith("/api/v1/"):
+            status, reply = server.handle_api_call(self.command, self.path.split("/")[3:], json.loads(body or "null"))
+            self.send_body(status, json.dumps(reply).encode() if reply else b"")
+        else:
+            self.send_body(307 if server.dialect == "eos" else 302, Location=f"{server.url}{self.path}?transfer")
+
+    do_GET = do_POST = do_DELETE = handle_request

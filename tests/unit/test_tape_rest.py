@@ -1,0 +1,125 @@
+import ssl
+
+import pytest
+
+from costage.model.config import TapeConfig
+from costage.model.errors import UsageError
+from costage.protocol import pki
+from costage.tape import rest
+from costage.tape.drive import CHUNK_SIZE, DriveFailedError, FileUnavailableError, TapeFile, TapeReadError, open_drive
+from costage.testbed import wait_until
+from costage.testbed.tape_content import generate_content
+from tests.tape_rest_server import TapeRestServer
+
+FILE = TapeFile("/data/a b?#%é", 2 * CHUNK_SIZE + 4, "", "", 0)
+REMOTE_PATH = f"/eos{FILE.path}"
+CONTENT = generate_content(FILE.path, 0, FILE.size)
+
+
+@pytest.fixture(params=["eos", "dcache"])
+def server(request, tmp_path):
+    pki.create_security_directory(tmp_path / "security", ["127.0.0.1"])
+    (tmp_path / "token").write_text("first\r\n")
+    with TapeRestServer(tmp_path / "security", {REMOTE_PATH: CONTENT}, request.param) as server:
+        yield server
+
+
+@pytest.fixture
+def options(server, tmp_path):
+    files = {"token_file": str(tmp_path / "token"), "ca_path": str(tmp_path / "security/ca.pem")}
+    return {"url": server.url, "path_prefix": "/eos/", "poll_interval": "0s", **files}
+
+
+@pytest.fixture
+def drive(options):
+    return open_drive(TapeConfig("rest", options), "stream-0")
+
+
+def read_file(drive, file=FILE, offset=0):
+    wait_until(lambda: drive.prefetch_files([file]), interval=0)
+    chunks = []
+    drive.read_file(file, offset, chunks.append)
+    return b"".join(chunks)
+
+
+def test_files_are_requested_in_bulk_once_and_released_after_the_download(server, drive):
+    files = [TapeFile(f"/data/{index}", 1, "", "", 0) for index in range(rest.MAX_REQUEST_FILE_COUNT + 1)]
+    server.contents |= {f"/eos{file.path}": b"x" for file in files}
+    assert drive.prefetch_files(files) == set()
+    assert wait_until(lambda: drive.prefetch_files(files)) == {file.path for file in files}
+    chunks = []
+    for file in files:
+        drive.read_file(file, 0, chunks.append)
+    drive.prefetch_files([])
+    assert chunks == [b"x"] * len(files)
+    assert list(map(len, server.submissions)) == [rest.MAX_REQUEST_FILE_COUNT, 1]
+    assert (server.requests, server.pins) == ({}, set())
+
+
+@pytest.mark.parametrize("supports_ranges", [True, False])
+def test_interrupted_download_resumes_without_a_second_request(server, drive, supports_ranges):
+    server.supports_ranges = supports_ranges
+    for paths in (server.unavailable_paths, server.truncated_paths):
+        paths.add(REMOTE_PATH)
+        with pytest.raises(FileUnavailableError):
+            read_file(drive)
+        paths.clear()
+    assert read_file(drive, offset=CHUNK_SIZE + 1) == CONTENT[CHUNK_SIZE + 1 :]
+    assert len(server.submissions) == 1
+
+
+def test_failed_file_is_a_failed_read_and_is_requested_again(server, drive):
+    for _ in range(2):
+        with pytest.raises(TapeReadError, match="could not stage /eos/missing: no such file"):
+            read_file(drive, TapeFile("/missing", 1, "", "", 0))
+    assert len(server.submissions) == 2
+
+
+def test_request_that_the_service_forgot_is_submitted_again(server, drive):
+    drive.prefetch_files([FILE])
+    server.requests.clear()
+    assert read_file(drive) == CONTENT
+
+
+def test_withdrawn_file_stays_pinned_for_another_mover_and_is_then_released(server, drive, monkeypatch):
+    wait_until(lambda: drive.prefetch_files([FILE]))
+    drive.prefetch_files([])
+    assert len(server.pins) == 1
+    monkeypatch.setattr(rest, "WITHDRAWAL_DELAY", 0)
+    drive.prefetch_files([])
+    assert (server.requests, server.pins) == ({}, set())
+
+
+def test_expired_token_fails_the_drive_until_its_file_is_renewed(server, drive, tmp_path):
+    server.token = "second"
+    with pytest.raises(DriveFailedError, match="401: the token has expired"):
+        drive.check_health()
+    (tmp_path / "token").write_text("second")
+    drive.check_health()
+    assert read_file(drive) == CONTENT
+
+
+def test_client_certificate_replaces_the_token(server, options, tmp_path):
+    server.socket.context.load_verify_locations(options["ca_path"])
+    server.socket.context.verify_mode = ssl.CERT_REQUIRED
+    proxy = tmp_path / "proxy"
+    proxy.write_text("".join((tmp_path / "security" / name).read_text() for name in ("service.pem", "service.key")))
+    del options["token_file"]
+    assert read_file(open_drive(TapeConfig("rest", options | {"certificate_file": str(proxy)}), "stream-0")) == CONTENT
+
+
+def test_token_is_sent_neither_to_an_untrusted_server_nor_in_cleartext(server, drive, options):
+    server.endpoint = server.endpoint.replace("https:", "http:")
+    with pytest.raises(DriveFailedError, match="lists no https:// endpoint"):
+        drive.check_health()
+    with pytest.raises(UsageError, match="needs an https url"):
+        open_drive(TapeConfig("rest", options | {"url": server.url.replace("https:", "http:")}), "stream-0")
+    del options["ca_path"]
+    with pytest.raises(DriveFailedError, match="CERTIFICATE_VERIFY_FAILED"):
+        open_drive(TapeConfig("rest", options), "stream-0").check_health()
+
+
+def test_invalid_option_is_named(options, tmp_path):
+    for name, value in {"url": "host", "timeout": 5, "token_file": str(tmp_path / "missing"), "tokn": ""}.items():
+        with pytest.raises(UsageError, match=name):
+            open_drive(TapeConfig("rest", options | {name: value}), "stream-0")
