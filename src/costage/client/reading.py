@@ -146,6 +146,10 @@ class InputFile(io.BufferedIOBase):
         result.writelines(chunks)
         return result.getvalue()
 
+    def pread_chunks(self, offset: int, length: int) -> list[Buffer]:
+        """Like `pread`, but without the copy that joins the chunks."""
+        return list(self._iterate_chunks(self._start_call(), *self._clip_range(offset, length)))
+
     def read_ranges(self, ranges: Iterable[Range]) -> list[bytes]:
         """Return the bytes of each `(offset, length)`, in order. Ranges may be unsorted, overlapping or empty."""
         return fetch_ranges(self._start_call(), [self._clip_range(offset, length) for offset, length in ranges])

@@ -4,6 +4,7 @@ import logging
 import os
 import threading
 import time
+from contextvars import ContextVar
 
 import msgspec
 
@@ -20,6 +21,9 @@ MIN_ROUND_TRIP = 0.005
 _WATCH_TIME = 10.0
 _WATCH_RETRY_DELAY = 1.0
 _MAX_WATCH_RETRY_DELAY = 60.0
+
+current_worker: ContextVar[int | None] = ContextVar("worker", default=None)
+"""The worker on whose behalf this thread reads. A mount sets it, because its threads serve all workers in turn."""
 
 _logger = logging.getLogger(__name__)
 
@@ -49,6 +53,7 @@ class ReservationMonitor:
         self._thread_state = threading.local()
         self._reader_id = int.from_bytes(os.urandom(7))
         self._read_size = 0
+        self._worker_meters: dict[int, RateMeter] = {}
         if session.job_id is None:
             return
         initial_reservation = os.environ.get("COSTAGE_RESERVATION")
@@ -88,6 +93,10 @@ class ReservationMonitor:
             self._start_report(ReportReadFailure(int(worker_index) if worker_index else None, str(error)))
 
     def _get_meter(self) -> RateMeter:
+        if (worker_id := current_worker.get()) is not None and not self._process_meter:
+            if worker_id not in self._worker_meters:
+                self._worker_meters[worker_id] = RateMeter(self._started_at)
+            return self._worker_meters[worker_id]
         meter = self._process_meter or getattr(self._thread_state, "meter", None)
         if meter is None:
             meter = self._thread_state.meter = RateMeter(self._started_at)
