@@ -19,6 +19,7 @@ from costage.model.identity import Identity
 PATH_PREFIX = "/v1/"
 CONTENT_TYPE = "application/msgpack"
 REQUEST_ID_HEADER = "X-Request-Id"
+MAX_POLL_TIMEOUT = 60.0
 MAX_USER_REQUEST_SIZE = 16 * 2**20
 MAX_MESSAGE_SIZE = 256 * 2**20
 """The limit for replies, and for the requests of services and administrators."""
@@ -34,7 +35,8 @@ class Request(msgspec.Struct, Generic[ReplyT], frozen=True):
 
     def get_poll_timeout(self) -> float:
         """Return how many seconds a healthy server may hold this request. Long polls have a `wait_seconds` field."""
-        return float(getattr(self, "wait_seconds", 0.0))
+        wait_seconds: float = getattr(self, "wait_seconds", 0.0)
+        return min(wait_seconds, MAX_POLL_TIMEOUT) if wait_seconds > 0 else 0.0  # Also for NaN.
 
 
 class BrokerRequest(Request[ReplyT], frozen=True):

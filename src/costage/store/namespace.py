@@ -4,6 +4,7 @@ import bisect
 import fnmatch
 import heapq
 import itertools
+import posixpath
 import re
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
@@ -17,6 +18,7 @@ from costage.model.errors import (
     UnavailableError,
     UsageError,
 )
+from costage.model.identity import Identity
 from costage.model.paths import OUTPUT_ROOT, URL_PREFIX, is_output_path, normalize_path
 from costage.model.records import FileInfo, Output, ReplicaState
 from costage.model.segments import CatalogSegment, OutputTombstone, SegmentKind
@@ -243,15 +245,20 @@ class Namespace:
             bisect.insort(entries, output_root, key=lambda entry: entry.path + "/" * entry.is_directory)
         return Listing(entries[: request.limit], has_more=len(entries) > request.limit)
 
-    def resolve_dataset(self, specifications: Iterable[str]) -> list[FileInfo]:
-        """Return the distinct files of some directories, files, globs and dataset names, in path order."""
+    def resolve_dataset(self, specifications: Iterable[str], identity: Identity | None = None) -> list[FileInfo]:
+        """Return the distinct files of some directories, files, globs and dataset names, in path order.
+
+        Outputs that are hidden from `identity` never match, so that no error reveals their names.
+        """
         files: dict[str, File] = {}
         scanned_count = 0
         for pattern in dict.fromkeys(self._expand_names(specifications)):
+            if identity and is_output_path(pattern):
+                identity.require_stat(posixpath.dirname(_WILDCARD.split(pattern + "/")[0]))
             has_match = False
             for file in self._match_pattern(pattern):
                 scanned_count += 1
-                if file is not None:
+                if file and not (identity and is_output_path(file.path) and not identity.can_stat(file.path)):
                     files[file.path], has_match = file, True
                 if len(files) > MAX_DATASET_FILE_COUNT:
                     raise QuotaExceededError(f"{pattern}: a dataset may have at most {MAX_DATASET_FILE_COUNT} files")

@@ -103,7 +103,7 @@ class JobRequests:
         if found := self._find_earlier_submission(identity.user, request):
             return self._build_view(*found)
         self._check_queue_length(identity.user)
-        files = self._context.namespace.resolve_dataset(request.spec.dataset)
+        files = self._context.namespace.resolve_dataset(request.spec.dataset, identity)
         job = build_job(now, self._resources, identity, request, files)
         self._resources.index.extend_columns(max(job.file_ids))
         self._check_access(identity, job.spec.kind, files)

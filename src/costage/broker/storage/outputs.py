@@ -98,7 +98,7 @@ class OutputNames:
             )
         for path in dataset.paths:
             identity.require_stat(path)
-        for file in self._context.namespace.resolve_dataset(dataset.paths):
+        for file in self._context.namespace.resolve_dataset(dataset.paths, identity):
             identity.require_read(file.path)
         self._context.apply(dataset)
 
