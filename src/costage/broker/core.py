@@ -4,6 +4,7 @@ from collections import Counter
 from typing import Any, TypeVar
 
 from costage.broker.context import BrokerContext, Handlers
+from costage.broker.overview import OverviewBuilder
 from costage.broker.scheduler.scheduler import Scheduler
 from costage.broker.storage.draining import DrainMonitor
 from costage.broker.storage.durability import OutputRepairer
@@ -17,6 +18,7 @@ from costage.model.errors import UsageError
 from costage.model.identity import Identity
 from costage.model.state import Change, ClusterState
 from costage.protocol.admin_api import ClusterStatus, GetClusterStatus, SetDraining, SetUserPolicy, SiteStatus
+from costage.protocol.monitoring_api import GetOverview
 from costage.protocol.mover_api import MoverReport
 from costage.protocol.rpc_base import BrokerRequest
 from costage.protocol.service_api import AgentReply, AgentReport
@@ -40,12 +42,14 @@ class BrokerCore:
         names = OutputNames(context, content_key)
         self._uploads = UploadManager(context, names, content_key)
         self.scheduler = Scheduler(context, now)
+        self._overview = OverviewBuilder(context, self.scheduler.resources.index, self._repairer)
         self.handlers: Handlers = {
             **names.handlers,
             **self._uploads.handlers,
             **self.scheduler.handlers,
             AgentReport: self._handle_agent_report,
             GetClusterStatus: self._get_cluster_status,
+            GetOverview: self._overview.get_overview,
             SetDraining: self._drains.set_draining,
             SetUserPolicy: self._set_user_policy,
         }
@@ -55,6 +59,7 @@ class BrokerCore:
         if isinstance(message, MoverReport):
             identity.require_service()
             self.context.mover_report_times[message.mover] = now
+            self._overview.mover_reports[message.mover] = message
         reply: ReplyT = self.handlers[type(request)](now, identity, request)
         return reply
 

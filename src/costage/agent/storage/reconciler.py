@@ -97,6 +97,9 @@ class StorageReconciler:
         self._links.update_rates(now)
         return self._calls.take_commands()
 
+    def get_sent_sizes(self) -> dict[str, dict[str, int]]:
+        return {name: server.status.sent_bytes for name, server in self._poller.servers.items() if server.status}
+
     def build_report(self) -> AgentReport:
         """Return the facts that the state does not reflect yet, without those about jobs and probes."""
         sealed, damaged, deleted = (

@@ -1,0 +1,134 @@
+"""The Prometheus exposition of a snapshot."""
+
+from collections.abc import Iterable, Iterator
+
+from prometheus_client import Metric, generate_latest
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
+from prometheus_client.registry import Collector
+
+from costage.agent.monitoring.snapshot import Snapshot
+from costage.model.jobs import JobState
+from costage.model.records import ServerState
+from costage.protocol.monitoring_api import Overview
+
+
+def _build_metric(name: str, description: str, labels: str, rows: Iterable[tuple[*tuple[str, ...], float]]) -> Metric:
+    """Each row has the values of the space-separated `labels`, and then the sample."""
+    family_type = CounterMetricFamily if name.endswith("_total") else GaugeMetricFamily
+    family = family_type(f"costage_{name}", description, labels=labels.split())
+    for row in rows:
+        family.add_metric(row[:-1], row[-1])
+    return family
+
+
+def _collect_overview(overview: Overview) -> Iterator[Metric]:
+    for name, description, value in (
+        ("broker_epoch", "Rises with each change of the active broker.", overview.epoch),
+        ("longest_queue_time_seconds", "Age of the oldest queued job.", overview.longest_queue_time),
+        ("pending_recalls", "Files that wait for tape.", overview.pending_recall_count),
+        ("recalls_total", "Files recalled from tape.", overview.completed_recall_count),
+        ("under_replicated_outputs", "Outputs at fewer than two sites.", overview.under_replicated_output_count),
+    ):
+        yield _build_metric(name, description, "", [(value,)])
+    yield _build_metric(
+        "jobs",
+        "Unfinished jobs.",
+        "state",
+        ((state, overview.job_counts.get(state, 0)) for state in JobState if not state.is_final),
+    )
+    yield _build_metric(
+        "ended_jobs_total",
+        "Jobs that have ended.",
+        "state",
+        ((state, overview.ended_job_counts.get(state, 0)) for state in JobState if state.is_final),
+    )
+    sites, servers, links = overview.sites, overview.servers, overview.links
+    yield _build_metric("slots", "Compute slots.", "site", ((site.name, site.slot_count) for site in sites))
+    yield _build_metric("used_slots", "Slots in use.", "site", ((site.name, site.used_slot_count) for site in sites))
+    yield _build_metric("cache_capacity_bytes", "Disk space.", "site", ((site.name, site.capacity) for site in sites))
+    yield _build_metric(
+        "cache_used_bytes",
+        "Disk space in use, parity included.",
+        "site class",
+        ((site.name, cache_class, size) for site in sites for cache_class, size in site.class_sizes.items()),
+    )
+    yield _build_metric(
+        "server_up",
+        "Whether the block server answers.",
+        "site server",
+        ((server.site, server.name, server.state is ServerState.UP) for server in servers),
+    )
+    yield _build_metric(
+        "server_writable",
+        "Whether the block server's disk accepts writes.",
+        "site server",
+        ((server.site, server.name, not server.write_error) for server in servers),
+    )
+    yield _build_metric(
+        "drive_up",
+        "Whether the mover answers and its drive works.",
+        "mover",
+        ((drive.mover, drive.is_reachable and not drive.error) for drive in overview.drives),
+    )
+    yield _build_metric(
+        "link_capacity_bytes_per_second",
+        "The configured rate.",
+        "site destination",
+        ((link.source, link.destination, link.rate) for link in links),
+    )
+    yield _build_metric(
+        "link_reserved_bytes_per_second",
+        "The rate that running jobs have reserved.",
+        "site destination",
+        ((link.source, link.destination, link.reserved_rate) for link in links),
+    )
+
+
+class _SnapshotCollector(Collector):
+    def __init__(self, snapshot: Snapshot) -> None:
+        self._snapshot = snapshot
+
+    def collect(self) -> Iterator[Metric]:
+        overview, sites = self._snapshot.overview, self._snapshot.list_telemetry()
+        yield _build_metric("broker_up", "Whether an active broker answers.", "", [(overview is not None,)])
+        yield _build_metric(
+            "agent_up",
+            "Whether the site's agent answers.",
+            "site",
+            ((site, telemetry is not None) for site, telemetry in self._snapshot.telemetry.items()),
+        )
+        yield _build_metric(
+            "pending_repairs",
+            "Replicas that lack a block.",
+            "site",
+            ((site, telemetry.pending_repair_count) for site, telemetry in sites),
+        )
+        yield _build_metric(
+            "slow_server_bytes_per_second",
+            "The rate of a block server that is slower than configured.",
+            "site server",
+            ((site, server, rate) for site, telemetry in sites for server, rate in telemetry.server_rates.items()),
+        )
+        yield _build_metric(
+            "saturated_link_bytes_per_second",
+            "The rate of a link that has a backlog.",
+            "site destination",
+            ((site, other, rate) for site, telemetry in sites for other, rate in telemetry.link_rates.items()),
+        )
+        yield _build_metric(
+            "sent_bytes_total",
+            "Payload that a block server has sent to a site.",
+            "site server destination",
+            (
+                (site, server, destination, size)
+                for site, telemetry in sites
+                for server, sizes in telemetry.sent_sizes.items()
+                for destination, size in sizes.items()
+            ),
+        )
+        if overview:
+            yield from _collect_overview(overview)
+
+
+def format_metrics(snapshot: Snapshot) -> bytes:
+    return generate_latest(_SnapshotCollector(snapshot))
