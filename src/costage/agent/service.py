@@ -20,7 +20,7 @@ from costage.model.config import ClusterConfig, ProcessConfig, load_config
 from costage.model.errors import UsageError
 from costage.model.identity import Identity
 from costage.protocol import admin_api, job_api, stage_api, upload_api, user_api
-from costage.protocol.capabilities import load_authority
+from costage.protocol.capabilities import RequestClass, load_authority
 from costage.protocol.rpc_async import BrokerClient
 from costage.protocol.rpc_base import BrokerRequest, ReplyT, Request, list_request_types
 from costage.protocol.rpc_server import RequestHandler, RpcServer, current_token
@@ -48,6 +48,8 @@ class AgentService:
         self._pool = ConnectionPool(
             process.site, authority.issue_service_capability(process.name), create_client_context(security_directory)
         )
+        output_capability = authority.issue_service_capability(process.name, RequestClass.RESERVED_WRITE)
+        self._output_pool = ConnectionPool(process.site, output_capability, create_client_context(security_directory))
         self._broker = BrokerClient(follower.peers.client, [broker.address for broker in config.brokers])
         self._reporter = Reporter(state, self._broker, self._pool, self._build_report)
         handle_step = self._reporter.may_have_facts.set
@@ -56,7 +58,7 @@ class AgentService:
         self._jobs = JobRunner(config, config_path, process, follower, TokenIssuer(security_directory), handle_step)
         follower.listeners += self._jobs.has_work.set, self._storage.has_work.set
         lookups = LookupService(config, follower, self._broker, authority, self._jobs.reservations)
-        uploads = UploadIssuer(config, follower)
+        uploads = UploadIssuer(config, follower, self._output_pool)
         self._handlers: dict[type, RequestHandler] = {
             **dict.fromkeys(_list_broker_requests(), lambda identity, request: self._forward_request(request)),
             **follower.handlers,
@@ -66,6 +68,7 @@ class AgentService:
             user_api.LocateFiles: lookups.locate_files,
             user_api.ReportCorruption: self._storage.report_corruption,
             upload_api.CheckOutputName: uploads.check_name,
+            upload_api.WriteSmallOutput: uploads.write_small_output,
             upload_api.OpenUpload: functools.partial(uploads.open_upload, forward=self._forward_request),
         }
         self._server = RpcServer(security_directory, self._handlers, self._handle_request)
@@ -73,6 +76,7 @@ class AgentService:
     async def run_forever(self) -> None:
         async with contextlib.AsyncExitStack() as stack:
             stack.callback(self._pool.close)
+            stack.callback(self._output_pool.close)
             stack.push_async_callback(self._server.close)
             await self._server.start(self._address)
             async with asyncio.TaskGroup() as tasks:

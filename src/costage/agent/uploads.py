@@ -1,35 +1,47 @@
-"""Tickets for writing outputs."""
+"""Tickets for writing outputs, and the writes of small ones."""
 
+import asyncio
+import functools
+import itertools
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Coroutine
 from pathlib import Path
+from typing import Any
 
+from costage.model.checksums import Hasher
 from costage.model.config import ClusterConfig
-from costage.model.errors import PathExistsError
+from costage.model.errors import IntegrityError, PathExistsError, UnavailableError, UploadExpiredError
 from costage.model.identity import Identity
+from costage.model.layout import Layout
 from costage.model.paths import normalize_path
 from costage.model.placement import OUTPUT_SITE_COUNT, ServerIndex, derive_request_key
-from costage.model.records import PROVISIONAL_GENERATION_BASE, FileLocation, ReplicaLocation
+from costage.model.records import FileLocation, ReplicaLocation, UploadManifest, compute_provisional_generation
+from costage.model.tags import TaggedBlock, tag_block
+from costage.protocol.block import PieceKey
 from costage.protocol.capabilities import CapabilityAuthority, Claims, RequestClass
 from costage.protocol.tls import CAPABILITY_KEY_FILE
 from costage.protocol.upload_api import (
-    MAX_PROVISIONAL_UPLOAD_SIZE,
     CheckOutputName,
     OpenUpload,
     ReserveUpload,
     UploadReservation,
     UploadSpec,
     UploadTicket,
+    WriteSmallOutput,
 )
 from costage.store.follower import StateFollower
 from costage.store.output_names import check_output_name
+from costage.transfer.pool import ConnectionPool
+from costage.transfer.writer import ReplicaWriter, StragglerSet
 
-PROVISIONAL_LIFETIME = 60
+SITE_HEDGE_DELAY = 1.0
 CAPABILITY_LIFETIME = 900.0
 
 
 class UploadIssuer:
-    def __init__(self, config: ClusterConfig, follower: StateFollower) -> None:
+    def __init__(self, config: ClusterConfig, follower: StateFollower, pool: ConnectionPool) -> None:
+        self._pool = pool
+        self._stragglers = StragglerSet()
         self._config = config
         self._follower = follower
         self._servers = ServerIndex(follower.state)
@@ -57,20 +69,64 @@ class UploadIssuer:
         """`forward` sends a request to the broker as the caller."""
         spec = request.reservation.spec
         identity.require_write(normalize_path(spec.path))
-        reservation = None if request.is_retry else self._place_provisionally(identity, spec)
-        reservation = reservation or await forward(request.reservation)
-        grant = self._authority.issue_grant(identity.user, reservation.content_id, write=True)
+        reservation = await forward(request.reservation)
+        generations = [replica.generation for replica in reservation.replicas]
+        grants = self._authority.issue_write_grants(identity.user, reservation.content_id, spec.size, generations)
         claims = Claims(identity.user, time.time() + CAPABILITY_LIFETIME, RequestClass.RESERVED_WRITE, identity.job_id)
-        location = FileLocation(reservation.content_id, spec.size, grant, reservation.replicas)
-        return UploadTicket(location, reservation.cluster_map, self._authority.issue_capability(claims))
+        location = FileLocation(reservation.content_id, spec.size, grants, reservation.replicas)
+        manifest = _encode_manifest(identity, spec, request.checksum, request.is_complete)
+        return UploadTicket(location, reservation.cluster_map, self._authority.issue_capability(claims), manifest)
 
-    def _place_provisionally(self, identity: Identity, spec: UploadSpec) -> UploadReservation | None:
-        """Place a small output without the broker, which checks space, quota and name at the commit instead."""
+    async def write_small_output(self, identity: Identity, request: WriteSmallOutput) -> tuple[ReplicaLocation, ...]:
+        """Write without the broker, which checks space, quota and name at the commit instead."""
+        spec, state, hasher = request.spec, self._follower.state, Hasher()
+        identity.require_write(normalize_path(spec.path))
+        hasher.update(request.data)
+        if (len(request.data), hasher.get_checksum()) != (spec.size, request.checksum):
+            raise IntegrityError(f"{spec.path}: the data does not have {spec.size} bytes and {request.checksum}")
         content_id = derive_request_key(self._key, identity.user, spec.upload_id)
-        layouts = self._servers.list_output_layouts(self._config, spec.site, content_id)[:OUTPUT_SITE_COUNT]
-        if spec.size > MAX_PROVISIONAL_UPLOAD_SIZE or len(layouts) < OUTPUT_SITE_COUNT:
-            return None
-        state = self._follower.state
-        generation = PROVISIONAL_GENERATION_BASE + int(state.time) + PROVISIONAL_LIFETIME
-        replicas = tuple(ReplicaLocation(layout.site, generation, layout.layout_id) for layout in layouts)
-        return UploadReservation(content_id, replicas, state.build_cluster_map(layout.layout_id for layout in layouts))
+        key = PieceKey(content_id, compute_provisional_generation(state.time))
+        manifest = _encode_manifest(identity, spec, request.checksum, request.is_complete)
+        get_block = functools.cache(lambda number: tag_block(content_id, number, request.data))
+
+        async def read_block(number: int) -> TaggedBlock:
+            return get_block(number)
+
+        async def write_replica(layout: Layout) -> ReplicaLocation:
+            servers = {name: state.servers[name] for name in layout.servers if name not in self._servers.unavailable}
+            writer = ReplicaWriter(self._pool, layout, servers, key, spec.size, read_block, record=manifest)
+            await writer.seal(self._stragglers)
+            return ReplicaLocation(layout.site, key.generation, layout.layout_id)
+
+        layouts = self._servers.list_output_layouts(self._config, spec.site, content_id)
+        # With a stale state, the generation would expire before the commit.
+        if len(layouts) < OUTPUT_SITE_COUNT or not self._follower.is_etcd_reachable:
+            layouts = []
+        if len(replicas := await _write_first_sites(write_replica, layouts)) < OUTPUT_SITE_COUNT:
+            raise UploadExpiredError(f"{spec.path}: the agent reaches {len(replicas)} of {OUTPUT_SITE_COUNT} sites")
+        return tuple(replicas[:OUTPUT_SITE_COUNT])
+
+
+def _encode_manifest(identity: Identity, spec: UploadSpec, checksum: str, is_complete: bool) -> bytes:
+    path = normalize_path(spec.path)
+    return UploadManifest(path, spec.size, checksum, is_complete, time.time(), identity.user, spec.upload_id).encode()
+
+
+async def _write_first_sites(
+    write_replica: Callable[[Layout], Coroutine[Any, Any, ReplicaLocation]], layouts: list[Layout]
+) -> list[ReplicaLocation]:
+    """Write to the first of `layouts`, and to one more after each failure and each `SITE_HEDGE_DELAY`."""
+    replicas: list[ReplicaLocation] = []
+    pending = {asyncio.create_task(write_replica(layout)) for layout in layouts[:OUTPUT_SITE_COUNT]}
+    spare_layouts = iter(layouts[OUTPUT_SITE_COUNT:])
+    try:
+        while pending and len(replicas) < OUTPUT_SITE_COUNT:
+            done, pending = await asyncio.wait(pending, timeout=SITE_HEDGE_DELAY, return_when=asyncio.FIRST_COMPLETED)
+            written = [task.result() for task in done if not isinstance(task.exception(), UnavailableError)]
+            replicas += written
+            for layout in itertools.islice(spare_layouts, len(done) - len(written) if done else 1):
+                pending.add(asyncio.create_task(write_replica(layout)))
+    finally:
+        for task in pending:
+            task.cancel()
+    return replicas

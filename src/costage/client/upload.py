@@ -11,6 +11,7 @@ import time
 import weakref
 from collections.abc import Callable, Hashable
 
+from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
 from costage.client.io_thread import get_io_loop, submit_coroutine
@@ -18,11 +19,12 @@ from costage.client.session import LOOKUP_ATTEMPT_TIMEOUT, Session
 from costage.model.checksums import Hasher
 from costage.model.errors import ConflictError, CostageError, CostageTimeoutError, UnavailableError, UploadExpiredError
 from costage.model.layout import BLOCK_SIZE, count_blocks
-from costage.model.records import PROVISIONAL_GENERATION_BASE, Output, ReplicaLocation, ServerState, UploadManifest
+from costage.model.records import Output, ReplicaLocation, ServerState
 from costage.model.tags import TaggedBlock, tag_block
 from costage.protocol.block import PieceKey
 from costage.protocol.rpc_base import ReplyT, Request
 from costage.protocol.upload_api import (
+    MAX_PROVISIONAL_UPLOAD_SIZE,
     AbortUpload,
     CheckOutputName,
     CommitUpload,
@@ -30,6 +32,7 @@ from costage.protocol.upload_api import (
     ReserveUpload,
     UploadSpec,
     UploadTicket,
+    WriteSmallOutput,
 )
 from costage.transfer.pool import ConnectionPool
 from costage.transfer.writer import ReplicaWriter, StragglerSet
@@ -54,12 +57,12 @@ class _Source:
         self._block_hashes = []
         hasher = Hasher()
         for number in range(count_blocks(self.size)):
-            data = self._read_data(number)
+            data = self.read_data(number)
             hasher.update(data)
             self._block_hashes.append(xxh3_64_intdigest(data))
         self.checksum = hasher.get_checksum()
 
-    def _read_data(self, number: int) -> bytes:
+    def read_data(self, number: int) -> bytes:
         length = min(BLOCK_SIZE, self.size - number * BLOCK_SIZE)
         data = os.pread(self._descriptor, length, number * BLOCK_SIZE)
         is_known = number < len(self._block_hashes)
@@ -68,7 +71,7 @@ class _Source:
         return data
 
     def read_block(self, content_id: int, number: int) -> TaggedBlock:
-        return tag_block(content_id, number, self._read_data(number))
+        return tag_block(content_id, number, self.read_data(number))
 
 
 class Uploader:
@@ -106,9 +109,15 @@ class Uploader:
         for attempt in itertools.count():
             spec = UploadSpec(secrets.token_hex(16), self.path, source.size, self._overwrite, self._session.site)
             try:
-                replicas = self._write_replicas(spec, source, is_complete=is_complete, is_retry=attempt > 0)
+                if attempt == 0 and source.size <= MAX_PROVISIONAL_UPLOAD_SIZE:
+                    replicas = self._call(WriteSmallOutput(spec, source.checksum, is_complete, source.read_data(0)))
+                else:
+                    replicas = self._write_replicas(
+                        OpenUpload(ReserveUpload(spec), source.checksum, is_complete), source
+                    )
                 self._pending_commit = CommitUpload(spec, source.checksum, is_complete, replicas)
                 if output := self._resolve_commit():
+                    self._report_progress(source.size)
                     return output
             except UploadExpiredError as error:
                 self._check_deadline(error)
@@ -135,6 +144,11 @@ class Uploader:
         self._pending_commit = None
         return output
 
+    def _report_progress(self, size: int) -> None:
+        if self._on_progress and size > self._reported_size:
+            self._on_progress(size - self._reported_size)
+            self._reported_size = size
+
     def _get_remaining_time(self) -> float:
         return self._started_at + self._timeout - time.monotonic()
 
@@ -158,31 +172,28 @@ class Uploader:
             except UnavailableError as error:
                 self._check_deadline(error)
 
-    def _open_upload(self, spec: UploadSpec, failed_sites: set[str], *, is_retry: bool) -> UploadTicket:
+    def _open_upload(self, request: OpenUpload, failed_sites: set[str]) -> UploadTicket:
         if failed_sites:
-            request = OpenUpload(ReserveUpload(spec, tuple(sorted(failed_sites))), is_retry)
+            moved = replace(request, reservation=ReserveUpload(request.reservation.spec, tuple(sorted(failed_sites))))
             with contextlib.suppress(UnavailableError):
-                return self._session.call(request, timeout=min(LOOKUP_ATTEMPT_TIMEOUT, self._get_remaining_time()))
+                return self._session.call(moved, timeout=min(LOOKUP_ATTEMPT_TIMEOUT, self._get_remaining_time()))
             # No other site can take the output, so the failed ones get another try.
             failed_sites.clear()
-        return self._call(OpenUpload(ReserveUpload(spec), is_retry))
+        return self._call(request)
 
-    def _write_replicas(
-        self, spec: UploadSpec, source: _Source, *, is_complete: bool, is_retry: bool
-    ) -> tuple[ReplicaLocation, ...]:
-        manifest = UploadManifest(self.path, source.size, source.checksum, is_complete, time.time()).encode()
+    def _write_replicas(self, request: OpenUpload, source: _Source) -> tuple[ReplicaLocation, ...]:
         renewal_interval = min(_RENEWAL_INTERVAL, self._session.config.upload_timeout / 4)
         writes: dict[ReplicaLocation, concurrent.futures.Future[None]] = {}
         failed_sites: set[str] = set()
         try:
             while True:
-                ticket = self._open_upload(spec, failed_sites, is_retry=is_retry)
+                ticket = self._open_upload(request, failed_sites)
                 replicas = ticket.location.replicas
                 get_io_loop().call_soon_threadsafe(self._get_pool, ticket)
                 for replica in writes.keys() - replicas:
                     writes.pop(replica).cancel()
                 for replica in set(replicas) - writes.keys():
-                    writes[replica] = submit_coroutine(self._write_replica(ticket, replica, source, manifest))
+                    writes[replica] = submit_coroutine(self._write_replica(ticket, replica, source))
                 wait_time = max(0, min(renewal_interval, self._get_remaining_time()))
                 done, pending = concurrent.futures.wait(writes.values(), wait_time, concurrent.futures.FIRST_EXCEPTION)
                 errors = {
@@ -201,10 +212,7 @@ class Uploader:
                 self._check_deadline(
                     f"the replicas at {' and '.join(replica.site for replica in replicas)} are being written"
                 )
-                if replicas[0].generation >= PROVISIONAL_GENERATION_BASE:
-                    raise UploadExpiredError(f"{self.path}: a provisional upload cannot be renewed or moved")
                 time.sleep(_RETRY_DELAY if errors else 0)
-                is_retry = True
         finally:
             for write in writes.values():
                 write.cancel()
@@ -218,23 +226,18 @@ class Uploader:
         _pools[key][0].set_capability(ticket.capability)
         return _pools[key]
 
-    async def _write_replica(
-        self, ticket: UploadTicket, replica: ReplicaLocation, source: _Source, manifest: bytes
-    ) -> None:
+    async def _write_replica(self, ticket: UploadTicket, replica: ReplicaLocation, source: _Source) -> None:
         location, cluster_map = ticket.location, ticket.cluster_map
 
         async def read_block(number: int) -> TaggedBlock:
-            end = min((number + 1) * BLOCK_SIZE, source.size)
             # The last replica is the most distant one, so it sets the pace.
-            if self._on_progress and replica == location.replicas[-1] and end > self._reported_size:
-                self._on_progress(end - self._reported_size)
-                self._reported_size = end
+            if replica == location.replicas[-1]:
+                self._report_progress(min((number + 1) * BLOCK_SIZE, source.size))
             return source.read_block(location.content_id, number)
 
         pool, stragglers = self._get_pool(ticket)
         servers = {name: server for name, server in cluster_map.servers.items() if server.state is ServerState.UP}
         key = PieceKey(location.content_id, replica.generation)
         layout = cluster_map.layouts[replica.layout_id]
-        await ReplicaWriter(pool, layout, servers, key, source.size, read_block, location.grant, manifest).seal(
-            stragglers
-        )
+        writer = ReplicaWriter(pool, layout, servers, key, source.size, read_block, location.grant, ticket.manifest)
+        await writer.seal(stragglers)

@@ -1,5 +1,7 @@
 """Requests that save an output."""
 
+from typing import Annotated
+
 import msgspec
 
 from costage.model.records import Capability, ClusterMap, FileLocation, Output, ReplicaLocation
@@ -42,14 +44,28 @@ class UploadTicket(msgspec.Struct, frozen=True):
     location: FileLocation
     cluster_map: ClusterMap
     capability: Capability
+    manifest: bytes
+    """The record to store with each piece."""
 
 
 class OpenUpload(Request[UploadTicket], frozen=True):
     """`ReserveUpload`, plus the credentials to write the replicas."""
 
     reservation: ReserveUpload
-    is_retry: bool = False
-    """Rules out a provisional generation."""
+    checksum: str
+    is_complete: bool
+
+
+class WriteSmallOutput(Request[tuple[ReplicaLocation, ...]], frozen=True):
+    """Have the agent write and fsync two replicas of a provisional generation, over connections that it keeps open.
+
+    Raises UploadExpiredError if the client must use `OpenUpload` instead.
+    """
+
+    spec: UploadSpec
+    checksum: str
+    is_complete: bool
+    data: Annotated[bytes, msgspec.Meta(max_length=MAX_PROVISIONAL_UPLOAD_SIZE)]
 
 
 class CommitUpload(BrokerRequest[Output], frozen=True):
