@@ -1,0 +1,105 @@
+"""`costage admin catalog`"""
+
+import contextlib
+import io
+import os
+from collections.abc import Iterator
+from pathlib import Path
+from typing import BinaryIO
+
+import click
+
+from costage.cli._output import ProgressCallback, format_count
+from costage.cli.admin._options import add_config_option
+from costage.cli.admin._phases import show_phases
+from costage.model.checksums import parse_algorithm
+from costage.model.config import load_config
+from costage.model.errors import UsageError
+from costage.model.paths import normalize_path
+
+
+@click.group("catalog")
+def command() -> None:
+    """Maintain the catalog of archive files."""
+
+
+def _read_lines(file: BinaryIO, encoding: str, report_progress: ProgressCallback) -> Iterator[str]:
+    total_size, size = os.fstat(file.fileno()).st_size, 0
+    try:
+        with io.TextIOWrapper(file, encoding) as text:
+            while lines := text.readlines(2**20):
+                yield from lines
+                report_progress("Reading", size := size + 2**20, total_size or 2 * size)
+    except (UnicodeError, LookupError) as error:
+        raise UsageError(f"{error}: give its --encoding, or decompress it first") from None
+
+
+@contextlib.contextmanager
+def _name_file_in_errors(file: BinaryIO) -> Iterator[None]:
+    try:
+        yield
+    except UsageError as error:
+        lines = [f"{file.name}: {line}" for line in str(error).split("\n")]
+        raise UsageError("\ncostage: ".join(lines) + "; nothing was imported") from None
+
+
+@command.command("import")
+@click.argument("file", type=click.File("rb"))
+@add_config_option
+@click.option("--prefix", metavar="PATH", default="", help="A directory to put before every path.")
+@click.option("--namespace", type=click.File("rb"), help="For a CTA dump: a table with the columns diskId and path.")
+@click.option(
+    "--algorithm", help="adler32, md5 or sha256, for checksums that name none. By default the length decides."
+)
+@click.option("--adler32-radix", type=click.Choice([16, 10]), default=16, show_default=True)
+@click.option(
+    "--adler32-seed", type=click.Choice([1, 0]), default=1, show_default=True, help="0 for old Enstore files."
+)
+@click.option("--encoding", default="utf-8-sig", show_default=True)
+@click.option(
+    "--correct-checksums", is_flag=True, help="Replace the checksums of registered files that are not cached."
+)
+@click.option("--dry-run", is_flag=True, help="Print the files as they would be imported, and contact no service.")
+def import_catalog(
+    file: BinaryIO,
+    config_path: Path,
+    prefix: str,
+    namespace: BinaryIO | None,
+    algorithm: str | None,
+    adler32_radix: int,
+    adler32_seed: int,
+    encoding: str,
+    correct_checksums: bool,
+    dry_run: bool,
+) -> None:
+    """Register the archive files that FILE lists: all of them, or after any bad row none.
+
+    FILE is CSV or TSV with a header, or JSON Lines, with the fields path, size, checksum and optionally cartridge and
+    position; or a Rucio or CTA dump. `-` is standard input.
+    """
+    import asyncio
+
+    from costage.store.dump_formats import read_rows
+    from costage.store.dumps import DiskPaths, DumpOptions, convert_rows
+    from costage.store.registration import SortedFiles, register_sorted_files
+
+    config = load_config(config_path)
+    prefix, algorithm = prefix and normalize_path(prefix), algorithm and parse_algorithm(algorithm)
+    with show_phases() as report_progress:
+        disk_paths = None
+        if namespace:
+            with _name_file_in_errors(namespace):
+                disk_paths = DiskPaths(_read_lines(namespace, encoding, report_progress))
+        options = DumpOptions(prefix, algorithm, adler32_radix == 10, adler32_seed == 0, disk_paths)
+        with _name_file_in_errors(file):
+            unit, rows = read_rows(_read_lines(file, encoding, report_progress))
+            files = SortedFiles(convert_rows(unit, rows, options), unit)
+            if not dry_run:
+                result = asyncio.run(register_sorted_files(config, files, report_progress, correct_checksums))
+    if dry_run:
+        with _name_file_in_errors(file):
+            for each in files:
+                click.echo(f"{each.path}\t{each.size}\t{each.checksum}\t{each.cartridge or ''}\t{each.position}")
+    else:
+        added_files = format_count(result.added_count, "new file")
+        click.echo(f"Imported {added_files}; {result.updated_count:,} updated, {result.unchanged_count:,} unchanged.")

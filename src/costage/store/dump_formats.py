@@ -1,0 +1,147 @@
+"""Splits catalog dumps into rows of named text fields, whichever program wrote them."""
+
+import csv
+import functools
+import itertools
+import json
+import re
+from collections.abc import Iterable, Iterator
+from typing import Any
+
+from costage.model.errors import UsageError
+
+Row = dict[str, str]
+NumberedRows = Iterator[tuple[int, Row | UsageError]]
+
+_MAX_TITLE_LINE_COUNT = 50
+_DELIMITERS = "\t,;|"
+_ALIASES = {
+    "path": ("path", "lfn", "filepath", "filename", "file", "name"),
+    "size": ("size", "bytes", "filesize", "sizebytes", "sizeinbytes", "length"),
+    "checksum": ("checksum", "checksumvalue"),
+    "adler32": ("adler32", "adler"),
+    "md5": ("md5", "md5sum"),
+    "sha256": ("sha256", "sha256sum"),
+    "algorithm": ("algorithm", "checksumtype", "checksumalgorithm"),
+    "cartridge": ("cartridge", "vid", "tape", "volume", "label"),
+    "position": ("position", "fseq"),
+    "disk_id": ("diskid", "pnfsid", "fid", "id"),
+}
+CHECKSUM_FIELDS = ("checksum", "adler32", "md5", "sha256")
+_RUCIO_FILE_ROW = re.compile(r'"?[\w.-]+:[^,]+,[^,]*,[^,]*,[^,]*,[^,]*')
+
+
+@functools.lru_cache(maxsize=64)
+def _map_columns(names: tuple[str, ...]) -> dict[str, int]:
+    """Return the index of each known field in `names`. Case, spaces and punctuation do not matter."""
+    keys = [re.sub("[^a-z0-9]", "", name.lower()) for name in names]
+    columns = {}
+    for field, aliases in _ALIASES.items():
+        if alias := next((alias for alias in aliases if alias in keys), None):
+            if keys.count(alias) > 1:
+                raise UsageError(f"the column {alias!r} appears {keys.count(alias)} times")
+            columns[field] = keys.index(alias)
+    return columns
+
+
+def _split_lines(lines: Iterable[str], delimiter: str, first_number: int = 1) -> Iterator[tuple[int, list[str]]]:
+    """Yield the cells of each row that is neither empty nor a comment."""
+    reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True, strict=True)
+    try:
+        for cells in reader:
+            if any(map(str.strip, cells)) and not cells[0].startswith("#"):
+                yield first_number + reader.line_num - 1, cells
+    except csv.Error as error:
+        raise UsageError(f"line {first_number + reader.line_num - 1}: {error}") from None
+
+
+def _read_table(lines: Iterable[str], header: list[str], delimiter: str, first_number: int) -> NumberedRows:
+    columns = _map_columns(tuple(header))
+    width = max(index for index, name in enumerate(header) if name.strip()) + 1
+    required_width = max(index for field, index in columns.items() if field not in ("cartridge", "position")) + 1
+    for number, cells in _split_lines(lines, delimiter, first_number):
+        if len(cells) < required_width or any(map(str.strip, cells[width:])):
+            yield number, UsageError(f"found {len(cells)} columns separated by {delimiter!r}: expected {width}")
+        elif cells != header:
+            yield number, {field: cells[index].strip() for field, index in columns.items() if index < len(cells)}
+
+
+def _read_rucio_files(lines: Iterable[str]) -> NumberedRows:
+    for number, cells in _split_lines(lines, ","):
+        if len(cells) == 5 and ":" in cells[0]:
+            yield number, {"path": "/" + cells[0].replace(":", "/", 1), "adler32": cells[2], "size": cells[3].strip()}
+        else:
+            yield number, UsageError("expected the Rucio columns scope:name,guid,adler32,bytes,events")
+
+
+def _read_rucio_replicas(lines: Iterable[str]) -> NumberedRows:
+    for number, cells in _split_lines(lines, "\t"):
+        if len(cells) < 8:
+            yield number, UsageError(f"found {len(cells)} columns: a Rucio replica dump has at least 8")
+            continue
+        _, scope, name, checksum, size, _, path = map(str.strip, cells[:7])
+        path = f"{scope}/{name}" if is_missing(path) else path
+        yield number, {"path": "/" + path, "checksum": checksum, "size": size}
+
+
+def _convert_object(value: Any) -> Row | UsageError:
+    if not isinstance(value, dict):
+        return UsageError(f"expected a JSON object, found {json.dumps(value)[:40]}")
+    # CTA nests the fields of the archive file, the disk file and the tape file.
+    for group in ("af", "df", "tf"):
+        if isinstance(value.get(group), dict):
+            value |= value.pop(group)
+    values = list(value.values())
+    try:
+        row = {field: values[index] for field, index in _map_columns(tuple(value)).items()}
+    except UsageError as error:
+        return error
+    match row.get("checksum"):
+        case [{"type": algorithm, "value": digits}, *_] | {"type": algorithm, "value": digits}:
+            row["checksum"] = f"{algorithm}:{digits}"
+    for field in CHECKSUM_FIELDS:
+        if isinstance(row.get(field), int):
+            row["is_number"] = True
+    return {field: "" if item is None else str(item) for field, item in row.items()}
+
+
+def _read_json_lines(lines: Iterable[str]) -> NumberedRows:
+    for number, line in enumerate(lines, start=1):
+        if line.strip():
+            try:
+                yield number, _convert_object(json.loads(line))
+            except (ValueError, RecursionError) as error:
+                yield number, UsageError(f"expected one JSON object a line: {getattr(error, 'msg', error)}")
+
+
+def _read_json_array(lines: Iterable[str]) -> NumberedRows:
+    try:
+        return enumerate(map(_convert_object, json.loads("".join(lines))), start=1)
+    except (json.JSONDecodeError, RecursionError) as error:
+        raise UsageError(f"expected one JSON array: {error}") from None
+
+
+def is_missing(text: str) -> bool:
+    return text in ("", "None", "(None)", "NULL", "null", "\\N")
+
+
+def read_rows(lines: Iterator[str]) -> tuple[str, NumberedRows]:
+    """Recognize the format by its first lines. Return what the rows' numbers count, and the rows."""
+    first_lines = list(itertools.islice(lines, _MAX_TITLE_LINE_COUNT))
+    all_lines = itertools.chain(first_lines, lines)
+    first_line = next((line.strip() for line in first_lines if line.strip() and not line.startswith("#")), "")
+    if first_line.startswith("["):
+        return "element", _read_json_array(all_lines)
+    if first_line.startswith("{"):
+        return "line", _read_json_lines(all_lines)
+    for (index, line), delimiter in itertools.product(enumerate(first_lines), _DELIMITERS):
+        header = next(csv.reader([line[:10_000]], delimiter=delimiter, skipinitialspace=True))
+        columns = _map_columns(tuple(header))
+        if len(columns) > 1 and "path" in columns and "/" not in header[columns["path"]]:
+            return "line", _read_table(itertools.islice(all_lines, index + 1, None), header, delimiter, index + 2)
+    if first_line.count("\t") >= 7:
+        return "line", _read_rucio_replicas(all_lines)
+    if _RUCIO_FILE_ROW.fullmatch(first_line):
+        return "line", _read_rucio_files(all_lines)
+    cause = f"it starts with {first_line[:60]!r}" if first_line else "it is empty"
+    raise UsageError(f"{cause}: expected a header such as path,size,checksum, or JSON, or a Rucio dump")

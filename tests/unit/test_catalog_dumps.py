@@ -1,0 +1,89 @@
+import json
+
+import pytest
+
+from costage.model.errors import UsageError
+from costage.model.segments import ArchiveFile
+from costage.store.dump_formats import read_rows
+from costage.store.dumps import DiskPaths, DumpOptions, convert_rows
+from costage.store.registration import SortedFiles
+
+MD5 = "900150983cd24fb0d6963f7d28e17f72"
+SHA256 = "ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad"
+CTA_OBJECT = {
+    "af": {"archiveId": "9", "size": "3", "storageClass": "raw", "checksum": [{"type": "ADLER32", "value": "24d0127"}]},
+    "df": {"diskId": "77", "diskInstance": "eos"},
+    "tf": {"vid": "V01", "copyNb": 1, "blockId": "120", "fSeq": 7},
+}
+
+
+def split_lines(text):
+    return iter(text.splitlines(keepends=True))
+
+
+def parse_dump(text, **options):
+    unit, rows = read_rows(split_lines(text))
+    return list(SortedFiles(convert_rows(unit, rows, DumpOptions(**options)), unit))
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "path,size,checksum,cartridge,position\n/data/a,3,024d0127,V01,7\n",
+        "Path\tBytes\tADLER32\tVID\tfSeq\n/data//a\t3\t24D0127\tV01\t7",
+        'Tape dump;;\n\nposition;tape;note;checksum;size;path;\n;;;;;\n7; V01 ;"x;y";0x024d0127;3;"/data/a";\n\n',
+        "# comment\npath,size,checksum type,checksum,vid,fseq\n/data/a,3,ADLER32,24d0127,V01,7\n" * 2,
+        '{"path": "/data/a", "size": 3, "checksum": "ADLER32:024D0127", "cartridge": "V01", "position": "7"}\n\n',
+        json.dumps([CTA_OBJECT, CTA_OBJECT | {"tf": {"vid": "V02", "copyNb": 2, "fSeq": "1"}}], indent=1),
+        json.dumps(CTA_OBJECT),
+    ],
+)
+def test_every_spelling_gives_the_same_file(text):
+    disk_paths = DiskPaths(split_lines("diskId,path\n77,/data/a\n"))
+    assert parse_dump(text, disk_paths=disk_paths) == [ArchiveFile("/data/a", 3, "adler32:024d0127", "V01", 7)]
+
+
+@pytest.mark.parametrize(
+    ("text", "options", "path", "checksum"),
+    [
+        ("mc23:a.root,0A1B-2C,024d0127,3,None\n", {"prefix": "/data"}, "/data/mc23/a.root", "adler32:024d0127"),
+        ("T\tmc\ta\t024d0127\t3\t2026-01-01 10:00:00\tmc/1f/a\t2026-01-01\tA\n", {}, "/mc/1f/a", "adler32:024d0127"),
+        ("T\tmc\ta\t024d0127\t3\t2026-01-01\tNone\t2026-01-01\n", {}, "/mc/a", "adler32:024d0127"),
+        (f"path,size,checksum\n/a,3,{MD5.upper()}\n", {}, "/a", f"md5:{MD5}"),
+        (f"path,size,adler32,sha256\n/a,3,(None),{SHA256}\n", {}, "/a", f"sha256:{SHA256}"),
+        ("path,size,adler32\n/a,3,38600999\n", {"is_decimal": True}, "/a", "adler32:024d0127"),
+        ('{"path": "/a", "size": 3, "adler32": 38600999}', {"is_decimal": True}, "/a", "adler32:024d0127"),
+        ("path,size,adler32\n/a,3,024a0126\n", {"has_zero_seed": True}, "/a", "adler32:024d0127"),
+    ],
+)
+def test_formats_and_options(text, options, path, checksum):
+    assert parse_dump(text, **options) == [ArchiveFile(path, 3, checksum)]
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        ("path,size,checksum\n/a,3,1\n\n/b,3,xyz\n", "line 4: invalid adler32 checksum 'xyz'"),
+        ("path,size,checksum\n/a,-3,1\n/b,3\n", "line 2: invalid size '-3'.*\nline 3: found 2 columns"),
+        ("path,size,checksum\n/a,1,234,1\n", "line 2: found 4 columns"),
+        ("path,size\n/a,3\n", "line 2: the checksum is missing"),
+        ("path,size,size,checksum\n/a,3,4,1\n", "'size' appears 2 times"),
+        ("path,size,checksum\na,3,1\n", "line 2: .*--prefix"),
+        ("path,size,checksum\n/outputs/demo/a,3,1\n", "line 2: .*outside /outputs"),
+        ("path,size,checksum\n/a/../b,3,1\n", "line 2: .*'..' is not allowed"),
+        ('path,size,checksum\n"/a,3,1\n', "line 2: unexpected end of data"),
+        ("path,size,checksum\n/a,3,1\n/a,4,1\n", "line 3: /a has another size or checksum in line 2"),
+        ("path,size,checksum\n/a/b,3,1\n/a.x,3,1\n/a,4,1\n", "line 2: /a is a directory here, but a file in line 4"),
+        ("mc:a,guid,024d0127,1.234 GB,10\n", "line 1: invalid size '1.234 GB'"),
+        ("mc:a,guid,None,3,10\n", "line 1: the checksum is missing"),
+        ('{"path": "/a", "size": 3, "adler32": 12345678}', "line 1: .*--adler32-radix 10"),
+        ('{"path": "/a", "size": 3, "adler32": "1"}\n{"path": ', "line 2: expected one JSON object a line"),
+        (json.dumps([CTA_OBJECT]), "element 1: diskId 77 has no path: give --namespace"),
+        ("path,size,checksum\n", "lists no file"),
+        ("", "empty"),
+        ("/a,3,1\n", "expected a header"),
+    ],
+)
+def test_bad_input_names_its_line_and_cause(text, message):
+    with pytest.raises(UsageError, match=message):
+        parse_dump(text)
