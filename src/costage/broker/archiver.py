@@ -8,13 +8,15 @@ from collections.abc import Iterator
 from costage.broker.core_runner import CoreRunner
 from costage.model.errors import UnavailableError
 from costage.model.segments import Archival, Segment, SegmentKind
-from costage.model.state import ClusterState
+from costage.model.state import Change, ClusterState
+from costage.store.catalog import Catalog
 
 JOBS_PER_SEGMENT = 500
 OUTPUTS_PER_SEGMENT = 10_000
 JOB_ARCHIVAL_DELAY = 3600.0
 """A finished job stays in the state for at least this long, which outlasts every retry of its submission."""
 JOB_HISTORY_RETENTION = 400 * 86400.0
+_MAX_OUTPUT_AMPLIFICATION = 3
 _CHECK_INTERVAL = 2.0
 
 _logger = logging.getLogger(__name__)
@@ -65,6 +67,17 @@ def list_expired_segments(state: ClusterState) -> list[Archival]:
     ]
 
 
+def compact_output_segments(state: ClusterState, catalog: Catalog) -> list[Change]:
+    """Once most archived names are removed or replaced, return the oldest segment's remaining names to the state."""
+    records = [record for record in state.segments.values() if record.kind is SegmentKind.OUTPUTS]
+    if (len(records) - 1) * OUTPUTS_PER_SEGMENT <= _MAX_OUTPUT_AMPLIFICATION * catalog.count_outputs():
+        return []
+    oldest = min(records, key=lambda record: record.index)
+    outputs = catalog.list_segment_outputs(oldest)
+    outputs = [each for each in outputs if each.path not in state.outputs and each.path not in state.output_tombstones]
+    return [*outputs, Archival("CatalogSegment", oldest.segment_id)]
+
+
 async def _archive_segment(runner: CoreRunner, kind: SegmentKind, segment: Segment) -> None:
     follower = runner.follower
     runner.add_segment(await follower.segments.save_segment(segment), kind)
@@ -80,5 +93,7 @@ async def run_archiver(runner: CoreRunner) -> None:
             for kind, select in ((SegmentKind.JOBS, select_jobs), (SegmentKind.OUTPUTS, select_outputs)):
                 if segment := select(runner.follower.state):
                     await _archive_segment(runner, kind, segment)
+            if not runner.follower.namespace.get_stale_kinds():
+                runner.apply_changes(compact_output_segments(runner.follower.state, runner.follower.catalog))
         except UnavailableError as error:
             _logger.warning("cannot archive old records: %s", error)

@@ -18,6 +18,8 @@ CHALLENGE_DELAY = 2.0
 """How long a standby must reach more agents than the leader before the leader resigns."""
 STARTUP_PEER_TIMEOUT = 5.0
 _RANK_DELAY = 0.1
+_LOADING_CATALOG_DELAY = 2 * TAKEOVER_TIMEOUT
+"""A broker that is still indexing segments leads only if no other does, as during a large import."""
 _PEER_POLL_INTERVAL = 0.5
 _POLL_INTERVAL = 0.05
 _ETCD_LEADER_CHECK_INTERVAL = 3.0
@@ -62,15 +64,16 @@ class Election:
             follower.status.head.sequence > 0 and time.monotonic() - self._started_at > STARTUP_PEER_TIMEOUT
         )
         has_state = follower.is_current or (follower.is_etcd_reachable and follower.is_etcd_behind)
-        return has_heard_agents and has_state and not follower.namespace.get_stale_kinds()
+        return has_heard_agents and has_state
 
     def _get_takeover_delay(self) -> float:
         leader = self._follower.status.leader
         holder = leader.broker or leader.successor
+        delay = _LOADING_CATALOG_DELAY if self._follower.namespace.get_stale_kinds() else 0.0
         # An earlier process of the same name has ended, because this one holds its address.
         if holder == self._broker.name:
-            return 0.0
-        return (TAKEOVER_TIMEOUT if holder else 0.0) + _RANK_DELAY * self._config.brokers.index(self._broker)
+            return delay
+        return delay + (TAKEOVER_TIMEOUT if holder else 0.0) + _RANK_DELAY * self._config.brokers.index(self._broker)
 
     async def wait_for_turn(self) -> None:
         follower = self._follower

@@ -10,6 +10,7 @@ from costage.broker.archiver import run_archiver
 from costage.broker.core import BrokerCore
 from costage.broker.core_runner import CoreRunner
 from costage.broker.election import Election
+from costage.broker.output_recovery import recover_outputs
 from costage.model.config import ClusterConfig
 from costage.model.state import Change
 from costage.protocol.tls import CAPABILITY_KEY_FILE
@@ -59,6 +60,8 @@ class Term:
                 self._writer.head.sequence,
                 self._follower.logged.position.sequence,
             )
+        # An empty log is no proof of a new cluster: the block servers may have outlived all control state.
+        if self._follower.is_etcd_behind or not self._writer.head.sequence:
             await self._writer.rewrite_state()
 
     async def _send_heartbeats(self) -> None:
@@ -86,8 +89,10 @@ class Term:
             _logger.info("active in epoch %d at delta %d", self._writer.epoch, state.sequence)
             async with asyncio.TaskGroup() as tasks:
                 archiver = tasks.create_task(run_archiver(self.runner))
+                recovery = tasks.create_task(recover_outputs(self.runner, follower.process.site, self._content_key))
                 await self.runner.run(self._commit_changes)
                 archiver.cancel()
+                recovery.cancel()
         finally:
             if self.runner and self.runner.has_uncommitted_changes:
                 follower.logged.detach_from_log()

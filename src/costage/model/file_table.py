@@ -79,10 +79,10 @@ class FileTable:
         """Scan the whole table. The table may be changed between two steps."""
         for page_index, pages in sorted(self._replica_pages.items()):
             for page_site in sorted(pages):
-                if site in (None, page_site):
-                    page = pages[page_site]
-                    for row_index in np.flatnonzero(page["state"]).tolist():
-                        if (row := page.item(row_index))[0]:
+                if site in (None, page_site) and page_site in pages:
+                    for row_index in np.flatnonzero(pages[page_site]["state"]).tolist():
+                        # A write after a snapshot replaces the page, so each step looks it up again.
+                        if (page := pages.get(page_site)) is not None and (row := page.item(row_index))[0]:
                             yield _build_replica(page_index * FILES_PER_PAGE + row_index, page_site, row)
 
     def get_rows(self, file_ids: npt.NDArray[np.int64], site: str) -> npt.NDArray[Any]:
@@ -130,6 +130,8 @@ class FileTable:
         page[row_index] = _EMPTY_PAGE[0]
         if not np.count_nonzero(page["state"]):
             del pages[site]
+        if not pages:
+            self._replica_pages.pop(page_index, None)
 
     def get_recall_time(self, file_id: int) -> float | None:
         """Return when the file's latest recall completed."""

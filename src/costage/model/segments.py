@@ -33,6 +33,10 @@ def validate_archive_file(file: ArchiveFile) -> None:
         raise UsageError(f"invalid path {file.path!r}: an archive file needs a name outside {OUTPUT_ROOT}")
     if not (0 <= file.size <= MAX_FILE_SIZE and 0 <= file.position < 2**63):
         raise UsageError(f"{file.path}: size {file.size} or position {file.position} is out of range")
+    if file.cartridge is not None and not (len(file.cartridge) <= 255 and file.cartridge.isprintable()):
+        raise UsageError(
+            f"{file.path}: invalid cartridge {file.cartridge[:40]!r}: expected up to 255 printable characters"
+        )
     if not CANONICAL_CHECKSUM.fullmatch(file.checksum):
         raise UsageError(f"{file.path}: invalid checksum {file.checksum!r}: expected a form such as adler32:024d0127")
 
@@ -43,8 +47,8 @@ class Segment(msgspec.Struct, frozen=True, omit_defaults=True):
     files: tuple[ArchiveFile, ...] = ()
     content_ids: tuple[int, ...] = ()
     """One for each of `files`."""
-    moved_files: tuple[ArchiveFile, ...] = ()
-    """Files of earlier segments with a new cartridge or position."""
+    updated_files: tuple[ArchiveFile, ...] = ()
+    """Files of earlier segments with a new cartridge, position or checksum."""
     outputs: tuple[Output, ...] = ()
     removed_output_paths: tuple[str, ...] = ()
     jobs: tuple[tuple[Job, JobStatus], ...] = ()

@@ -17,6 +17,7 @@ from costage.model.records import (
     Recall,
     RecallCompletion,
     Receipt,
+    Recovery,
     Removal,
     Replica,
     ReplicaRemoval,
@@ -41,6 +42,7 @@ Change = (
     | RecallCharge
     | RecallCompletion
     | Receipt
+    | Recovery
     | Removal
     | Replica
     | ReplicaRemoval
@@ -99,6 +101,7 @@ class ClusterState:
         self.file_failures: dict[int, FileFailure] = {}
         self.uploads: dict[int, Upload] = {}
         self.receipts: dict[int, Receipt] = {}
+        self.recoveries: dict[int, Recovery] = {}
         self.outputs: dict[str, Output] = {}
         self.user_policies: dict[str, UserPolicy] = {}
         self.jobs: dict[int, Job] = {}
@@ -117,6 +120,7 @@ class ClusterState:
             "FileFailure": self.file_failures,
             "Upload": self.uploads,
             "Receipt": self.receipts,
+            "Recovery": self.recoveries,
             "Output": self.outputs,
             "OutputTombstone": self.output_tombstones,
             "UserPolicy": self.user_policies,
@@ -184,12 +188,17 @@ class ClusterState:
                 self.next_segment_index = max(self.next_segment_index, change.index + 1)
             case Upload() | Output():
                 self.next_file_id = max(self.next_file_id, change.file_id + 1)
+            case Recovery():
+                for name in ("next_generation", "next_job_id", "next_layout_id"):
+                    setattr(self, name, max(getattr(self, name), getattr(change, name)))
 
     def is_generation_settled(self, generation: int) -> bool:
         """Return whether no later delta can create a replica of `generation`.
 
         A piece of a settled generation that has no replica was tombstoned, or its upload can never commit.
         """
+        if self.recoveries:
+            return False
         if generation >= PROVISIONAL_GENERATION_BASE:
             return self.time >= generation - PROVISIONAL_GENERATION_BASE
         return generation < self.next_generation

@@ -21,7 +21,8 @@ class Position(msgspec.Struct, frozen=True):
 
 class PeerStatus(msgspec.Struct, frozen=True):
     position: Position
-    is_current: bool
+    is_following: bool
+    """Whether the peer receives new deltas, or writes them."""
     missing_segment_count: int
 
 
@@ -56,11 +57,11 @@ class StagedSegment(msgspec.Struct, frozen=True):
 
     segment_id: str
     file_count: int
-    moved_file_count: int
+    updated_file_count: int
     first_path: str
     last_path: str
-    catalog_version: tuple[int, int]
-    """Identifies the leader and the catalog that the files were checked against."""
+    catalog_version: str
+    """The id of the latest segment of archive files that the files were checked against."""
     staged_at: float
 
 
@@ -69,9 +70,10 @@ class StageSegment(BrokerRequest[StagedSegment | None], frozen=True):
 
     files: tuple[ArchiveFile, ...]
     """In path order."""
+    may_correct_checksums: bool = False
 
 
-class CommitSegments(BrokerRequest[None], frozen=True):
-    """Add all the segments to the catalog, or none. Raises ConflictError if they must be staged again."""
+class CommitSegments(BrokerRequest[int], frozen=True):
+    """Add all the segments or none, and return a delta's sequence. After ConflictError they must be staged again."""
 
     segments: tuple[StagedSegment, ...]

@@ -22,14 +22,18 @@ CREATE TABLE IF NOT EXISTS segments (segment_id TEXT PRIMARY KEY, record BLOB);
 CREATE TABLE IF NOT EXISTS files (
     file_id INTEGER PRIMARY KEY, path TEXT UNIQUE, size INT, content_id INT, checksum TEXT, cartridge TEXT, position INT
 );
-CREATE TABLE IF NOT EXISTS outputs (path TEXT PRIMARY KEY, file_id INT, owner TEXT, size INT, record BLOB);
+CREATE TABLE IF NOT EXISTS outputs (
+    path TEXT PRIMARY KEY, file_id INT, owner TEXT, size INT, segment_index INT, record BLOB
+);
+CREATE INDEX IF NOT EXISTS outputs_by_segment ON outputs (segment_index);
 CREATE INDEX IF NOT EXISTS outputs_by_id ON outputs (file_id);
-CREATE TABLE IF NOT EXISTS output_sizes (owner TEXT PRIMARY KEY, size INT);
+CREATE TABLE IF NOT EXISTS output_sizes (owner TEXT PRIMARY KEY, size INT, row_count INT);
 CREATE TRIGGER IF NOT EXISTS add_output_size AFTER INSERT ON outputs BEGIN
-    INSERT INTO output_sizes VALUES (new.owner, new.size) ON CONFLICT (owner) DO UPDATE SET size = size + new.size;
+    INSERT INTO output_sizes VALUES (new.owner, new.size, 1)
+        ON CONFLICT (owner) DO UPDATE SET size = size + new.size, row_count = row_count + 1;
 END;
 CREATE TRIGGER IF NOT EXISTS subtract_output_size AFTER DELETE ON outputs BEGIN
-    UPDATE output_sizes SET size = size - old.size WHERE owner = old.owner;
+    UPDATE output_sizes SET size = size - old.size, row_count = row_count - 1 WHERE owner = old.owner;
 END;
 CREATE TABLE IF NOT EXISTS jobs (
     job_id INTEGER PRIMARY KEY, user TEXT, name TEXT, label TEXT, state TEXT, segment_index INT, record BLOB
@@ -103,16 +107,16 @@ class Catalog:
                 ),
             )
             connection.executemany(
-                "UPDATE files SET cartridge = ?, position = ? WHERE path = ?",
-                ((file.cartridge, file.position, file.path) for file in segment.moved_files),
+                "UPDATE files SET checksum = ?, cartridge = ?, position = ? WHERE path = ?",
+                ((file.checksum, file.cartridge, file.position, file.path) for file in segment.updated_files),
             )
             replaced_paths = [*segment.removed_output_paths, *(output.path for output in segment.outputs)]
             connection.execute(f"DELETE FROM outputs WHERE path {_IN_LIST}", (_encode_list(replaced_paths),))
             connection.executemany(
-                "INSERT INTO outputs VALUES (?,?,?,?,?)",
+                "INSERT INTO outputs VALUES (?,?,?,?,?,?)",
                 (
-                    (output.path, output.file_id, output.owner, output.size, msgspec.msgpack.encode(output))
-                    for output in segment.outputs
+                    (each.path, each.file_id, each.owner, each.size, record.index, msgspec.msgpack.encode(each))
+                    for each in segment.outputs
                 ),
             )
             for job, status in segment.jobs:
@@ -120,17 +124,23 @@ class Catalog:
                 connection.execute("REPLACE INTO jobs VALUES (?,?,?,?,?,?,?)", (*columns, encode_value((job, status))))
         self.segments = self.segments | {record.segment_id: record}
 
-    def unload_segment(self, record: CatalogSegment) -> None:
-        """Remove a segment. Later segments may depend on one of files or outputs, so that empties the catalog."""
-        with self._connect() as connection:
-            if record.kind is SegmentKind.JOBS:
-                self.segments = {key: value for key, value in self.segments.items() if key != record.segment_id}
-                connection.execute("DELETE FROM jobs WHERE segment_index = ?", (record.index,))
-                connection.execute("DELETE FROM segments WHERE segment_id = ?", (record.segment_id,))
-            else:
-                self.segments = {}
-                for table in ("segments", "files", "outputs", "output_sizes", "jobs"):
-                    connection.execute(f"DELETE FROM {table}")
+    def unload_segments(self, records: Sequence[CatalogSegment]) -> None:
+        """Remove the result of `find_obsolete_segments`."""
+        segment_ids = {record.segment_id for record in records}
+        previous_segments = self.segments
+        # Readers must see the catalog as stale before any row disappears.
+        self.segments = {key: record for key, record in self.segments.items() if key not in segment_ids}
+        try:
+            with self._connect() as connection:
+                connection.execute(f"DELETE FROM segments WHERE segment_id {_IN_LIST}", (_encode_list(segment_ids),))
+                for kind in (SegmentKind.OUTPUTS, SegmentKind.JOBS):
+                    indexes = _encode_list(record.index for record in records if record.kind is kind)
+                    connection.execute(f"DELETE FROM {kind.value} WHERE segment_index {_IN_LIST}", (indexes,))
+                if any(record.kind is SegmentKind.FILES for record in records):
+                    connection.execute("DELETE FROM files")
+        except sqlite3.Error:
+            self.segments = previous_segments
+            raise
 
     def _select_files(self, condition: str, *parameters: object) -> list[FileInfo]:
         return list(itertools.starmap(FileInfo, self._query(f"SELECT * FROM files WHERE {condition}", *parameters)))
@@ -170,7 +180,14 @@ class Catalog:
         return self._select_outputs("path >= ? AND path < ? ORDER BY path LIMIT ?", start, end, limit)
 
     def get_output_sizes(self) -> dict[str, int]:
-        return dict(self._query("SELECT * FROM output_sizes"))
+        return dict(self._query("SELECT owner, size FROM output_sizes"))
+
+    def count_outputs(self) -> int:
+        return int(self._query("SELECT total(row_count) FROM output_sizes")[0][0])
+
+    def list_segment_outputs(self, record: CatalogSegment) -> list[Output]:
+        """Return the segment's outputs that no later segment replaces or removes."""
+        return self._select_outputs("segment_index = ?", record.index)
 
     def _select_jobs(self, condition: str, *parameters: object) -> list[FinishedJob]:
         rows = self._query(f"SELECT record FROM jobs WHERE {condition}", *parameters)
@@ -191,6 +208,20 @@ class Catalog:
         given = {condition: value for condition, value in filters.items() if value is not None}
         condition = " AND ".join(given) or "TRUE"
         return self._select_jobs(f"{condition} ORDER BY job_id DESC LIMIT ?", *given.values(), max(limit, 0))
+
+
+def find_obsolete_segments(
+    loaded: Iterable[CatalogSegment], committed: Iterable[CatalogSegment]
+) -> list[CatalogSegment]:
+    """Return the segments to unload, so that loading the missing ones in order gives the committed catalog."""
+    obsolete = []
+    loaded, committed = (sorted(records, key=lambda record: record.index) for records in (loaded, committed))
+    for kind in SegmentKind:
+        old, new = ([record for record in records if record.kind is kind] for records in (loaded, committed))
+        # The oldest segments of outputs and jobs expire. Any other difference comes from a restored backup.
+        start = old.index(new[0]) if new and new[0] in old and kind is not SegmentKind.FILES else 0
+        obsolete += old[:start] if old[start:] == new[: len(old) - start] else old
+    return obsolete
 
 
 def open_catalog(directory: Path) -> Catalog:

@@ -1,8 +1,11 @@
 """File operations that survive a power failure."""
 
+import contextlib
 import os
 import tempfile
+from collections.abc import Iterator
 from pathlib import Path
+from typing import BinaryIO
 
 
 def sync_directory(directory: Path) -> None:
@@ -20,15 +23,21 @@ def create_directory(directory: Path) -> None:
         sync_directory(directory.parent)
 
 
-def write_file(path: Path, content: bytes) -> None:
-    """Atomically replace `path` with a file that only its owner can read."""
+@contextlib.contextmanager
+def open_atomically(path: Path) -> Iterator[BinaryIO]:
+    """Yield a file that only its owner can read, and that replaces `path` if the block exits normally."""
     descriptor, temporary_path = tempfile.mkstemp(dir=path.parent)
     try:
         with open(descriptor, "wb") as file:
-            file.write(content)
+            yield file
             file.flush()
             os.fsync(descriptor)
         os.replace(temporary_path, path)
     finally:
         Path(temporary_path).unlink(missing_ok=True)
     sync_directory(path.parent)
+
+
+def write_file(path: Path, content: bytes) -> None:
+    with open_atomically(path) as file:
+        file.write(content)

@@ -43,7 +43,7 @@ class StateFollower:
 
     def __init__(self, config: ClusterConfig, process: ProcessConfig) -> None:
         self._config = config
-        self._process = process
+        self.process = process
         self.listeners: list[Callable[[], None]] = []
         """Called after each batch of deltas, and when the catalog has caught up with the state."""
         self.handlers: dict[type, RequestHandler] = {
@@ -64,7 +64,7 @@ class StateFollower:
         self._disk: DiskLog | None = None
 
     async def __aenter__(self) -> Self:
-        config, process, directory = self._config, self._process, Path(self._process.data_directory, "store")
+        config, process, directory = self._config, self.process, Path(self.process.data_directory, "store")
         async with contextlib.AsyncExitStack() as stack:
             self.peers = await stack.enter_async_context(connect_peers(config, process))
             create_directory(directory)
@@ -126,7 +126,7 @@ class StateFollower:
                     await self.wait_until(lambda: not self.logged.position.precedes(head))
                     await self.wait_until(lambda: not self.namespace.get_stale_kinds())
                     return
-        raise UnavailableError(f"{self._process.name} cannot confirm within {timeout:g} s that its state is current")
+        raise UnavailableError(f"{self.process.name} cannot confirm within {timeout:g} s that its state is current")
 
     async def _read_head(self) -> Position | None:
         self._next_head_read = None
@@ -239,7 +239,7 @@ class StateFollower:
     async def _get_status(self, identity: Identity, request: store_api.GetPeerStatus) -> PeerStatus:
         identity.require_admin()
         missing_count = len(self.state.segments.keys() - self.catalog.segments.keys())
-        return PeerStatus(self.logged.position, self.is_current, missing_count)
+        return PeerStatus(self.logged.position, self.is_etcd_reachable or self._follow_task.done(), missing_count)
 
     async def _read_snapshot(self, identity: Identity, request: store_api.ReadSnapshot) -> SnapshotPart:
         identity.require_admin()

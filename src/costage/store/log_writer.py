@@ -26,6 +26,7 @@ from costage.store.etcd import (
 )
 from costage.store.log import Checkpoint, Leader, LoggedState, LogStatus
 from costage.store.pages import Snapshot
+from costage.store.recovery import begin_recovery
 
 LEASE_DURATION = 2.2
 """How long after sending a successful heartbeat the leader may answer from memory."""
@@ -150,8 +151,13 @@ class LogWriter:
                 await self._etcd.compact(previous_revision)
 
     async def rewrite_state(self) -> None:
-        """Atomically replace the content of etcd with the state in memory. Every follower then reloads."""
+        """Atomically replace the content of etcd with the state in memory, which may lack committed deltas.
+
+        Every follower then reloads, and the active broker recovers the missing outputs from the block servers.
+        """
         state = self._logged.state
+        self._logged.detach_from_log()
+        begin_recovery(state, self.epoch, time.time())
         state.epoch, state.sequence = self.epoch, max(state.sequence, self.head.sequence) + 1
         position = Position(state.epoch, state.sequence, os.urandom(16))
         checkpoint, snapshot = self._logged.take_snapshot(is_full=True, page_generation=self.epoch)

@@ -24,47 +24,57 @@ ProgressCallback = Callable[[str, int, int], None]
 
 class RegistrationResult(msgspec.Struct, frozen=True):
     added_count: int
-    moved_count: int
+    updated_count: int
     unchanged_count: int
 
 
 class SortedFiles:
     """Sorts any number of files in a temporary database, and rejects a list that contradicts itself."""
 
-    def __init__(self, numbered_files: Iterable[tuple[int, ArchiveFile]]) -> None:
-        """Each number is the line that error messages name."""
+    def __init__(self, numbered_files: Iterable[tuple[int, ArchiveFile]], unit: str = "file") -> None:
+        """Error messages name a file by `unit` and its number, such as "line 7"."""
+        self._unit = unit
         self._connection = sqlite3.connect("")
         self._connection.executescript(
             "PRAGMA journal_mode=OFF; PRAGMA cache_size=-262144;"
-            "CREATE TABLE files (line_number, path, size, checksum, cartridge, position)"
+            "CREATE TABLE files (number, path, size, checksum, cartridge, position)"
         )
-        rows = ((line_number, *msgspec.structs.astuple(file)) for line_number, file in numbered_files)
+        rows = ((number, *msgspec.structs.astuple(file)) for number, file in numbered_files)
         self.row_count = self._connection.executemany("INSERT INTO files VALUES (?,?,?,?,?,?)", rows).rowcount
 
     def close(self) -> None:
         self._connection.close()
 
+    def locate_error(self, error: UsageError, batch: Iterable[ArchiveFile]) -> UsageError:
+        """Add the number of the file in `batch` whose path starts the message."""
+        message = str(error)
+        for path in [file.path for file in batch if message.startswith(f"{file.path}: ")][-1:]:
+            (number,) = self._connection.execute("SELECT min(number) FROM files WHERE path = ?", (path,)).fetchone()
+            return UsageError(f"{self._unit} {number}: {message}")
+        return error
+
     def __iter__(self) -> Iterator[ArchiveFile]:
         """Yield each path once, with its first tape copy."""
+        unit = self._unit
         # The earlier files whose paths are prefixes of the current path.
         prefixes: list[tuple[int, ArchiveFile]] = []
-        for line_number, *columns in self._connection.execute("SELECT * FROM files ORDER BY path, rowid"):
+        for number, *columns in self._connection.execute("SELECT * FROM files ORDER BY path, rowid"):
             file = ArchiveFile(*columns)
             while prefixes and not file.path.startswith(prefixes[-1][1].path):
                 prefixes.pop()
             if prefixes:
-                other_line_number, other = prefixes[-1]
+                other_number, other = prefixes[-1]
                 if (other.path, other.size, other.checksum) == (file.path, file.size, file.checksum):
                     continue
                 if other.path == file.path:
                     raise UsageError(
-                        f"line {line_number}: {file.path} has another size or checksum on line {other_line_number}"
+                        f"{unit} {number}: {file.path} has another size or checksum in {unit} {other_number}"
                     )
                 if file.path.startswith(other.path + "/"):
                     raise UsageError(
-                        f"line {line_number}: {other.path} is a directory here, but a file on line {other_line_number}"
+                        f"{unit} {number}: {other.path} is a directory here, but a file in {unit} {other_number}"
                     )
-            prefixes.append((line_number, file))
+            prefixes.append((number, file))
             yield file
 
 
@@ -74,7 +84,7 @@ async def register_files(config: ClusterConfig, files: Iterable[ArchiveFile]) ->
 
 
 async def register_sorted_files(
-    config: ClusterConfig, files: SortedFiles, report_progress: ProgressCallback
+    config: ClusterConfig, files: SortedFiles, report_progress: ProgressCallback, may_correct_checksums: bool = False
 ) -> RegistrationResult:
     """Return once every reachable broker and agent knows the files.
 
@@ -83,39 +93,44 @@ async def register_sorted_files(
     async with connect_peers(config) as peers:
         broker = BrokerClient(peers.client, [broker.address for broker in config.brokers])
         for attempt_number in itertools.count(1):
-            segments = await _stage_segments(broker, files, report_progress)
+            segments = await _stage_segments(broker, files, report_progress, may_correct_checksums)
             try:
-                await broker.call(CommitSegments(tuple(segments)), timeout=_BROKER_TIMEOUT)
+                sequence = await broker.call(CommitSegments(tuple(segments)), timeout=_BROKER_TIMEOUT)
                 break
             except ConflictError:
                 if attempt_number == _ATTEMPT_COUNT:
                     raise
-        await _wait_for_catalogs(peers, len(segments), report_progress)
+        await wait_for_catalogs(peers, sequence, len(segments), report_progress)
     added_count = sum(segment.file_count for segment in segments)
-    moved_count = sum(segment.moved_file_count for segment in segments)
-    return RegistrationResult(added_count, moved_count, files.row_count - added_count - moved_count)
+    updated_count = sum(segment.updated_file_count for segment in segments)
+    return RegistrationResult(added_count, updated_count, files.row_count - added_count - updated_count)
 
 
 async def _stage_segments(
-    broker: BrokerClient, files: SortedFiles, report_progress: ProgressCallback
+    broker: BrokerClient, files: SortedFiles, report_progress: ProgressCallback, may_correct_checksums: bool
 ) -> list[StagedSegment]:
     segments = []
     iterator, staged_count = iter(files), 0
     while batch := tuple(itertools.islice(iterator, MAX_SEGMENT_FILE_COUNT)):
-        if segment := await broker.call(StageSegment(batch), timeout=_BROKER_TIMEOUT):
-            segments.append(segment)
+        try:
+            if segment := await broker.call(StageSegment(batch, may_correct_checksums), timeout=_BROKER_TIMEOUT):
+                segments.append(segment)
+        except UsageError as error:
+            raise files.locate_error(error, batch) from None
         staged_count += len(batch)
         report_progress("Saving", staged_count, files.row_count)
     return segments
 
 
-async def _wait_for_catalogs(peers: PeerClient, segment_count: int, report_progress: ProgressCallback) -> None:
+async def wait_for_catalogs(
+    peers: PeerClient, sequence: int, segment_count: int, report_progress: ProgressCallback
+) -> None:
+    """Return once each peer that follows the log has applied delta `sequence` and indexed its segments."""
     statuses = await peers.collect_statuses()
-    sequence = max((status.position.sequence for status in statuses.values()), default=0)
     while pending := {
         peer: status.missing_segment_count
         for peer, status in statuses.items()
-        if status.is_current and (status.missing_segment_count or status.position.sequence < sequence)
+        if status.is_following and (status.missing_segment_count or status.position.sequence < sequence)
     }:
         report_progress("Indexing", max(0, segment_count - max(pending.values())), segment_count)
         await asyncio.sleep(0.05)

@@ -17,7 +17,7 @@ from costage.model.errors import IntegrityError, UnavailableError, UsageError
 from costage.model.segments import Segment
 from costage.model.state import ClusterState
 from costage.protocol.store_api import ReadSegment, WriteSegment
-from costage.store.catalog import Catalog
+from costage.store.catalog import Catalog, find_obsolete_segments
 from costage.store.codec import decode_value, encode_value
 from costage.store.durable import create_directory, write_file
 from costage.store.peers import TRANSFER_TIMEOUT, PeerClient
@@ -107,13 +107,12 @@ class SegmentStore:
         # The leader's state also has records that may never commit; its time advances only at a commit.
         committed = (record for record in state.segments.values() if record.created_at <= state.time)
         records = sorted(committed, key=lambda record: record.index)
-        obsolete_records = set(catalog.segments.values()).difference(records)
+        obsolete_records = find_obsolete_segments(catalog.segments.values(), records)
         for record in obsolete_records:
             # The retention of the file starts now.
             (self._directory / record.segment_id).touch()
-        for record in obsolete_records:
-            if record.segment_id in catalog.segments:
-                await asyncio.to_thread(catalog.unload_segment, record)
+        if obsolete_records:
+            await asyncio.to_thread(catalog.unload_segments, obsolete_records)
         for record in records:
             if record.segment_id not in catalog.segments:
                 segment = await asyncio.to_thread(decode_value, await self._ensure_segment(record.segment_id), Segment)

@@ -8,6 +8,7 @@ import os
 import shutil
 import signal
 import socket
+import time
 from collections.abc import AsyncIterator
 from pathlib import Path
 
@@ -22,7 +23,7 @@ from costage.store.etcd import MAX_REQUEST_SIZE, EtcdClient, RangeReply, build_p
 from costage.store.etcd_install import find_etcd
 
 _BARRIER_KEY = b"/costage/barrier"
-_QUORUM_TIMEOUT = 3.0
+_QUORUM_TIMEOUT = 20.0
 _POLL_INTERVAL = 0.05
 _PR_SET_PDEATHSIG = 1
 
@@ -127,13 +128,15 @@ class MemberLauncher:
         If so, a majority without this member holds every entry that it ever acknowledged, so an old disk is no worse
         than a slow one.
         """
-        if 2 * len(await self._fetch_member_lists()) <= len(self._config.etcd):
-            return False
-        try:
-            await self._others.transact([], [build_put(_BARRIER_KEY, b"")], timeout=_QUORUM_TIMEOUT)
-        except UnavailableError:
-            return False
-        return True
+        deadline = time.monotonic() + _QUORUM_TIMEOUT
+        # A majority that runs may still be electing a leader.
+        while 2 * sum(map(bool, await self._fetch_member_lists())) > len(self._config.etcd):
+            with contextlib.suppress(UnavailableError):
+                await self._others.transact([], [build_put(_BARRIER_KEY, b"")], timeout=2)
+                return True
+            if time.monotonic() > deadline:
+                break
+        return False
 
     async def _is_cluster_new(self) -> bool:
         """Wait until all others confirm that this member has never run, or one shows that it has."""

@@ -1,0 +1,135 @@
+"""Backups of the control state and the catalog: ZIP files with the members `state` and `segments/ID`."""
+
+import asyncio
+import zipfile
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from costage.model.config import ClusterConfig
+from costage.model.errors import ConflictError, IntegrityError, ProtocolError, UnavailableError, UsageError
+from costage.model.jobs import JobState
+from costage.model.placement import OUTPUT_SITE_COUNT
+from costage.model.records import Removal
+from costage.model.state import ClusterState
+from costage.protocol.store_api import WriteSegment
+from costage.store import log
+from costage.store.codec import decode_value, encode_value
+from costage.store.durable import open_atomically
+from costage.store.etcd import DEFAULT_TIMEOUT, EtcdClient, build_put, connect_etcd
+from costage.store.log_writer import LEASE_DURATION, LogWriter
+from costage.store.peers import TRANSFER_TIMEOUT, PeerClient, connect_peers
+from costage.store.registration import ProgressCallback, wait_for_catalogs
+from costage.store.segment_store import compute_segment_id, fetch_segment
+
+_STATE_MEMBER = "state"
+_SEGMENT_PREFIX = "segments/"
+_LEADER_NAME = "admin restore"
+
+
+class BackupSummary(msgspec.Struct, frozen=True):
+    time: float
+    archive_file_count: int
+    unfinished_job_count: int
+
+
+def _summarize_state(state: ClusterState) -> BackupSummary:
+    job_count = sum(not status.state.is_final for status in state.job_statuses.values())
+    return BackupSummary(state.time, sum(segment.file_count for segment in state.segments.values()), job_count)
+
+
+async def _read_state(etcd: EtcdClient) -> tuple[log.Image, ClusterState]:
+    image = await log.read_image(etcd, await log.read_log_status(etcd, DEFAULT_TIMEOUT))
+    return image, log.load_image(image).state
+
+
+async def create_backup(config: ClusterConfig, path: Path, report_progress: ProgressCallback) -> BackupSummary:
+    """Save everything that was committed before the call. `path` is replaced only by a complete backup."""
+    async with connect_etcd(config, "") as etcd, connect_peers(config) as peers:
+        image, state = await _read_state(etcd)
+        if not state.sequence:
+            raise UnavailableError("etcd holds no control state: no broker has run yet")
+        with open_atomically(path) as file, zipfile.ZipFile(file, "w") as archive:
+            archive.writestr(_STATE_MEMBER, encode_value(image))
+            for index, segment_id in enumerate(state.segments):
+                report_progress("Copying", index, len(state.segments))
+                archive.writestr(_SEGMENT_PREFIX + segment_id, await fetch_segment(peers, segment_id))
+    return _summarize_state(state)
+
+
+def load_backup(path: Path) -> log.LoggedState:
+    """Verify the whole backup, and return its state."""
+    try:
+        with zipfile.ZipFile(path) as archive:
+            logged = log.load_image(decode_value(archive.read(_STATE_MEMBER), log.Image))
+            for segment_id in logged.state.segments:
+                if compute_segment_id(archive.read(_SEGMENT_PREFIX + segment_id)) != segment_id:
+                    raise IntegrityError(f"segment {segment_id} is corrupt")
+    except (zipfile.BadZipFile, KeyError, OSError, IntegrityError, ProtocolError) as error:
+        raise UsageError(f"{path} is not a valid backup: {error}") from None
+    return logged
+
+
+def fail_unfinished_jobs(state: ClusterState) -> None:
+    """They may have run after the backup, and a job must not run twice unless its user asks for that."""
+    for job_id in list(state.job_plans):
+        state.apply(Removal("JobPlan", job_id))
+    for status in list(state.job_statuses.values()):
+        if not status.state.is_final:
+            reason = f"the cluster was restored from a backup in which the job was {status.state}"
+            state.apply(
+                replace(status, state=JobState.FAILED, reason_code="restored", reason=reason, ended_at=state.time)
+            )
+
+
+async def _copy_segments(
+    peers: PeerClient, path: Path, segment_ids: list[str], report_progress: ProgressCallback
+) -> None:
+    targets = list({peer.site: peer for peer in await peers.collect_statuses()}.values())[:OUTPUT_SITE_COUNT]
+    if len(targets) < OUTPUT_SITE_COUNT:
+        raise UnavailableError(f"a restore needs agents or brokers at {OUTPUT_SITE_COUNT} sites, found {len(targets)}")
+    with zipfile.ZipFile(path) as archive:
+        for index, segment_id in enumerate(segment_ids):
+            report_progress("Copying", index, len(segment_ids))
+            request = WriteSegment(archive.read(_SEGMENT_PREFIX + segment_id))
+            await asyncio.gather(
+                *(peers.client.call(peer.address, request, timeout=TRANSFER_TIMEOUT) for peer in targets)
+            )
+
+
+async def _replace_state(config: ClusterConfig, etcd: EtcdClient, logged: log.LoggedState, min_epoch: int) -> None:
+    """Take the leadership from the brokers, if any runs, for as long as the rewrite takes."""
+    previous_epoch = (await log.read_log_status(etcd, DEFAULT_TIMEOUT)).leader.epoch
+    await etcd.transact([], [build_put(log.LEADER_KEY, encode_value(log.Leader(previous_epoch, _LEADER_NAME)))])
+    writer = LogWriter(etcd, logged, await log.read_log_status(etcd, DEFAULT_TIMEOUT), _LEADER_NAME, min_epoch)
+    await writer.claim_leadership()
+
+    async def rewrite_after_lease() -> None:
+        await asyncio.sleep(LEASE_DURATION)
+        await writer.rewrite_state()
+
+    rewrite = asyncio.create_task(rewrite_after_lease())
+    while not rewrite.done():
+        await writer.renew_lease(len(config.agents))
+        await asyncio.wait([rewrite], timeout=log.HEARTBEAT_INTERVAL)
+    rewrite.result()
+    await writer.resign(None)
+
+
+async def restore_backup(
+    config: ClusterConfig, path: Path, report_progress: ProgressCallback, *, may_replace: bool
+) -> BackupSummary:
+    logged = load_backup(path)
+    summary = _summarize_state(logged.state)
+    fail_unfinished_jobs(logged.state)
+    async with connect_etcd(config, "") as etcd, connect_peers(config) as peers:
+        _, current = await _read_state(etcd)
+        positions = [status.position for status in (await peers.collect_statuses()).values()]
+        is_used = current.segments or current.jobs if current.sequence else any(each.sequence for each in positions)
+        if is_used and not may_replace:
+            raise ConflictError("the cluster still has a catalog or jobs: --force replaces them with the backup's")
+        await _copy_segments(peers, path, list(logged.state.segments), report_progress)
+        await _replace_state(config, etcd, logged, 1 + max(each.epoch for each in [logged.position, *positions]))
+        await wait_for_catalogs(peers, logged.position.sequence, len(logged.state.segments), report_progress)
+    return summary

@@ -1,0 +1,32 @@
+"""Makes a state safe to continue from although committed deltas may be missing at its end."""
+
+from costage.model.records import Recovery, Removal, ReplicaRemoval, UploadState
+from costage.model.state import ClusterState
+
+_GENERATIONS_PER_SECOND = 1 << 24
+"""More than a cluster can use, so a generation derived from the clock exceeds every earlier one."""
+_SKIPPED_JOB_COUNT = 1_000_000
+_SKIPPED_LAYOUT_COUNT = 10_000
+
+
+def begin_recovery(state: ClusterState, epoch: int, now: float) -> None:
+    now = max(now, state.time)
+    first_lost_generation = state.next_generation
+    # An open upload may have been committed, so its expiry must not tombstone its pieces.
+    for upload in [upload for upload in state.uploads.values() if upload.state is UploadState.OPEN]:
+        for replica in state.files.list_replicas(upload.file_id):
+            first_lost_generation = min(first_lost_generation, replica.generation)
+            state.apply(ReplicaRemoval(replica.file_id, replica.site))
+        state.apply(Removal("Upload", upload.content_id))
+    has_history = state.sequence > 0
+    recovery = Recovery(
+        epoch,
+        started_at=now,
+        lost_since=state.time,
+        first_lost_generation=first_lost_generation,
+        next_generation=max(state.next_generation, int(now * _GENERATIONS_PER_SECOND)),
+        next_job_id=state.next_job_id + has_history * _SKIPPED_JOB_COUNT,
+        next_layout_id=state.next_layout_id + has_history * _SKIPPED_LAYOUT_COUNT,
+    )
+    state.apply(recovery)
+    state.time = now

@@ -1,0 +1,172 @@
+"""Fencing, the return of etcd members and agents with old or empty disks, and backups."""
+
+import stat
+import time
+
+import pytest
+
+import costage
+from costage.model.errors import NotLeaderError
+from costage.protocol.job_api import ListJobs
+from costage.protocol.rpc_sync import RpcClient
+from costage.protocol.token_discovery import discover_token
+from costage.protocol.user_api import RemoveOutput
+from costage.testbed import ArchiveFile, Server, Site, Tape, Topology, wait_until
+from costage.testbed.tape_content import generate_content
+from tests.output_load import (
+    check_outputs,
+    get_log_status,
+    load_state,
+    save_outputs,
+    start_writers,
+    wait_for_etcd_member,
+    wait_for_two_replicas,
+)
+
+SITES = ("archive", "east", "west")
+
+
+@pytest.fixture(scope="module")
+def topology():
+    sites = tuple(Site(name, servers=(Server(count=2),)) for name in SITES)
+    return Topology(sites=sites, tape=Tape(drives=1, mount_time=0.1), upload_timeout=10.0)
+
+
+def stop_and_check_writers(testbed, writers):
+    testbed.run_function("west", check_outputs, [path for writer in writers.values() for path in writer.stop()])
+
+
+def call_broker(config, name, request, marker_path):
+    address = next(broker.address for broker in config.brokers if broker.name == name)
+    marker_path.touch()
+    return RpcClient(config.security_directory).call(address, request, token=discover_token(), timeout=60)
+
+
+def test_paused_leader_is_fenced(testbed, tmp_path):
+    writers = start_writers(testbed, ["east"], "paused")
+    old_leader = get_log_status(testbed, "east").leader
+    testbed.faults.pause_process(old_leader.broker)
+    try:
+        writers["east"].wait_for_saves(3)
+        requests = {"read": ListJobs(), "write": RemoveOutput(writers["east"].list_paths()[0], "request")}
+        calls = [
+            testbed.start_function("east", call_broker, testbed.config, old_leader.broker, request, tmp_path / name)
+            for name, request in requests.items()
+        ]
+        wait_until(lambda: all((tmp_path / name).exists() for name in requests))
+    finally:
+        testbed.faults.resume_process(old_leader.broker)
+    for call in calls:
+        with pytest.raises(NotLeaderError):
+            call.wait_for_result(60)
+    new_leader = get_log_status(testbed, "east").leader
+    assert new_leader.epoch > old_leader.epoch and new_leader.broker != old_leader.broker
+    stop_and_check_writers(testbed, writers)
+
+
+def test_etcd_members_and_agents_return_with_an_old_or_empty_disk(testbed):
+    faults = testbed.faults
+    for role in ("etcd", "agent"):
+        faults.snapshot_disk(f"{role}-west")
+    writers = start_writers(testbed, ["archive"], "disks")
+    for site, damage_disk in (("west", faults.roll_back_disk), ("east", faults.erase_disk)):
+        for role in ("etcd", "agent"):
+            damage_disk(f"{role}-{site}")
+            faults.restart_process(f"{role}-{site}")
+        wait_for_etcd_member(testbed, site)
+        writers["archive"].wait_for_saves(2)
+    # From here on, every commit and every read needs both of the members that returned.
+    faults.kill_process("etcd-archive")
+    writers["archive"].wait_for_saves(3)
+    stop_and_check_writers(testbed, writers)
+    faults.restart_process("etcd-archive")
+    wait_for_etcd_member(testbed, "archive")
+
+
+def replace_disks(testbed, roles, damage_disk):
+    names = [f"{role}-{site}" for role in roles for site in SITES]
+    for action in (testbed.faults.kill_process, damage_disk, testbed.faults.restart_process):
+        for name in names:
+            action(name)
+
+
+def wait_for_recovery(testbed):
+    testbed.wait_until_ready()
+    config = testbed.config
+    testbed.run_function("east", wait_until, lambda: not load_state(config).recoveries, timeout=60, interval=0.3)
+
+
+def test_agents_restore_what_every_etcd_member_and_broker_lost(testbed):
+    testbed.archive_files([ArchiveFile("/data/run1/a", 100_000)])
+    writers = start_writers(testbed, ["east"], "etcd")
+    replace_disks(testbed, ["etcd", "broker"], testbed.faults.erase_disk)
+    writers["east"].wait_for_saves(3)
+    wait_for_recovery(testbed)
+    stop_and_check_writers(testbed, writers)
+    assert testbed.run_command("west", ["costage", "stat", "/data/run1/a"]).returncode == 0
+
+
+def run_admin_command(testbed, *arguments):
+    return testbed.run_command("east", ["costage", "admin", *arguments], user="admin", timeout=90)
+
+
+def prepare_backup(paths):
+    save_outputs(paths)
+    with costage.open("/outputs/demo/overwritten", "wb") as file:
+        file.write(b"before")
+    costage.Client().rename_output(paths[0], paths[0].replace("before", "renamed"))
+    assert costage.Client().stage("/data/run2/a", site="east", name="staged").wait().state == "completed"
+
+
+def change_after_backup(paths):
+    with costage.open("/outputs/demo/overwritten", "wb") as file:
+        file.write(b"after")
+    save_outputs(paths)
+
+
+def check_restored_cluster(paths):
+    client = costage.Client()
+    check_outputs(paths)
+    assert client.stat("/outputs/demo/renamed/0").size == 0
+    assert client.open("/outputs/demo/overwritten", timeout=30).read() == b"after"
+    assert client.open("/data/run2/a", timeout=30).read() == generate_content("/data/run2/a", 0, 100_000)
+    assert client.get_job("staged").last_status.state == "completed"
+    unfinished = client.get_job("unfinished").last_status
+    assert (unfinished.state, unfinished.reason_code) == ("failed", "restored")
+    assert client.stage("/data/run2/a", site="east").id > unfinished.id + 1
+    wait_for_two_replicas(SITES)
+
+
+def test_restore_after_the_loss_of_all_control_state_keeps_later_outputs(testbed, tmp_path):
+    backup = tmp_path / "backup"
+    before, after = ([f"/outputs/demo/{name}/{number}" for number in range(5)] for name in ("before", "after"))
+    testbed.archive_files([ArchiveFile("/data/run2/a", 100_000), ArchiveFile("/data/run2/b", 10)])
+    testbed.run_function("east", prepare_backup, before)
+    testbed.faults.fail_drive("drive-0", stalled=True)
+    testbed.run_function("east", lambda: costage.Client().stage("/data/run2/b", site="east", name="unfinished").id)
+    result = run_admin_command(testbed, "backup", backup)
+    assert result.returncode == 0, result.stderr
+    assert stat.S_IMODE(backup.stat().st_mode) == 0o600
+
+    refusal = run_admin_command(testbed, "restore", backup)
+    assert refusal.returncode == 1 and "--force" in refusal.stderr
+    (tmp_path / "truncated").write_bytes(backup.read_bytes()[:-30])
+    refusal = run_admin_command(testbed, "restore", "--force", tmp_path / "truncated")
+    assert refusal.returncode == 2 and "not a valid backup" in refusal.stderr
+
+    # The later outputs use a layout that the backup does not have.
+    name, config = testbed.faults.add_server("east"), testbed.config
+    testbed.run_function(
+        "east", wait_until, lambda: any(name in each.servers for each in load_state(config).layouts.values())
+    )
+    testbed.run_function("east", change_after_backup, after)
+    time.sleep(1)  # The deletion of the overwritten version, without which both versions would be recovered.
+    replace_disks(testbed, ["etcd", "broker", "agent"], testbed.faults.erase_disk)
+    wait_for_recovery(testbed)
+    testbed.run_function("west", check_outputs, before[1:] + after)
+
+    result = run_admin_command(testbed, "restore", backup)
+    assert result.returncode == 0 and "1 unfinished job" in result.stdout, result.stderr
+    wait_for_recovery(testbed)
+    testbed.run_function("west", check_restored_cluster, before[1:] + after)
+    assert sum(event.get("length", 0) for event in testbed.read_tape_log()) == 100_000

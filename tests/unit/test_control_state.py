@@ -1,0 +1,198 @@
+"""Checkpoints, the copy on an agent's disk, and the move of old records into catalog segments."""
+
+import random
+
+import pytest
+from msgspec.structs import replace
+
+from costage.broker import archiver
+from costage.broker.output_recovery import find_layout, parse_manifest
+from costage.model.errors import IntegrityError, ProtocolError, UnavailableError
+from costage.model.layout import BLOCK_SIZE, build_layout
+from costage.model.placement import derive_request_key
+from costage.model.records import (
+    Output,
+    RecallCompletion,
+    Removal,
+    Replica,
+    ReplicaRemoval,
+    ReplicaState,
+    Upload,
+    UploadManifest,
+    UploadState,
+    compute_provisional_generation,
+)
+from costage.model.segments import CatalogSegment, SegmentKind
+from costage.model.state import COUNTER_NAMES, ClusterState, Delta
+from costage.protocol.block import PieceKey
+from costage.protocol.block_admin import PieceInfo
+from costage.protocol.user_api import ListDirectory
+from costage.store import log
+from costage.store.catalog import Catalog, find_obsolete_segments
+from costage.store.codec import decode_value, encode_value
+from costage.store.disk_log import DiskLog
+from costage.store.namespace import Namespace
+from costage.store.recovery import begin_recovery
+
+
+def generate_change(generator):
+    file_id, site, path = generator.randrange(40) * 300, generator.choice("ab"), f"/outputs/u/{generator.randrange(20)}"
+    state = generator.choice(list(ReplicaState))
+    return generator.choice(
+        [
+            Replica(file_id, site, state, generator.randrange(1, 999), 1, 5, generator.getrandbits(63)),
+            ReplicaRemoval(file_id, site),
+            RecallCompletion(file_id, generator.random()),
+            Output(path, file_id, 5, 7, "adler32:00000001", "u", 0.0),
+            Removal("Output", path),
+        ]
+    )
+
+
+def encode_next_entry(logged, changes):
+    return encode_value(log.Entry(logged.position.digest, Delta(logged.position.sequence + 1, 1, 0.0, changes)))
+
+
+def dump_state(state):
+    recall_times = [state.files.get_recall_time(index * 300) for index in range(40)]
+    return state.tables, list(state.files.iterate_replicas()), recall_times, [getattr(state, n) for n in COUNTER_NAMES]
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_log_replays_over_complete_and_interrupted_checkpoints(seed):
+    generator, leader, follower = random.Random(seed), log.LoggedState(), log.LoggedState()
+    checkpoint, pages, entries = log.Checkpoint(), {}, []
+    for _ in range(60):
+        entries.append(encode_next_entry(leader, [generate_change(generator) for _ in range(4)]))
+        leader.apply_entry(entries[-1])
+        if generator.random() < 0.3:
+            next_checkpoint, snapshot = leader.take_snapshot(is_full=False)
+            written_pages, next_index = snapshot.encode_pages(0, generator.choice([3, 1000]), 2**30)
+            pages |= written_pages
+            if next_index is None:
+                leader.finish_checkpoint(checkpoint := next_checkpoint)
+        loaded = log.load_image(log.Image(checkpoint, pages, entries[checkpoint.position.sequence :]))
+        assert (loaded.position, dump_state(loaded.state)) == (leader.position, dump_state(leader.state))
+        if generator.random() < 0.2:
+            follower.replace_with(loaded)
+            assert dump_state(follower.state) == dump_state(leader.state)
+
+
+def test_entry_of_another_history_is_refused():
+    first, second = log.LoggedState(), log.LoggedState()
+    first.apply_entry(encode_next_entry(first, []))
+    second.apply_entry(encode_next_entry(second, [RecallCompletion(1, 1.0)]))
+    with pytest.raises(log.LogGapError):
+        second.apply_entry(encode_next_entry(first, []))
+
+
+def test_corrupt_and_newer_values_are_refused():
+    data = encode_value(["text"] * 10)
+    with pytest.raises(IntegrityError):
+        decode_value(data[:-1] + bytes([data[-1] ^ 1]), list[str])
+    with pytest.raises(ProtocolError, match="version '02'"):
+        decode_value(b"\x02" + data[1:], list[str])
+
+
+def test_scan_sees_changes_that_follow_a_snapshot():
+    state = ClusterState()
+    replicas = [Replica(file_id, "a", ReplicaState.SEALED, 1, 1, 5, 7) for file_id in (0, 1)]
+    for replica in replicas:
+        state.apply(replica)
+    scan = state.files.iterate_replicas("a")
+    next(scan)
+    state.files.take_snapshot([0])
+    state.apply(replace(replicas[1], state=ReplicaState.DELETING))
+    assert next(scan).state is ReplicaState.DELETING
+
+
+async def test_disk_copy_survives_a_restart_and_is_discarded_when_corrupt(tmp_path, monkeypatch):
+    monkeypatch.setattr(log, "CHECKPOINT_DELTA_COUNT", 7)
+    generator, logged, path = random.Random(0), log.LoggedState(), tmp_path / "state"
+    disk = DiskLog(path)
+    for _ in range(30):
+        logged.apply_entry(data := encode_next_entry(logged, [generate_change(generator)]))
+        disk.append_entry(logged, data)
+    disk.close()
+    assert dump_state((await DiskLog(path).load()).state) == dump_state(logged.state)
+    path.write_bytes(b"x" * 5000)
+    assert (await DiskLog(path).load()).position.sequence == 0
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_output_names_are_unchanged_by_archival_and_their_segments_stay_bounded(seed, monkeypatch):
+    monkeypatch.setattr(archiver, "OUTPUTS_PER_SEGMENT", 8)
+    generator, state, catalog, expected, segments = random.Random(seed), ClusterState(), Catalog(), {}, {}
+    namespace = Namespace(catalog, state)
+
+    def change_output():
+        path = f"/outputs/u/{generator.randrange(30)}"
+        if generator.random() < 0.4 and expected.pop(path, None):
+            state.apply(Removal("Output", path))
+        else:
+            expected[path] = Output(path, state.next_file_id, state.next_file_id, 7, "adler32:00000001", "u", 0.0)
+            state.apply(expected[path])
+
+    for _ in range(600):
+        change_output()
+        if segment := archiver.select_outputs(state):
+            index = state.next_segment_index
+            state.apply(record := CatalogSegment(str(index), 0, 0, index, SegmentKind.OUTPUTS))
+            change_output()
+            with pytest.raises(UnavailableError):
+                namespace.get_output("/outputs/u/other")
+            catalog.load_segment(record, segments.setdefault(record, segment))
+            for change in archiver.iterate_archivals(state, segment):
+                state.apply(change)
+        for change in archiver.compact_output_segments(state, catalog):
+            state.apply(change)
+        if obsolete := find_obsolete_segments(catalog.segments.values(), state.segments.values()):
+            catalog.unload_segments(obsolete)
+        entries = namespace.list_directory(ListDirectory("/outputs", is_recursive=True)).entries
+        assert {entry.path: entry.size for entry in entries} == {path: each.size for path, each in expected.items()}
+        assert namespace.get_output_size("u") == sum(output.size for output in expected.values())
+    assert len(segments) > 60 and len(state.segments) <= 13
+
+
+def test_segments_of_another_history_are_all_reloaded():
+    a, b, c = (CatalogSegment(name, 0, 0, index, SegmentKind.OUTPUTS) for index, name in enumerate("abc"))
+    assert find_obsolete_segments([a, b], [b, c]) == [a]
+    assert find_obsolete_segments([b, c], [a, b]) == [b, c]
+    assert find_obsolete_segments([a, b, c], [a, b]) == [a, b, c]
+
+
+def test_recovery_suspends_collection_and_covers_only_the_missing_deltas():
+    state = ClusterState()
+    upload = Upload(7, 0, "/outputs/u/a", "u", 5, UploadState.OPEN, 0.0)
+    state.apply_delta(Delta(1, 1, 1000.0, [upload, Replica(0, "a", ReplicaState.FILLING, 9, 1, 5, 7, True)]))
+    assert state.is_generation_settled(8)
+    begin_recovery(state, epoch=2, now=2000.0)
+    assert not state.is_generation_settled(8) and not state.uploads and not state.files.list_replicas(0)
+    generations = [8, 9, 10**9, state.next_generation, *map(compute_provisional_generation, (900, 990, 1999, 2000))]
+    assert list(map(state.recoveries[2].covers_generation, generations)) == [False, True, True, False] * 2
+
+
+def test_manifest_of_another_owner_is_ignored():
+    manifest = UploadManifest("/outputs/u/a", 5, "adler32:00000001", True, 0.0, "u", "upload")
+    key = PieceKey(derive_request_key(b"key", "u", "upload"), 1)
+    assert parse_manifest(PieceInfo(key, [0], 0, manifest.encode()), b"key") == manifest
+    for record in (replace(manifest, owner="v").encode(), b"\xc1"):
+        assert parse_manifest(PieceInfo(key, [0], 0, record), b"key") is None
+
+
+def test_recovery_finds_blocks_in_known_and_unknown_layouts_and_skips_unfinished_replicas():
+    known, unknown = (build_layout(count, "a", dict.fromkeys("stuvw"[:count], 100)) for count in (3, 5))
+    size = 9 * BLOCK_SIZE
+
+    def place_blocks(layout, missing_servers=""):
+        return {
+            name: set(numbers) for name, numbers in layout.map_blocks(7, size).items() if name not in missing_servers
+        }
+
+    assert find_layout([known], "a", 7, size, place_blocks(known)) is known
+    assert find_layout([known], "a", 7, size, place_blocks(known, "s")) is known
+    assert find_layout([known], "a", 7, size, place_blocks(known, "st")) is None
+    observed = find_layout([known], "a", 7, size, place_blocks(unknown))
+    assert [observed.get_server(7, number) for number in range(9)] == [
+        unknown.get_server(7, number) for number in range(9)
+    ]
