@@ -16,6 +16,8 @@ def normalize_path(path: str) -> str:
     """Return the canonical spelling of an absolute path or a `costage://` URL."""
     if len(path) > MAX_PATH_LENGTH:
         raise UsageError(f"invalid path {path[:40]!r}...: {len(path)} characters exceed the limit of {MAX_PATH_LENGTH}")
+    if path.startswith("/") and path.isprintable() and not ("//" in path or "/." in path or path.endswith("/")):
+        return path
     if not path.startswith(("/", URL_PREFIX)):
         raise UsageError(f"invalid path {path!r}: expected an absolute path, such as /data/run1")
     if match := _INVALID_CHARACTER.search(path):

@@ -5,6 +5,7 @@ import contextlib
 import itertools
 import sqlite3
 from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 
@@ -34,7 +35,7 @@ class SortedFiles:
     def __init__(self, numbered_files: Iterable[tuple[int, ArchiveFile]], unit: str = "file") -> None:
         """Error messages name a file by `unit` and its number, such as "line 7"."""
         self._unit = unit
-        self._connection = sqlite3.connect("")
+        self._connection = sqlite3.connect("", check_same_thread=False)
         self._connection.executescript(
             "PRAGMA journal_mode=OFF; PRAGMA cache_size=-262144;"
             "CREATE TABLE files (number, path, size, checksum, cartridge, position)"
@@ -109,16 +110,22 @@ async def register_sorted_files(
 async def _stage_segments(
     broker: BrokerClient, files: SortedFiles, report_progress: ProgressCallback, may_correct_checksums: bool
 ) -> list[StagedSegment]:
-    segments = []
-    iterator, staged_count = iter(files), 0
-    while batch := tuple(itertools.islice(iterator, MAX_SEGMENT_FILE_COUNT)):
-        try:
-            if segment := await broker.call(StageSegment(batch, may_correct_checksums), timeout=_BROKER_TIMEOUT):
-                segments.append(segment)
-        except UsageError as error:
-            raise files.locate_error(error, batch) from None
-        staged_count += len(batch)
-        report_progress("Saving", staged_count, files.row_count)
+    segments, iterator, staged_count = [], iter(files), 0
+
+    def take_batch() -> tuple[ArchiveFile, ...]:
+        return tuple(itertools.islice(iterator, MAX_SEGMENT_FILE_COUNT))
+
+    with ThreadPoolExecutor(1) as executor:
+        next_batch = executor.submit(take_batch)
+        while batch := await asyncio.wrap_future(next_batch):
+            next_batch = executor.submit(take_batch)
+            try:
+                if segment := await broker.call(StageSegment(batch, may_correct_checksums), timeout=_BROKER_TIMEOUT):
+                    segments.append(segment)
+            except UsageError as error:
+                executor.shutdown()
+                raise files.locate_error(error, batch) from None
+            report_progress("Saving", staged_count := staged_count + len(batch), files.row_count)
     return segments
 
 
