@@ -7,14 +7,15 @@ import socket
 import ssl
 import struct
 import sys
-import termios
 from collections.abc import Callable
 
 _TLS_HANDSHAKE_BYTE = b"\x16"
 _RECEIVE_SIZE = 16384
 _KEEPALIVE_OPTIONS = {socket.TCP_KEEPIDLE: 30, socket.TCP_KEEPINTVL: 10, socket.TCP_KEEPCNT: 3}
-# tcpi_backoff, tcpi_snd_mss and tcpi_snd_wnd of Linux's struct tcp_info.
-_TCP_INFO = struct.Struct("=4xB11xI208xI")
+_SO_MEMINFO = 55
+_SIOCOUTQNSD = 0x894B
+# SK_MEMINFO_WMEM_ALLOC: the bytes in the queues of the interface.
+_MEMORY_INFO = struct.Struct("=8xI")
 
 WOULD_BLOCK = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
 
@@ -86,15 +87,15 @@ class Channel:
         self._loop.add_writer(self._descriptor, handle_writable)
 
     def measure_backlog(self) -> int:
-        """Return the unacknowledged bytes that wait for the network, and not for a stalled or unreachable client."""
+        """Return the bytes that wait for the network interface, and not for a slow client or a congested link."""
         if self.socket.fileno() < 0:
             return 0
-        backlog = int.from_bytes(fcntl.ioctl(self._descriptor, termios.TIOCOUTQ, bytes(4)), sys.byteorder)
-        if not backlog:
+        memory_info = self.socket.getsockopt(socket.SOL_SOCKET, _SO_MEMINFO, _MEMORY_INFO.size)
+        queued_size: int = _MEMORY_INFO.unpack(memory_info)[0]
+        if not queued_size:
             return 0
-        tcp_info = self.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-        backoff_count, segment_size, receive_window = _TCP_INFO.unpack(tcp_info.ljust(_TCP_INFO.size, b"\xff"))
-        return 0 if backoff_count or receive_window < segment_size else min(backlog, int(receive_window))
+        # TCP passes only a few packets at a time to the interface's queue.
+        return queued_size + int.from_bytes(fcntl.ioctl(self._descriptor, _SIOCOUTQNSD, bytes(4)), sys.byteorder)
 
     def close(self) -> None:
         self._loop.remove_reader(self._descriptor)

@@ -6,17 +6,20 @@ from collections import Counter, defaultdict
 from typing import Protocol
 
 from costage.blockserver.channel import Channel
-from costage.blockserver.scheduler import ACTIVITY_TIMEOUT, Flow, Priority, ReadScheduler
+from costage.blockserver.scheduler import Flow, Priority, ReadScheduler
 from costage.model.layout import BLOCK_SIZE
 from costage.protocol.capabilities import Claims, RequestClass
 
 MIN_SEND_SIZE = 1 << 16
 # The kernel may hold this much of the server's time in unreserved bytes, ahead of a new reserved read.
 _WINDOW_TIME = 0.015
-_MIN_FULL_WINDOW = 2 * BLOCK_SIZE
+_MIN_FULL_WINDOW = 4 * MIN_SEND_SIZE
+_MAX_SEND_SIZE = 2 * BLOCK_SIZE
 _SENDS_PER_ITERATION = 4
 _POLL_INTERVALS = (0.001, 0.02)
 _RATE_SAMPLE_TIME = 0.1
+_RATE_LIFETIME = 5.0
+"""Clients avoid a slow server, so it is seldom busy enough for a new measurement."""
 
 
 class Sender(Protocol):
@@ -27,19 +30,14 @@ class Sender(Protocol):
 
 
 class Dispatcher:
-    """Bounds the bytes that the kernel holds for clients at this site, whatever the interface's real rate is.
-
-    Bytes for other sites are not counted, because a congested link must not delay local readers.
-    """
+    """Bounds the bytes that the kernel holds for the network interface, whatever its real rate is."""
 
     def __init__(self, site: str, rate: float, site_share: float) -> None:
         self.scheduler: ReadScheduler[Sender] = ReadScheduler(site, rate, site_share)
         self.queued_bytes = [0] * len(RequestClass)
         """The requested bytes of unfinished replies, by request class."""
         self.queued_extent_count = 0
-        self._site = site
         self._configured_rate = self._measured_rate = rate
-        self._full_window = max(_MIN_FULL_WINDOW, int(rate * _WINDOW_TIME))
         self._loop = asyncio.get_running_loop()
         self._is_scheduled = False
         self._timer: asyncio.TimerHandle | None = None
@@ -63,12 +61,12 @@ class Dispatcher:
         now = self._loop.time()
         return {site: time + now * bool(self._blocked_counts[site]) for site, time in self._blocked_times.items()}
 
-    def add_sender(self, sender: Sender, claims: Claims, site: str) -> None:
-        self.scheduler.add_connection(sender, claims, site)
+    def add_sender(self, sender: Sender, claims: Claims, site: str, deadline: float) -> None:
+        self.scheduler.add_connection(sender, claims, site, deadline)
         self._schedule()
 
     def get_service_rate(self) -> float:
-        is_current = self._loop.time() - self._rate_time < ACTIVITY_TIMEOUT
+        is_current = self._loop.time() - self._rate_time < _RATE_LIFETIME
         return self._measured_rate if is_current else self._configured_rate
 
     def estimate_load(self, request_class: RequestClass, excluded_bytes: int = 0) -> tuple[float, float]:
@@ -110,12 +108,11 @@ class Dispatcher:
             self._measure_backlog(now, window)
             if self._is_saturated:
                 return min((self._backlog - window // 2) / self.get_service_rate(), _POLL_INTERVALS[1])
-        sender = next(iter(flow.connections))
+        sender = min(flow.connections, key=flow.connections.__getitem__)
         if count := sender.send_reply(limit, flow.priority):
             self.scheduler.charge_flow(now, flow, count)
             self._backlog += count
-            if flow.site == self._site:
-                self._backlog_channels.add(sender.channel)
+            self._backlog_channels.add(sender.channel)
         return 0
 
     def _choose_window(self, now: float, flow: Flow[Sender]) -> tuple[int, int]:
@@ -123,10 +120,10 @@ class Dispatcher:
         if flow.priority != Priority.RESERVED and self.scheduler.has_link_limit(flow.site):
             limit = 2 * MIN_SEND_SIZE
         else:
-            limit = self._full_window
-        if flow.priority <= Priority.MARGIN or not self.scheduler.has_reserved_traffic(now):
-            return self._full_window, limit
+            limit = _MAX_SEND_SIZE
         window = max(2 * MIN_SEND_SIZE, int(self.get_service_rate() * _WINDOW_TIME))
+        if flow.priority <= Priority.MARGIN or not self.scheduler.has_reserved_traffic(now):
+            return max(window, _MIN_FULL_WINDOW), limit
         return window, min(limit, window // 2)
 
     def _measure_backlog(self, now: float, window: int) -> None:

@@ -1,6 +1,7 @@
 """The send side of one connection: queued reads, which the dispatcher releases, and messages, which go at once."""
 
 import asyncio
+import bisect
 import contextlib
 import socket
 
@@ -35,6 +36,8 @@ class Outbox:
         self._dispatcher = dispatcher
         self._disk = disk
         self._reads: dict[int, ReadReply] = {}
+        self._queue: list[ReadReply] = []
+        """The values of `_reads` in order of deadline, except that a reply in progress stays first."""
         self._queued_bytes = self._extent_count = 0
         self._messages = bytearray()
         self._is_blocked = self._is_loading = self._is_closed = False
@@ -50,7 +53,7 @@ class Outbox:
         self._dispatcher.scheduler.remove_connection(self)
         self._resume()
 
-    def add_read(self, reply: ReadReply) -> None:
+    def add_read(self, reply: ReadReply, deadline: float) -> None:
         if self._is_closed:
             return
         if reply.request_id in self._reads:
@@ -63,7 +66,10 @@ class Outbox:
             raise ServerBusyError(f"{len(self._reads)} reads with {self._extent_count} extents are already pending")
         self._reads[reply.request_id] = reply
         self._account_read(reply, 1)
-        if len(self._reads) == 1:
+        reply.deadline = deadline
+        is_in_progress = bool(self._queue) and (self._queue[0].is_started or self._is_loading)
+        bisect.insort(self._queue, reply, lo=is_in_progress, key=lambda queued: queued.deadline)
+        if self._queue[0] is reply:
             self._resume()
 
     def cancel_read(self, request_id: int) -> None:
@@ -84,7 +90,7 @@ class Outbox:
         self.send_message(request_id, str(error).encode(), get_error_status(error))
 
     def send_reply(self, limit: int, priority: Priority) -> int:
-        reply = next(iter(self._reads.values()))
+        reply = self._queue[0]
         count = 0
         try:
             load = self._dispatcher.estimate_load(self.claims.request_class, reply.length)
@@ -120,7 +126,7 @@ class Outbox:
     def _resume(self) -> None:
         if self._is_blocked or self._is_closed:
             return
-        if self._messages and not (self._reads and next(iter(self._reads.values())).is_started):
+        if self._messages and not (self._queue and self._queue[0].is_started):
             try:
                 while self._messages:
                     del self._messages[: self.channel.socket.send(self._messages)]
@@ -129,7 +135,7 @@ class Outbox:
             except OSError:
                 self.close()
         if self._reads and not self._is_blocked and not self._is_loading:
-            self._dispatcher.add_sender(self, self.claims, self.site)
+            self._dispatcher.add_sender(self, self.claims, self.site, self._queue[0].deadline)
         else:
             self._dispatcher.scheduler.remove_connection(self)
 
@@ -164,6 +170,7 @@ class Outbox:
 
     def _remove_read(self, reply: ReadReply) -> None:
         del self._reads[reply.request_id]
+        self._queue.remove(reply)
         self._account_read(reply, -1)
 
     def _account_read(self, reply: ReadReply, sign: int) -> None:

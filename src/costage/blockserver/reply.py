@@ -37,6 +37,7 @@ class ReadReply:
         "_piece",
         "_segments",
         "_tags_length",
+        "deadline",
         "is_started",
         "key",
         "length",
@@ -50,6 +51,7 @@ class ReadReply:
         self.request_id = request_id
         self.key = key
         self.length = length
+        self.deadline = 0.0
         self.is_started = False
         """Whether some bytes were sent, so that the connection can carry nothing else until the rest follows."""
         self._block_number = block_number

@@ -19,6 +19,8 @@ _ALLOWANCE_BURST_TIME = 2.0
 _LINK_BURST_TIME = 0.05
 # One turn in this many ignores priorities, so that no reply stalls until its connection times out.
 _AGING_PERIOD = 32
+SHORTAGE_DELAY = 0.3
+"""A reserved read that is this late indicates a shortage, in which admission order precedes deadlines."""
 
 Connection = TypeVar("Connection")
 
@@ -47,12 +49,13 @@ class TokenBucket:
 
 
 class Flow(Generic[Connection]):
-    """The connections of one job, or of one user's best-effort reads, from one site. They take turns."""
+    """The connections of one job, or of one user's best-effort reads, from one site."""
 
     def __init__(self, claims: Claims, site: str, rate: float) -> None:
         self.site = site
         self.admission_order = claims.admission_order
-        self.connections: dict[Connection, None] = {}
+        self.connections: dict[Connection, float] = {}
+        """The deadline of each connection's next reply."""
         self.last_turn = 0
         self.priority = self._base_priority = _BASE_PRIORITIES.get(claims.request_class, Priority.BEST_EFFORT)
         self.allowances: dict[Priority, TokenBucket] = {}
@@ -69,9 +72,16 @@ class Flow(Generic[Connection]):
                 return
         self.priority = self._base_priority
 
+    def compute_rank(self, now: float) -> tuple[float, float, float]:
+        if self.priority > Priority.MARGIN:
+            return self.priority, 0, self.last_turn
+        deadline = min(self.connections.values())
+        is_overdue = self.priority == Priority.RESERVED and deadline < now - SHORTAGE_DELAY
+        return self.priority, self.admission_order if is_overdue else math.inf, deadline
+
 
 class ReadScheduler(Generic[Connection]):
-    """Orders flows by priority; reserved flows by admission; and flows of equal rank round robin."""
+    """Orders flows by priority; reserved flows by deadline or admission; and flows of equal rank round robin."""
 
     def __init__(self, site: str, rate: float, site_share: float) -> None:
         """`site_share` is the fraction of a file's reads that this server gets."""
@@ -89,15 +99,17 @@ class ReadScheduler(Generic[Connection]):
         self._last_turn = self._expiry_turn = 0
         self._reserved_time = -math.inf
 
-    def add_connection(self, connection: Connection, claims: Claims, site: str) -> None:
-        """Queue a connection that has something to send, unless it is queued."""
+    def add_connection(self, connection: Connection, claims: Claims, site: str, deadline: float = 0.0) -> None:
+        """Queue a connection that has something to send, or update its deadline."""
         if connection in self._connection_flows:
+            self._connection_flows[connection].connections[connection] = deadline
             return
         key = claims.user, claims.job_id, claims.request_class, claims.rate, claims.admission_order, site
         flow = self._flows.get(key)
         if flow is None:
             flow = self._flows[key] = Flow(claims, site, claims.rate * self._site_share)
-        flow.connections[connection] = self._ready_flows[flow] = None
+        flow.connections[connection] = deadline
+        self._ready_flows[flow] = None
         self._connection_flows[connection] = flow
 
     def remove_connection(self, connection: Connection) -> None:
@@ -108,8 +120,8 @@ class ReadScheduler(Generic[Connection]):
                 del self._ready_flows[flow]
 
     def choose_flow(self, now: float) -> tuple[Flow[Connection] | None, float]:
-        """Return the flow whose first connection sends next, and the time when a rate limit next releases a flow."""
-        best_flow, best_rank, release_time = None, (math.inf, 0, 0), math.inf
+        """Return the flow that sends next, and the time when a rate limit next releases a flow."""
+        best_flow, best_rank, release_time = None, (math.inf, 0.0, 0.0), math.inf
         is_aging_turn = self._last_turn % _AGING_PERIOD == _AGING_PERIOD - 1
         for flow in self._ready_flows:
             flow.update_priority(now)
@@ -118,8 +130,7 @@ class ReadScheduler(Generic[Connection]):
                 if ready_time > now:
                     release_time = min(release_time, ready_time)
                     continue
-            order = flow.admission_order if flow.priority == Priority.RESERVED else 0
-            rank = (0, 0, flow.last_turn) if is_aging_turn else (flow.priority, order, flow.last_turn)
+            rank = (0, 0, flow.last_turn) if is_aging_turn else flow.compute_rank(now)
             if rank < best_rank:
                 best_flow, best_rank = flow, rank
         return best_flow, release_time

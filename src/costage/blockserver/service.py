@@ -105,6 +105,8 @@ async def _accept_connections(listener: socket.socket, context: ServerContext, t
 
     tasks.create_task(_repeat(KEEPALIVE_INTERVAL, tick_sessions))
     listener.setblocking(False)
+    # Where BBR is the default, it would pace each local connection at its past share of the interface.
+    listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
     while True:
         try:
             client_socket, _ = await asyncio.get_running_loop().sock_accept(listener)

@@ -63,6 +63,7 @@ class ServerContext:
 
 class _Request(NamedTuple):
     operation: int
+    slack_milliseconds: int
     body_length: int
     request_id: int
     content_id: int
@@ -73,6 +74,9 @@ class _Request(NamedTuple):
     @property
     def key(self) -> PieceKey:
         return PieceKey(self.content_id, self.generation)
+
+    def compute_deadline(self) -> float:
+        return time.monotonic() + self.slack_milliseconds / 1000
 
 
 class Session:
@@ -187,10 +191,12 @@ class Session:
         match request.operation:
             case Operation.READ_BLOCK:
                 self._authorize_read(request)
-                self._outbox.add_read(ReadReply(request_id, request.key, request.block_number, None, BLOCK_SIZE))
+                reply = ReadReply(request_id, request.key, request.block_number, None, BLOCK_SIZE)
+                self._outbox.add_read(reply, request.compute_deadline())
             case Operation.READ_PAGES:
                 self._authorize_read(request)
-                self._outbox.add_read(ReadReply(request_id, request.key, 0, *decode_extents(body)))
+                reply = ReadReply(request_id, request.key, 0, *decode_extents(body))
+                self._outbox.add_read(reply, request.compute_deadline())
             case Operation.CANCEL:
                 self._outbox.cancel_read(request_id)
                 if task := self._cancellable_tasks.get(request_id):

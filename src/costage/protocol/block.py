@@ -26,8 +26,10 @@ CHALLENGE_SIZE = 16
 
 HELLO = struct.Struct("<4sH64s")
 """The client's first bytes: magic, version, and its site."""
-REQUEST_HEADER = struct.Struct("<B3xIQQQq16s")
-"""Operation, body length, request id, content id, generation, block number, grant. The body follows."""
+REQUEST_HEADER = struct.Struct("<BxHIQQQq16s")
+"""Operation, slack in ms, body length, request id, content id, generation, block number, grant. The body follows."""
+MAX_SLACK = 60.0
+"""The slack of a read is the time until the client needs the data. Servers send the earliest deadline first."""
 REPLY_HEADER = struct.Struct("<B3xIQIff")
 """Status, metadata length, request id, data length, queue delay in s, service rate in B/s. Metadata and data follow."""
 EXTENT = struct.Struct("<qII")
@@ -157,8 +159,10 @@ def encode_request_header(
     key: PieceKey = NO_PIECE,
     block_number: int = 0,
     grant: bytes = b"",
+    slack: float = 0.0,
 ) -> bytes:
-    return REQUEST_HEADER.pack(operation, body_length, request_id, *key, block_number, grant)
+    milliseconds = int(min(slack, MAX_SLACK) * 1000) if slack > 0 else 0
+    return REQUEST_HEADER.pack(operation, milliseconds, body_length, request_id, *key, block_number, grant)
 
 
 def encode_extents(extents: Sequence[Extent]) -> bytes:

@@ -122,10 +122,11 @@ class BlockConnection(asyncio.BufferedProtocol):
         buffer: memoryview,
         callback: Callable[[PendingRequest], None],
         context: Any = None,
+        slack: float = 0.0,
     ) -> PendingRequest:
         """Read a whole block into `buffer`, which has the block's length. The reply's metadata is the block's tags."""
         request = self._add_request(buffer, callback, context)
-        self._send(encode_request_header(Operation.READ_BLOCK, 0, request.request_id, key, block_number, grant))
+        self._send(encode_request_header(Operation.READ_BLOCK, 0, request.request_id, key, block_number, grant, slack))
         return request
 
     def read_pages(
@@ -136,11 +137,13 @@ class BlockConnection(asyncio.BufferedProtocol):
         buffer: memoryview,
         callback: Callable[[PendingRequest], None],
         context: Any = None,
+        slack: float = 0.0,
     ) -> PendingRequest:
         """Read `extents`, concatenated, into `buffer`. The reply's metadata is their page tags, concatenated."""
         request = self._add_request(buffer, callback, context)
         body = encode_extents(extents)
-        self._send(encode_request_header(Operation.READ_PAGES, len(body), request.request_id, key, 0, grant) + body)
+        header = encode_request_header(Operation.READ_PAGES, len(body), request.request_id, key, 0, grant, slack)
+        self._send(header + body)
         return request
 
     def report_corruption(self, key: PieceKey, grant: bytes, block_number: int) -> None:
