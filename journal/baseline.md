@@ -1,0 +1,18 @@
+# The baseline
+
+The tag `baseline` is commit 376f726: the first on which `make demo` (52 s) and the main benchmark ran end to end.
+
+`python -m benchmarks.goodput` at that commit: seed 1, with faults, 60 jobs that request 22.2 GB, workers at 1 MB/s, a
+bound of 268 MB/s (tape, 82.9 s). Each run had an 8-core virtual machine.
+
+| Run | Makespan | Completed | On-rate | Revoked | On-rate goodput | Of the bound |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 205 s | 57 | 6 | 3 | 11.4 MB/s | 4.2% |
+| 2 | 206 s | 44 | 2 | 13 | 3.3 MB/s | 1.2% |
+| 3, under a profiler | 218 s | 50 | 2 | 7 | 2.8 MB/s | 1.0% |
+
+We had expected the scheduler to be the first limit. It was the processor: all 8 cores were busy for 130 s. CPU seconds in
+run 2: block servers 383, workers 312, link forwarders 136, movers 94, agents 72, etcd 63, brokers 62, job supervisors 33.
+
+Runs 2 and 3 also exposed three bugs that no test had: workers that died with SIGSEGV at exit, a reply header that the
+scrubber overwrote, and a submission that found no broker for 30 s.
