@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from costage.agent.compute.requests import JobRequests
 from costage.agent.compute.runner import JobRunner
 from costage.agent.lookups import LookupService
+from costage.agent.monitoring.routes import Monitor
 from costage.agent.reporter import Reporter
 from costage.agent.storage.driver import StorageDriver
 from costage.agent.storage.reconciler import StorageReconciler
@@ -21,12 +22,14 @@ from costage.model.errors import UsageError
 from costage.model.identity import Identity
 from costage.protocol import admin_api, job_api, stage_api, upload_api, user_api
 from costage.protocol.capabilities import RequestClass, load_authority
+from costage.protocol.monitoring_api import GetSiteTelemetry
 from costage.protocol.rpc_async import BrokerClient
 from costage.protocol.rpc_base import BrokerRequest, ReplyT, Request, list_request_types
 from costage.protocol.rpc_server import RequestHandler, RpcServer, current_token
 from costage.protocol.service_api import AgentReport
 from costage.protocol.tls import create_client_context
 from costage.protocol.tokens import TokenIssuer
+from costage.protocol.worker_api import WatchReservation
 from costage.store.follower import StateFollower
 from costage.transfer.pool import ConnectionPool
 
@@ -59,10 +62,12 @@ class AgentService:
         follower.listeners += self._jobs.has_work.set, self._storage.has_work.set
         lookups = LookupService(config, follower, self._broker, authority, self._jobs.reservations)
         uploads = UploadIssuer(config, follower, self._output_pool)
+        self._monitor = Monitor(config, follower.peers.client, self._broker, self._reconciler)
         self._handlers: dict[type, RequestHandler] = {
             **dict.fromkeys(_list_broker_requests(), lambda identity, request: self._forward_request(request)),
             **follower.handlers,
             **JobRequests(self._jobs, follower).handlers,
+            GetSiteTelemetry: self._monitor.get_telemetry,
             user_api.StatPath: lookups.stat_path,
             user_api.ListDirectory: lookups.list_directory,
             user_api.LocateFiles: lookups.locate_files,
@@ -72,6 +77,7 @@ class AgentService:
             upload_api.OpenUpload: functools.partial(uploads.open_upload, forward=self._forward_request),
         }
         self._server = RpcServer(security_directory, self._handlers, self._handle_request)
+        self._server.application.add_routes(self._monitor.routes)
 
     async def run_forever(self) -> None:
         async with contextlib.AsyncExitStack() as stack:
@@ -80,11 +86,13 @@ class AgentService:
             stack.push_async_callback(self._server.close)
             await self._server.start(self._address)
             async with asyncio.TaskGroup() as tasks:
-                for component in (self._jobs, self._storage, self._reporter):
+                for component in (self._jobs, self._storage, self._reporter, self._monitor):
                     tasks.create_task(component.run_forever())
                 await self._watch_config()
 
     async def _handle_request(self, identity: Identity, request: Request[Any]) -> Any:
+        if isinstance(request, WatchReservation):
+            self._monitor.record_progress(identity, request)
         return await self._handlers[type(request)](identity, request)
 
     async def _forward_request(self, request: Request[ReplyT]) -> ReplyT:
