@@ -149,15 +149,8 @@ def _check_command(command: Sequence[PathArgument], directory: str, environment:
         if shutil.which(executable, path=search_path) is None:
             hint = f": did you mean ./{executable}?" if os.path.isfile(os.path.join(directory, executable)) else ""
             raise UsageError(f"the executable {executable!r} is not in PATH{hint}")
-    if needs_mount(arguments):
-        _check_mount()
-    return arguments
-
-
-def _check_mount() -> None:
-    import importlib.util
-
-    if importlib.util.find_spec("pyfuse3") is None:
+    if needs_mount(arguments) and not (shutil.which("fusermount3") and os.path.exists("/dev/fuse")):
         raise UsageError(
-            "{files}, {file} and {file_list} need the mount: install costage[mount], or read $COSTAGE_FILE_LIST"
+            "{files}, {file} and {file_list} need /dev/fuse and fusermount3: install fuse3, or read $COSTAGE_FILE_LIST"
         )
+    return arguments

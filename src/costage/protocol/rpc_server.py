@@ -33,12 +33,21 @@ _HTTP_STATUSES: dict[type, int] = {
     errors.JobNotFoundError: 404,
     errors.PathExistsError: 409,
     errors.ConflictError: 409,
+    errors.PathIsDirectoryError: 409,
+    errors.ReservationRevokedError: 409,
+    errors.QuotaExceededError: 413,
+    errors.IntegrityError: 502,
     errors.UnavailableError: 503,
+    errors.CostageTimeoutError: 504,
 }
 
 
+def get_http_status(error: errors.CostageError, default_status: int = 400) -> int:
+    return next((status for kind, status in _HTTP_STATUSES.items() if isinstance(error, kind)), default_status)
+
+
 def _build_error_response(error: errors.CostageError, default_status: int) -> web.Response:
-    status = next((status for kind, status in _HTTP_STATUSES.items() if isinstance(error, kind)), default_status)
+    status = get_http_status(error, default_status)
     return web.Response(status=status, body=rpc_base.encode_error(error), content_type=rpc_base.CONTENT_TYPE)
 
 

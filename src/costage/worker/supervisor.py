@@ -38,6 +38,7 @@ class Supervisor:
         self._results_path = directory.get_results_path(rank)
         self._mount_log_path = directory.run_path / f"{rank}.mount_log"
         self._mount_incident_path = directory.run_path / f"{rank}.mount_incidents"
+        self._mount_list_path = directory.run_path / f"{rank}.mount_files"
         self._mount: Mount | None = None
         self._processes = ProcessSet()
 
@@ -57,7 +58,10 @@ class Supervisor:
             os.fsync(results.fileno())
 
     def _start_mount(self, stack: contextlib.ExitStack) -> None:
+        # With the shares in order, read-ahead continues into each worker's next file.
+        _write_lines(self._mount_list_path, [path for share in self._shares for path in share.paths])
         environment = self._launch.environment | {
+            "COSTAGE_FILE_LIST": str(self._mount_list_path),
             "COSTAGE_WORKER_THREADS": str(sum(share.thread_count for share in self._shares)),
             INCIDENT_FILE_VARIABLE: str(self._mount_incident_path),
         }
@@ -135,6 +139,8 @@ class Supervisor:
             INCIDENT_FILE_VARIABLE: str(incident_path),
             "PWD": str(directory),
         }
+        if self._mount:
+            environment["COSTAGE_MOUNT"] = self._mount.directory
         with (
             contextlib.closing(BoundedLog(self._directory.get_log_path(share.index, "stdout"))) as stdout,
             contextlib.closing(BoundedLog(self._directory.get_log_path(share.index, "stderr"))) as stderr,

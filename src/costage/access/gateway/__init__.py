@@ -1,0 +1,1 @@
+"""The HTTPS gateway: ranges, digests, PUT, WebDAV and the WLCG Tape REST API."""

@@ -1,0 +1,39 @@
+"""What every handler needs: the caller's client, and the request's path."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+from typing import TypeVar
+from urllib.parse import unquote
+
+from aiohttp import web
+
+from costage.client.client import Client
+from costage.model.errors import UnavailableError
+from costage.model.identity import Identity
+from costage.model.paths import normalize_path
+
+CLIENT = web.RequestKey("client", Client)
+"""Has the caller's own token, so the gateway can do nothing that the caller cannot."""
+IDENTITY = web.RequestKey("identity", Identity)
+
+_ResultT = TypeVar("_ResultT")
+
+_logger = logging.getLogger(__name__)
+
+
+def decode_path(url_path: str) -> str:
+    return normalize_path(unquote(url_path, errors="surrogateescape"))
+
+
+def get_path(request: web.Request) -> str:
+    return decode_path(request.rel_url.raw_path)
+
+
+async def run_query(query: Callable[[], _ResultT]) -> _ResultT:
+    """Run a blocking call that changes nothing, and repeat it during an outage for as long as the caller waits."""
+    while True:
+        try:
+            return await asyncio.to_thread(query)
+        except UnavailableError as error:
+            _logger.warning("still waiting: %s", error)

@@ -1,0 +1,148 @@
+"""GET and HEAD."""
+
+import asyncio
+import email.utils
+import html
+import posixpath
+import secrets
+from collections.abc import Iterator, Sequence
+from urllib.parse import quote
+
+from aiohttp import web
+
+from costage.access.entries import get_modification_time, get_version
+from costage.access.gateway.context import CLIENT, get_path, run_query
+from costage.access.gateway.digests import format_digest_headers
+from costage.access.gateway.ranges import format_content_range, parse_ranges
+from costage.client.client import Client
+from costage.client.ranges import Range
+from costage.client.reading import InputFile
+from costage.model.layout import BLOCK_SIZE
+from costage.model.paths import is_output_path
+from costage.model.tags import Buffer
+from costage.protocol.user_api import Entry, LocateFiles
+
+CONTENT_TYPE = "application/octet-stream"
+_BATCH_SIZE = 4 * BLOCK_SIZE
+_RECALL_POLL_TIME = 5.0
+
+
+def format_etag(entry: Entry) -> str:
+    return f'"{get_version(entry)}"'
+
+
+def format_modification_time(entry: Entry) -> str:
+    return email.utils.formatdate(get_modification_time(entry), usegmt=True)
+
+
+def _matches_etag(header: str, entry: Entry) -> bool:
+    return not {"*", format_etag(entry)}.isdisjoint(map(str.strip, header.split(",")))
+
+
+async def handle_get(request: web.Request) -> web.StreamResponse:
+    client, path = request[CLIENT], get_path(request)
+    while True:
+        entry = await run_query(lambda: client.stat(path))
+        if entry.is_directory:
+            return await _build_index(client, path)
+        response = web.StreamResponse(headers=_describe_file(entry))
+        parts, trailer = _plan_body(response, _select_ranges(request, entry), entry.size)
+        if request.method == "HEAD":
+            return response
+        if not entry.sites:
+            await _wait_for_recall(client, path)
+        with await asyncio.to_thread(lambda: client.open(path)) as file:
+            # The headers must describe the version of an output that the body has.
+            if is_output_path(path) and get_version(await run_query(lambda: client.stat(path))) != get_version(entry):
+                continue
+            # The headers wait for the first batch, so that an unreadable file gets an error status.
+            batches = _iterate_batches(file, parts)
+            while chunks := await asyncio.to_thread(next, batches, ()):
+                await response.prepare(request)
+                for chunk in chunks:
+                    await response.write(chunk)
+            await response.prepare(request)
+            await response.write_eof(trailer)
+            return response
+
+
+def _describe_file(entry: Entry) -> dict[str, str]:
+    assert entry.checksum is not None
+    return {
+        "Content-Type": CONTENT_TYPE,
+        "X-Content-Type-Options": "nosniff",
+        "Accept-Ranges": "bytes",
+        "ETag": format_etag(entry),
+        "Last-Modified": format_modification_time(entry),
+        "Costage-Complete": str(entry.is_complete).lower(),
+        **format_digest_headers(entry.checksum),
+    }
+
+
+def _select_ranges(request: web.Request, entry: Entry) -> list[Range] | None:
+    """Apply the preconditions. None means the whole file."""
+    if not _matches_etag(request.headers.get("If-Match", "*"), entry):
+        raise web.HTTPPreconditionFailed(text=f"{entry.path}: its ETag is {format_etag(entry)}\n")
+    if _matches_etag(request.headers.get("If-None-Match", ""), entry):
+        raise web.HTTPNotModified(headers={"ETag": format_etag(entry)})
+    # A date cannot tell two versions of an output within one second apart, so only the ETag satisfies If-Range.
+    if request.headers.get("If-Range") not in (None, format_etag(entry)) or request.method == "HEAD":
+        return None
+    ranges = parse_ranges(request.headers.get("Range", ""), entry.size)
+    if ranges == []:
+        message = f"{entry.path}: no requested range starts within its {entry.size} bytes\n"
+        raise web.HTTPRequestRangeNotSatisfiable(headers={"Content-Range": f"bytes */{entry.size}"}, text=message)
+    return ranges
+
+
+def _plan_body(
+    response: web.StreamResponse, ranges: list[Range] | None, size: int
+) -> tuple[list[tuple[bytes, Range]], bytes]:
+    """Set the status and the length. Return each range with the bytes that precede it, and the closing bytes."""
+    parts, trailer = [(b"", ranges[0] if ranges else (0, size))], b""
+    if ranges:
+        response.set_status(206)
+        if len(ranges) == 1:
+            response.headers["Content-Range"] = format_content_range(ranges[0], size)
+        else:
+            boundary = secrets.token_hex(16)
+            response.headers["Content-Type"] = f"multipart/byteranges; boundary={boundary}"
+            # davix returns wrong data unless Content-Range is a part's last header.
+            prefix = f"\r\n--{boundary}\r\nContent-Type: {CONTENT_TYPE}\r\nContent-Range: "
+            parts = [(f"{prefix}{format_content_range(item, size)}\r\n\r\n".encode(), item) for item in ranges]
+            trailer = f"\r\n--{boundary}--\r\n".encode()
+    response.content_length = sum(len(header) + length for header, (_, length) in parts) + len(trailer)
+    return parts, trailer
+
+
+def _iterate_batches(file: InputFile, parts: list[tuple[bytes, Range]]) -> Iterator[Sequence[Buffer]]:
+    """Yield the body in batches of bounded size. Consecutive small ranges make one vector read."""
+    index = 0
+    while index < len(parts):
+        batch, batch_size = [parts[index]], parts[index][1][1]
+        while (index := index + 1) < len(parts) and (batch_size := batch_size + parts[index][1][1]) <= _BATCH_SIZE:
+            batch.append(parts[index])
+        headers, ranges = zip(*batch, strict=True)
+        if len(batch) > 1:
+            yield [b"".join(chunk for pair in zip(headers, file.read_ranges(ranges), strict=True) for chunk in pair)]
+            continue
+        start, end = ranges[0][0], sum(ranges[0])
+        for offset in range(start, end, _BATCH_SIZE):
+            yield [*headers[: offset == start], *file.pread_chunks(offset, min(_BATCH_SIZE, end - offset))]
+
+
+async def _wait_for_recall(client: Client, path: str) -> None:
+    """Unlike a blocked read, this wait ends when the caller disconnects."""
+    request = LocateFiles([path], client.session.site, should_stage=True, wait_seconds=_RECALL_POLL_TIME)
+    while (await run_query(lambda: client.session.call(request))).files[0].wait_reason:
+        pass
+
+
+async def _build_index(client: Client, path: str) -> web.Response:
+    links = [
+        f'<li><a href="{quote(entry.path)}{suffix}">{html.escape(posixpath.basename(entry.path))}{suffix}</a></li>\n'
+        for entry in await run_query(lambda: list(client.list_directory(path)))
+        for suffix in ["/" * entry.is_directory]
+    ]
+    page = f"<!DOCTYPE html>\n<title>{html.escape(path)}</title>\n<ul>\n{''.join(links)}</ul>\n"
+    return web.Response(text=page, content_type="text/html")

@@ -1,0 +1,142 @@
+"""The stage requests of the Tape REST API. Each is a staging job, plus the state of each file on the gateway's disk."""
+
+import contextlib
+import os
+import re
+import secrets
+import time
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from costage.client.client import Client
+from costage.model.errors import (
+    AccessDeniedError,
+    JobNotFoundError,
+    JobRefusedError,
+    PathNotFoundError,
+    UsageError,
+)
+from costage.model.identity import Identity
+from costage.model.jobs import JobState
+
+RETENTION_TIME = 7 * 86400.0
+"""How long a request is kept after its last poll."""
+JOB_LABEL = "tape-rest-api"
+
+
+class StagedFile(msgspec.Struct, omit_defaults=True, rename="camel"):
+    path: str
+    state: Literal["SUBMITTED", "STARTED", "COMPLETED", "FAILED", "CANCELLED"]
+    finished_at: int | None = None
+    error: str | None = None
+
+    def finish_staging(self, state: Literal["COMPLETED", "FAILED", "CANCELLED"], error: str | None = None) -> None:
+        self.state, self.error, self.finished_at = state, error, int(time.time())
+
+
+class StageRequest(msgspec.Struct):
+    """Its methods block."""
+
+    id: str
+    user: str
+    created_at: int
+    files: list[StagedFile]
+    job_id: int | None = None
+    version: Literal[1] = 1
+
+    def list_pending_files(self) -> list[StagedFile]:
+        return [file for file in self.files if file.finished_at is None]
+
+    def select_files(self, paths: Iterable[str]) -> list[StagedFile]:
+        files = {file.path: file for file in self.files}
+        try:
+            return [files[path] for path in paths]
+        except KeyError as error:
+            raise UsageError(f"the stage request {self.id} has no file {error}") from None
+
+    def replace_job(self, client: Client) -> None:
+        """Stage the pending files with a new job. It starts before the old one ends, so their recalls continue."""
+        old_job_id, self.job_id = self.job_id, None
+        if files := self.list_pending_files():
+            try:
+                self.job_id = client.stage([file.path for file in files], label=JOB_LABEL).id
+            except JobRefusedError as error:
+                for file in files:
+                    file.finish_staging("FAILED", str(error))
+        if old_job_id is not None:
+            client.get_job(old_job_id).cancel()
+
+    def cancel_files(self, client: Client, files: list[StagedFile]) -> None:
+        if files := [file for file in files if file.finished_at is None]:
+            for file in files:
+                file.finish_staging("CANCELLED")
+            self.replace_job(client)
+
+    def update_files(self, client: Client) -> None:
+        if self.job_id is None or not self.list_pending_files():
+            return
+        status = client.get_job(self.job_id).last_status
+        for file in self.list_pending_files():
+            if status.state is JobState.COMPLETED or client.stat(file.path).sites:
+                file.finish_staging("COMPLETED")
+            elif status.state is JobState.CANCELLED:
+                file.finish_staging("CANCELLED")
+            else:
+                file.state = "SUBMITTED" if status.state is JobState.QUEUED else "STARTED"
+        if status.state.is_final and (files := self.list_pending_files()):
+            # One corrupt file fails the whole job. Its reason names that file, and the others are staged again.
+            pattern = r"(?:^|\s){}(?:$|[\s:,;])"
+            named_files = [file for file in files if re.search(pattern.format(re.escape(file.path)), status.reason)]
+            for file in named_files or files:
+                file.finish_staging("FAILED", status.reason)
+            self.replace_job(client)
+
+
+def start_request(client: Client, identity: Identity, paths: list[str]) -> StageRequest:
+    files = [StagedFile(path, "SUBMITTED") for path in paths]
+    for file in files:
+        try:
+            identity.require_stage(file.path)
+            if (entry := client.stat(file.path)).is_directory:
+                file.finish_staging("FAILED", f"{file.path}: is a directory")
+            elif not entry.is_on_tape:
+                file.finish_staging("COMPLETED")
+        except (AccessDeniedError, PathNotFoundError) as error:
+            file.finish_staging("FAILED", str(error))
+    request = StageRequest(secrets.token_hex(16), identity.user, int(time.time()), files)
+    request.replace_job(client)
+    return request
+
+
+class StageRequestStore:
+    """One JSON file a request, so that polling continues after the gateway restarts."""
+
+    def __init__(self, directory: Path) -> None:
+        self._directory = directory
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+
+    def load_request(self, request_id: str, identity: Identity) -> StageRequest:
+        if re.fullmatch("[0-9a-f]{32}", request_id) and (path := self._directory / request_id).exists():
+            request = msgspec.json.decode(path.read_bytes(), type=StageRequest)
+            if request.user == identity.user:
+                return request
+        raise JobNotFoundError(f"{identity.user} has no stage request {request_id[:50]!r}")
+
+    def save_request(self, request: StageRequest) -> None:
+        with (self._directory / f"{request.id}.new").open("wb") as file:
+            file.write(msgspec.json.encode(request))
+            file.flush()
+            os.fsync(file.fileno())
+        os.replace(file.name, self._directory / request.id)
+
+    def remove_request(self, request: StageRequest) -> None:
+        (self._directory / request.id).unlink(missing_ok=True)
+
+    def remove_expired_requests(self) -> None:
+        for path in self._directory.iterdir():
+            with contextlib.suppress(FileNotFoundError):
+                if path.stat().st_mtime < time.time() - RETENTION_TIME:
+                    path.unlink()

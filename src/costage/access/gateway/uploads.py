@@ -1,0 +1,81 @@
+"""PUT."""
+
+import asyncio
+import shutil
+import tempfile
+from pathlib import Path
+from typing import BinaryIO
+
+from aiohttp import web
+
+from costage.access.gateway.context import CLIENT, IDENTITY, get_path
+from costage.access.gateway.digests import format_digest_headers, parse_digest_headers
+from costage.client.upload import Uploader
+from costage.model.checksums import Hasher, get_algorithm
+from costage.model.errors import PathExistsError, QuotaExceededError, UsageError
+from costage.model.records import Output
+from costage.model.units import format_size
+
+BODY_IDLE_TIMEOUT = 60.0
+SPOOL_RESERVE_SIZE = 2**28
+"""The space that uploads leave free on the gateway's disk."""
+_MIN_SAVE_TIMEOUT = 300.0
+_MIN_SAVE_RATE = 1e6
+
+
+async def handle_put(spool_directory: Path, request: web.Request) -> web.Response:
+    """The reply is the acknowledgement: it follows the save at two sites."""
+    path = get_path(request)
+    for name in ("Content-Range", "Content-Encoding"):
+        if name in request.headers:
+            raise UsageError(f"{path}: PUT does not support {name}")
+    request[IDENTITY].require_write(path)
+    expected_checksums = parse_digest_headers(request.headers)
+    _check_space(spool_directory, path, request.content_length or 0)
+    session, overwrite = request[CLIENT].session, "If-None-Match" not in request.headers
+
+    def save_spool(spool: BinaryIO) -> Output:
+        with spool:
+            spool.flush()
+            timeout = _MIN_SAVE_TIMEOUT + spool.tell() / _MIN_SAVE_RATE
+            return Uploader(session, path, overwrite=overwrite, timeout=timeout).save_file(spool.fileno())
+
+    try:
+        await asyncio.to_thread(Uploader(session, path, overwrite=overwrite).prepare_upload)
+        output = await asyncio.to_thread(save_spool, await _receive_body(request, spool_directory, expected_checksums))
+    except PathExistsError as error:
+        if overwrite:
+            raise
+        raise web.HTTPPreconditionFailed(text=f"{error}\n") from None
+    return web.Response(status=201, headers=format_digest_headers(output.checksum))
+
+
+def _check_space(spool_directory: Path, path: str, size: int) -> None:
+    if size > (free_size := max(0, shutil.disk_usage(spool_directory).free - SPOOL_RESERVE_SIZE)):
+        raise QuotaExceededError(f"{path}: the body exceeds the gateway's free spool space of {format_size(free_size)}")
+
+
+async def _receive_body(request: web.Request, spool_directory: Path, expected_checksums: set[str]) -> BinaryIO:
+    """Return a file with the whole body. aiohttp raises if the connection ends early."""
+    path = get_path(request)
+    spool = tempfile.TemporaryFile(dir=spool_directory)  # noqa: SIM115
+    hashers = {checksum: Hasher(get_algorithm(checksum)) for checksum in expected_checksums}
+
+    def append_data(data: bytes) -> None:
+        _check_space(spool_directory, path, len(data))
+        spool.write(data)
+        for hasher in hashers.values():
+            hasher.update(data)
+
+    try:
+        while data := await asyncio.wait_for(request.content.readany(), BODY_IDLE_TIMEOUT):
+            await asyncio.to_thread(append_data, data)
+        for expected, hasher in hashers.items():
+            if hasher.get_checksum() != expected:
+                raise UsageError(f"{path}: the body has the checksum {hasher.get_checksum()}, expected {expected}")
+    except BaseException as error:
+        spool.close()
+        if isinstance(error, TimeoutError):
+            raise web.HTTPRequestTimeout(text=f"{path}: no data arrived for {BODY_IDLE_TIMEOUT:g} s\n") from None
+        raise
+    return spool

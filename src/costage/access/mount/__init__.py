@@ -1,0 +1,1 @@
+"""The FUSE mount. It speaks the kernel's protocol itself; journal/mount.md says why."""

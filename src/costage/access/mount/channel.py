@@ -1,0 +1,162 @@
+"""The connection to the kernel: mounting, and the threads that answer its requests."""
+
+import errno
+import logging
+import mmap
+import os
+import shutil
+import socket
+import subprocess
+import threading
+import time
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from typing import NamedTuple
+
+from costage.access.mount import abi
+from costage.access.mount.abi import Opcode
+from costage.access.mount.processes import get_exit_status, has_termination_signal
+from costage.model import errors
+from costage.model.tags import Buffer
+
+_MAX_IDLE_THREAD_COUNT = 64
+_SIGNAL_POLL_INTERVAL = 0.1
+_RESTARTABLE_OPCODES = (Opcode.LOOKUP, Opcode.OPEN, Opcode.READ, Opcode.READDIRPLUS)
+_ERROR_NUMBERS: dict[type[Exception], int] = {
+    errors.AuthenticationError: errno.EACCES,
+    errors.AccessDeniedError: errno.EACCES,
+    errors.UsageError: errno.EINVAL,
+    errors.QuotaExceededError: errno.EDQUOT,
+}
+
+_logger = logging.getLogger(__name__)
+
+
+class Request(NamedTuple):
+    opcode: int
+    id: int
+    node_id: int
+    thread_id: int
+    """The caller; 0 if the kernel itself sends the request."""
+    body: memoryview
+    """Valid until the handler returns."""
+
+
+Reply = Sequence[Buffer]
+Handler = Callable[[Request], Reply | None]
+"""Returns None for a request that takes no reply."""
+
+
+@contextmanager
+def open_device(directory: str) -> Iterator[int]:
+    """Mount `directory`, and yield its /dev/fuse descriptor. fusermount3 also unmounts if this process is killed."""
+    if (executable := shutil.which("fusermount3")) is None:
+        raise errors.CostageError("cannot mount: fusermount3 is not in PATH: install the package fuse3")
+    own_socket, helper_socket = socket.socketpair()
+    with helper_socket:
+        helper = subprocess.Popen(
+            [executable, "-o", "fsname=costage,subtype=costage,default_permissions,auto_unmount", "--", directory],
+            env={"_FUSE_COMMFD": str(helper_socket.fileno())},
+            pass_fds=[helper_socket.fileno()],
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.DEVNULL,
+            stderr=subprocess.PIPE,
+            text=True,
+        )
+    with own_socket:
+        _, descriptors, _, _ = socket.recv_fds(own_socket, 1, 1)
+        if not descriptors:
+            raise errors.CostageError(f"cannot mount {directory}: {helper.communicate()[1].strip()}")
+        try:
+            yield descriptors[0]
+        finally:
+            subprocess.run([executable, "-u", "-q", "-z", "--", directory], stderr=subprocess.DEVNULL)
+
+
+class Channel:
+    """The thread that receives a request answers it. One more always listens, so a blocked request delays no other."""
+
+    def __init__(
+        self, descriptor: int, handlers: Mapping[int, Handler], on_lost_reply: Callable[[Request], None]
+    ) -> None:
+        self._descriptor = descriptor
+        self._handlers = {**handlers, Opcode.INTERRUPT: self._handle_interrupt}
+        self._on_lost_reply = on_lost_reply
+        self._active_requests: dict[int, Request] = {}
+        self._lock = threading.Lock()
+        self._thread_count = 0
+        self._is_unmounted = threading.Event()
+
+    def serve_requests(self) -> None:
+        """Return when the directory is unmounted."""
+        self._start_thread()
+        self._is_unmounted.wait()
+
+    def _start_thread(self) -> None:
+        self._thread_count += 1
+        threading.Thread(target=self._run_thread, name="costage-mount", daemon=True).start()
+
+    def _run_thread(self) -> None:
+        buffer = memoryview(mmap.mmap(-1, abi.MAX_TRANSFER_SIZE + mmap.PAGESIZE))
+        while True:
+            try:
+                size = os.readv(self._descriptor, [buffer])
+            except FileNotFoundError:
+                continue  # The caller was killed while the kernel was delivering its request.
+            except OSError:
+                return self._is_unmounted.set()
+            request = Request._make((*abi.IN_HEADER.unpack_from(buffer), buffer[abi.IN_HEADER.size : size]))
+            with self._lock:
+                self._active_requests[threading.get_ident()] = request
+                if len(self._active_requests) == self._thread_count:
+                    self._start_thread()
+            self._answer_request(request)
+            with self._lock:
+                del self._active_requests[threading.get_ident()]
+                if self._thread_count - len(self._active_requests) > _MAX_IDLE_THREAD_COUNT:
+                    self._thread_count -= 1
+                    return
+
+    def _answer_request(self, request: Request) -> None:
+        if (handler := self._handlers.get(request.opcode)) is None:
+            # The kernel then implements the operation itself, as it does for locks, or refuses it.
+            self._send_reply(request.id, errno.ENOSYS)
+            return
+        try:
+            reply = handler(request)
+        except Exception as error:
+            self._send_reply(request.id, _report_error(error))
+        else:
+            if reply is not None and not self._send_reply(request.id, 0, reply):
+                self._on_lost_reply(request)
+
+    def _send_reply(self, request_id: int, error_number: int, reply: Reply = ()) -> bool:
+        """Return False if the request was interrupted, or the directory unmounted."""
+        header = abi.OUT_HEADER.pack(abi.OUT_HEADER.size + sum(map(len, reply)), -error_number, request_id)
+        try:
+            os.writev(self._descriptor, [header, *reply])
+        except OSError:
+            return False
+        return True
+
+    def _handle_interrupt(self, interrupt: Request) -> None:
+        """Free a caller that is told to stop. Other signals wait, because programs expect no EINTR from a file."""
+        (request_id,) = abi.UINT64_IN.unpack_from(interrupt.body)
+        for request in list(self._active_requests.values()):
+            # An exiting caller stays blocked, or /proc would lose its exit status before its FLUSH is handled.
+            caller = request.thread_id
+            if request.id == request_id and has_termination_signal(caller) and get_exit_status(caller) is None:
+                # Python takes EINTR from `close` for success, which would be an acknowledgement.
+                self._send_reply(request_id, errno.EINTR if request.opcode in _RESTARTABLE_OPCODES else errno.EIO)
+                return
+        # The kernel reports only a request's first signal, but EAGAIN makes it send the interrupt again.
+        time.sleep(_SIGNAL_POLL_INTERVAL)
+        self._send_reply(interrupt.id, errno.EAGAIN)
+
+
+def _report_error(error: Exception) -> int:
+    """Return the error number for the caller, and log the cause that it cannot convey."""
+    if isinstance(error, OSError):
+        return error.errno or errno.EIO
+    _logger.error("costage: %s", error, exc_info=None if isinstance(error, errors.CostageError) else error)
+    return _ERROR_NUMBERS.get(type(error), errno.EIO)

@@ -1,0 +1,158 @@
+"""The handlers of requests about open files."""
+
+import contextlib
+import errno
+import os
+import time
+from typing import NamedTuple
+
+from costage.access.entries import get_version
+from costage.access.mount import abi
+from costage.access.mount.channel import Reply, Request
+from costage.access.mount.nodes import Node, NodeTable
+from costage.access.mount.spool import Spool
+from costage.access.mount.tree import Tree, require_output_path
+from costage.client.reading import InputFile, open_input
+from costage.client.reservation_monitor import current_worker
+from costage.client.session import Session
+from costage.model.errors import ReservationRevokedError
+from costage.model.paths import is_output_path
+
+REVOKED_READ_DELAY = 60.0
+"""After a revocation a read blocks until the job's SIGTERM. It fails after this long, in case no signal comes."""
+
+
+class _Handle(NamedTuple):
+    node: Node
+    source: InputFile | None
+    """None if the node had a spool when it was opened."""
+    is_writable: bool
+    worker_id: int
+
+
+class OpenFiles:
+    """A handle's id is that of the request that opened it."""
+
+    def __init__(self, session: Session, nodes: NodeTable, tree: Tree) -> None:
+        self.has_direct_io = False
+        self._session = session
+        self._nodes = nodes
+        self._tree = tree
+        self._handles: dict[int, _Handle] = {}
+
+    def open_file(self, request: Request) -> Reply:
+        return self.open_node(request, self._nodes.get_node(request.node_id), *abi.OPEN_IN.unpack_from(request.body))
+
+    def open_node(self, request: Request, node: Node, flags: int) -> Reply:
+        is_writable = bool(flags & (os.O_ACCMODE | os.O_TRUNC))
+        # Each worker of a job leads a process group.
+        worker_id = os.getpgid(request.thread_id)
+        current_worker.set(worker_id)
+        with node.lock:
+            node.handle_count += 1
+        handle = self._handles[request.id] = _Handle(node, None, is_writable, worker_id)
+        try:
+            if is_writable:
+                self._prepare_spool(node, flags).writers.record_open(request.thread_id)
+            elif node.spool is None:
+                self._handles[request.id] = handle._replace(source=self._open_source(node))
+        except Exception:
+            self.close_handle(request.id)
+            raise
+        cache_flags = abi.FOPEN_DIRECT_IO * self.has_direct_io | abi.FOPEN_KEEP_CACHE * (not is_output_path(node.path))
+        return [abi.OPEN_OUT.pack(request.id, cache_flags | abi.FOPEN_NOFLUSH * (not is_writable))]
+
+    def _open_source(self, node: Node) -> InputFile:
+        try:
+            source = open_input(self._session, node.path)
+        except ReservationRevokedError:
+            time.sleep(REVOKED_READ_DELAY)
+            raise
+        if is_output_path(node.path) and get_version(self._tree.stat_path(node.path)) != get_version(node.entry):
+            # The kernel looks the path up again, and repeats the open.
+            raise OSError(errno.ESTALE, f"{node.path} was replaced after its lookup")
+        return source
+
+    def _prepare_spool(self, node: Node, flags: int) -> Spool:
+        require_output_path(node.path)
+        with node.lock:
+            if (spool := node.spool) is None:
+                spool = Spool(self._session, node.path, not flags & os.O_EXCL, node.record_save)
+                if node.entry.checksum and not node.entry.size:
+                    spool.adopt_placeholder()
+                elif not flags & os.O_TRUNC:
+                    with self._open_source(node) as source:
+                        spool.load_content(source)
+            if flags & os.O_TRUNC:
+                spool.truncate_data(0)
+            node.spool = spool
+        return spool
+
+    def read_file(self, request: Request) -> Reply:
+        handle_id, offset, length = abi.TRANSFER_IN.unpack_from(request.body)
+        node, source, _, worker_id = self._handles[handle_id]
+        if node.spool:
+            return [node.spool.read_data(offset, length)]
+        assert source is not None
+        current_worker.set(worker_id)
+        try:
+            return source.pread_chunks(offset, length)
+        except ReservationRevokedError:
+            time.sleep(REVOKED_READ_DELAY)
+            raise
+
+    def _find_spool(self, request: Request) -> Spool | None:
+        """Return the spool of the request's handle, if that is writable."""
+        handle = self._handles[abi.UINT64_IN.unpack_from(request.body)[0]]
+        return handle.node.spool if handle.is_writable else None
+
+    def write_file(self, request: Request) -> Reply:
+        _, offset, length = abi.TRANSFER_IN.unpack_from(request.body)
+        spool = self._find_spool(request)
+        assert spool is not None
+        spool.writers.record_write(request.thread_id)
+        spool.write_data(offset, request.body[abi.TRANSFER_IN.size :])
+        return [abi.SIZE_OUT.pack(length)]
+
+    def truncate_node(self, request: Request, node: Node, size: int, has_handle: bool) -> None:
+        with contextlib.ExitStack() as stack:
+            if not has_handle:
+                self.open_node(request, node, os.O_WRONLY if size else os.O_TRUNC)
+                stack.callback(self.close_handle, request.id)
+            assert node.spool is not None
+            node.spool.writers.record_write(request.thread_id)
+            node.spool.truncate_data(size)
+            if not has_handle:
+                node.spool.handle_close(request.thread_id)
+
+    def fsync_file(self, request: Request) -> Reply:
+        # fsync(2) covers the writes of all descriptors, also when it is called on a read-only one.
+        if spool := self._nodes.get_node(request.node_id).spool:
+            spool.save_checkpoint()
+        return []
+
+    def flush_file(self, request: Request) -> Reply:
+        """Save here and not in RELEASE, whose result the kernel discards."""
+        if spool := self._find_spool(request):
+            spool.handle_close(request.thread_id)
+        return []
+
+    def release_file(self, request: Request) -> Reply:
+        self.close_handle(*abi.UINT64_IN.unpack_from(request.body))
+        return []
+
+    def close_handle(self, handle_id: int) -> None:
+        if (handle := self._handles.pop(handle_id, None)) is None:
+            return
+        if handle.source:
+            handle.source.close()
+        with handle.node.lock:
+            handle.node.handle_count -= 1
+            if handle.node.handle_count or (spool := handle.node.spool) is None:
+                return
+            try:
+                # A shared mapping can write after its descriptor is closed. Nothing reports how that writer ended.
+                if handle.node.is_being_written:
+                    spool.save_checkpoint()
+            finally:
+                handle.node.spool = None

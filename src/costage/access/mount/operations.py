@@ -1,0 +1,179 @@
+"""The mount's entry point, and the handlers of requests about names and attributes."""
+
+import errno
+import mmap
+import os
+import posixpath
+import stat
+import tempfile
+import time
+
+from costage.access.mount import abi
+from costage.access.mount.abi import Feature, Opcode
+from costage.access.mount.channel import Channel, Handler, Reply, Request, open_device
+from costage.access.mount.files import OpenFiles
+from costage.access.mount.nodes import NodeTable
+from costage.access.mount.tree import Tree
+from costage.client.client import Client
+from costage.model.paths import OUTPUT_ROOT, normalize_path
+from costage.protocol.user_api import Entry
+
+_MAX_BACKGROUND_REQUEST_COUNT = 1024
+"""Page faults are background requests. At the default of 12, a few cold files would block those of all others."""
+_MAX_NAME_LENGTH = 255
+
+
+def serve_mount(client: Client, directory: str) -> None:
+    """Mount the cluster's namespace on `directory`, and return when it is unmounted."""
+    operations = _Operations(client)
+    with open_device(directory) as descriptor:
+        Channel(descriptor, operations.handlers, operations.undo_open).serve_requests()
+
+
+def _decode_names(data: memoryview) -> list[str]:
+    return bytes(data).decode(errors="surrogateescape").split("\0")[:-1]
+
+
+class _Operations:
+    def __init__(self, client: Client) -> None:
+        self._nodes = NodeTable()
+        self._tree = Tree(client, self._nodes)
+        self._tree.keep_directory(f"{OUTPUT_ROOT}/{client.get_identity().user}")
+        self._files = OpenFiles(client.session, self._nodes, self._tree)
+        self._listings: dict[int, list[Entry]] = {}
+        self.handlers: dict[int, Handler] = {
+            Opcode.INIT: self._negotiate_features,
+            Opcode.STATFS: self._describe_space,
+            Opcode.LOOKUP: self._look_up_name,
+            Opcode.FORGET: self._forget_node,
+            Opcode.BATCH_FORGET: self._forget_nodes,
+            Opcode.GETATTR: self._get_attributes,
+            Opcode.SETATTR: self._set_attributes,
+            Opcode.GETXATTR: self._get_extended_attribute,
+            Opcode.OPENDIR: lambda request: [abi.OPEN_OUT.pack(request.id, 0)],
+            Opcode.READDIRPLUS: self._read_directory,
+            Opcode.RELEASEDIR: self._release_directory,
+            Opcode.MKDIR: self._make_directory,
+            Opcode.RMDIR: self._remove_directory,
+            Opcode.UNLINK: self._remove_file,
+            Opcode.RENAME: self._rename_path,
+            Opcode.RENAME2: self._rename_path,
+            Opcode.CREATE: self._create_file,
+            Opcode.OPEN: self._files.open_file,
+            Opcode.READ: self._files.read_file,
+            Opcode.WRITE: self._files.write_file,
+            Opcode.FSYNC: self._files.fsync_file,
+            Opcode.FLUSH: self._files.flush_file,
+            Opcode.RELEASE: self._files.release_file,
+        }
+
+    def undo_open(self, request: Request) -> None:
+        self._files.close_handle(request.id)
+
+    def _negotiate_features(self, request: Request) -> Reply:
+        max_readahead, features = abi.INIT_IN.unpack_from(bytes(request.body).ljust(abi.INIT_IN.size, b"\0"))
+        features &= sum(Feature)
+        # Direct I/O shows the client each read as it is, and saves a copy. Before Linux 6.6 it would rule out mmap.
+        self._files.has_direct_io = bool(features & Feature.DIRECT_IO_ALLOW_MMAP)
+        high_flags, low_flags = divmod(features, 2**32)
+        queue_limits = [_MAX_BACKGROUND_REQUEST_COUNT] * 2
+        size_limits = abi.MAX_TRANSFER_SIZE, 1, abi.MAX_TRANSFER_SIZE // mmap.PAGESIZE
+        return [abi.INIT_OUT.pack(*abi.VERSION, max_readahead, low_flags, *queue_limits, *size_limits, high_flags)]
+
+    def _describe_space(self, request: Request) -> Reply:
+        """Report the scratch space, which limits the size of an output."""
+        space = os.statvfs(tempfile.gettempdir())
+        counts = space.f_blocks, space.f_bfree, space.f_bavail, space.f_files, space.f_ffree
+        return [abi.STATFS_OUT.pack(*counts, space.f_bsize, _MAX_NAME_LENGTH, space.f_frsize)]
+
+    def _join_path(self, node_id: int, name: str) -> str:
+        return normalize_path(f"{self._nodes.get_node(node_id).path}/{name}")
+
+    def _get_child_path(self, request: Request, name_offset: int = 0) -> str:
+        return self._join_path(request.node_id, _decode_names(request.body[name_offset:])[0])
+
+    def _look_up_name(self, request: Request) -> Reply:
+        return [self._nodes.record_lookup(self._tree.stat_path(self._get_child_path(request))).encode_entry()]
+
+    def _forget_node(self, request: Request) -> None:
+        self._nodes.forget_lookups(request.node_id, *abi.UINT64_IN.unpack_from(request.body))
+
+    def _forget_nodes(self, request: Request) -> None:
+        for node_id, count in abi.FORGET_ONE.iter_unpack(request.body[abi.BATCH_FORGET_IN.size :]):
+            self._nodes.forget_lookups(node_id, count)
+
+    def _get_attributes(self, request: Request) -> Reply:
+        node = self._nodes.get_node(request.node_id)
+        return [abi.ATTR_OUT.pack(node.get_cache_time()), node.encode_attributes()]
+
+    def _set_attributes(self, request: Request) -> Reply:
+        """Only the size is stored. Modes, owners and times are accepted, so that `cp -p` and `tar` succeed."""
+        fields, size = abi.SETATTR_IN.unpack_from(request.body)
+        if fields & abi.FATTR_SIZE:
+            self._files.truncate_node(request, self._nodes.get_node(request.node_id), size, fields & abi.FATTR_FH != 0)
+        return self._get_attributes(request)
+
+    def _get_extended_attribute(self, request: Request) -> Reply:
+        (size_limit,) = abi.GETXATTR_IN.unpack_from(request.body)
+        prefix, _, name = _decode_names(request.body[abi.GETXATTR_IN.size :])[0].rpartition(".")
+        if prefix != "user.costage" or name not in ("checksum", "sites"):
+            raise OSError(errno.ENODATA, f"no attribute {prefix}.{name}")
+        entry = self._tree.stat_path(self._nodes.get_node(request.node_id).path)
+        value = (",".join(entry.sites) if name == "sites" else entry.checksum or "").encode()
+        if 0 < size_limit < len(value):
+            raise OSError(errno.ERANGE, f"the attribute has {len(value)} bytes")
+        return [value if size_limit else abi.SIZE_OUT.pack(len(value))]
+
+    def _read_directory(self, request: Request) -> Reply:
+        handle_id, first_index, remaining_size = abi.TRANSFER_IN.unpack_from(request.body)
+        directory = self._nodes.get_node(request.node_id)
+        if first_index == 0 or handle_id not in self._listings:
+            self._listings[handle_id] = [Entry("."), Entry(".."), *self._tree.list_directory(directory.path)]
+        entries, records = self._listings[handle_id], []
+        for index in range(first_index, len(entries)):
+            name = posixpath.basename(entries[index].path).encode()
+            padded_name = name + bytes(-len(name) % 8)
+            remaining_size -= abi.ENTRY_OUT.size + abi.ATTRIBUTES.size + abi.DIRENT.size + len(padded_name)
+            if remaining_size < 0:
+                break
+            # The kernel counts no lookup for these two names.
+            node = directory if name in (b".", b"..") else self._nodes.record_lookup(entries[index])
+            header = abi.DIRENT.pack(node.id, index + 1, len(name), stat.S_IFMT(node.get_mode()) >> 12)
+            records.append(node.encode_entry() + header + padded_name)
+        return [b"".join(records)]
+
+    def _release_directory(self, request: Request) -> Reply:
+        self._listings.pop(abi.UINT64_IN.unpack_from(request.body)[0], None)
+        return []
+
+    def _make_directory(self, request: Request) -> Reply:
+        self._tree.make_directory(path := self._get_child_path(request, abi.MKDIR_IN.size))
+        return [self._nodes.record_lookup(Entry(path, is_directory=True)).encode_entry()]
+
+    def _remove_directory(self, request: Request) -> Reply:
+        self._tree.remove_directory(self._get_child_path(request))
+        return []
+
+    def _remove_file(self, request: Request) -> Reply:
+        self._tree.remove_file(self._get_child_path(request))
+        return []
+
+    def _rename_path(self, request: Request) -> Reply:
+        header = abi.RENAME2_IN if request.opcode == Opcode.RENAME2 else abi.UINT64_IN
+        new_directory_id, flags, *_ = *header.unpack_from(request.body), 0
+        if flags & ~abi.RENAME_NOREPLACE:
+            raise OSError(errno.EINVAL, f"unsupported rename flags {flags:#x}")
+        name, new_name = _decode_names(request.body[header.size :])
+        paths = self._join_path(request.node_id, name), self._join_path(new_directory_id, new_name)
+        self._tree.rename_path(*paths, overwrite=not flags)
+        return []
+
+    def _create_file(self, request: Request) -> Reply:
+        (flags,) = abi.CREATE_IN.unpack_from(request.body)
+        node = self._nodes.record_lookup(Entry(self._get_child_path(request, abi.CREATE_IN.size), saved_at=time.time()))
+        try:
+            handle = self._files.open_node(request, node, flags | os.O_TRUNC)
+        except Exception:
+            self._nodes.forget_lookups(node.id, 1)
+            raise
+        return [node.encode_entry(), *handle]

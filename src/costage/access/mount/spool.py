@@ -1,0 +1,121 @@
+"""The local copy of an output that is open for writing on the mount."""
+
+import errno
+import os
+import shutil
+import tempfile
+import threading
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+
+from costage.access.mount.writers import CloseAction, Writers
+from costage.client.reading import InputFile
+from costage.client.session import Session
+from costage.client.upload import Uploader
+from costage.model.errors import PathNotFoundError
+from costage.model.layout import BLOCK_SIZE
+from costage.model.records import Output
+
+
+class Spool:
+    """Shared by all descriptors of the output. Thread-safe."""
+
+    def __init__(self, session: Session, path: str, overwrite: bool, on_save: Callable[[Output], None]) -> None:
+        self.writers = Writers()
+        self.is_unfinished = False
+        """The content has changed, and the last writer has not closed the file yet."""
+        self.is_discarded = False
+        """Some content is lost, so nothing more is saved."""
+        self.is_unlinked = False
+        self._session = session
+        self._on_save = on_save
+        self._uploader = Uploader(session, path, overwrite=overwrite)
+        self._uploader.prepare_upload()
+        self._file = tempfile.TemporaryFile(prefix="costage-")  # noqa: SIM115
+        self._lock = threading.Lock()
+        self._has_unsaved_changes = False
+        self._looks_complete = False
+        """The saved version is marked complete, but is only an earlier stage of this content if writing goes on."""
+
+    def load_content(self, source: InputFile) -> None:
+        shutil.copyfileobj(source, self._file, BLOCK_SIZE)
+        self._file.flush()
+
+    def adopt_placeholder(self) -> None:
+        """Libraries create an empty file and then reopen it. It must not stay complete if the writer dies."""
+        self._looks_complete = True
+
+    def get_size(self) -> int:
+        return os.fstat(self._file.fileno()).st_size
+
+    def read_data(self, offset: int, length: int) -> bytes:
+        return os.pread(self._file.fileno(), length, offset)
+
+    def write_data(self, offset: int, data: memoryview) -> None:
+        with self._change_content():
+            while data:
+                length = os.pwrite(self._file.fileno(), data, offset)
+                offset, data = offset + length, data[length:]
+
+    def truncate_data(self, size: int) -> None:
+        with self._change_content():
+            os.ftruncate(self._file.fileno(), size)
+
+    @contextmanager
+    def _change_content(self) -> Iterator[None]:
+        with self._lock, self._discard_on_error():
+            if self._looks_complete:
+                self._save_version(is_complete=False)
+            self.is_unfinished = self._has_unsaved_changes = True
+            yield
+
+    @contextmanager
+    def _discard_on_error(self) -> Iterator[None]:
+        self._check_intact()
+        try:
+            yield
+        except Exception:
+            self.is_discarded = True
+            raise
+
+    def _check_intact(self) -> None:
+        if self.is_discarded:
+            raise OSError(errno.EIO, f"{self._uploader.path}: an earlier write failed, or its writer was killed")
+
+    def _save_version(self, *, is_complete: bool) -> None:
+        if not self.is_unlinked:
+            self._on_save(self._uploader.save_file(self._file.fileno(), is_complete=is_complete))
+        self._has_unsaved_changes, self._looks_complete = False, is_complete
+
+    def save_checkpoint(self) -> None:
+        with self._lock:
+            self._check_intact()
+            if self._has_unsaved_changes:
+                self._save_version(is_complete=False)
+
+    def handle_close(self, thread_id: int) -> None:
+        # A killed process must not wait for the lock, which a save holds for as long as the site is isolated.
+        match action := self.writers.classify_close(thread_id, self._uploader.path):
+            case CloseAction.DISCARD:
+                self.is_discarded |= self.is_unfinished
+            case CloseAction.CHECKPOINT:
+                self.save_checkpoint()
+            case CloseAction.COMPLETE | CloseAction.LEAVE_INCOMPLETE:
+                with self._lock, self._discard_on_error():
+                    if self.is_unfinished:
+                        self._save_version(is_complete=action is CloseAction.COMPLETE)
+                        self.is_unfinished = False
+
+    def change_name(self, new_path: str | None, change_saved_name: Callable[[], None], overwrite: bool = True) -> None:
+        """Rename or, without `new_path`, unlink the output. `change_saved_name` does so for its saved version."""
+        with self._lock:
+            uploader = Uploader(self._session, new_path or self._uploader.path, overwrite=True)
+            try:
+                change_saved_name()
+            except PathNotFoundError:
+                if not self.is_unfinished:
+                    raise
+                if new_path:
+                    uploader = Uploader(self._session, new_path, overwrite=overwrite)
+                    uploader.prepare_upload()
+            self._uploader, self.is_unlinked = uploader, new_path is None

@@ -1,0 +1,126 @@
+"""The names on the mount: the cluster's, plus empty directories and outputs that are not saved yet."""
+
+import contextlib
+import errno
+import logging
+import posixpath
+from collections.abc import Callable
+from functools import partial
+from typing import TypeVar
+
+from costage.access.mount.nodes import NodeTable
+from costage.client.client import Client
+from costage.client.jobs import generate_request_id
+from costage.model.errors import PathNotFoundError, UnavailableError
+from costage.model.paths import is_output_path, is_within
+from costage.protocol.rpc_base import Request
+from costage.protocol.upload_api import CheckOutputName
+from costage.protocol.user_api import Entry, RemoveOutput, RenameOutput
+
+_ResultT = TypeVar("_ResultT")
+
+_logger = logging.getLogger(__name__)
+
+
+def require_output_path(path: str) -> None:
+    if not is_output_path(path):
+        raise OSError(errno.EROFS, f"{path} is in the archive")
+
+
+def _retry_while_unavailable(call: Callable[[], _ResultT]) -> _ResultT:
+    """An outage may only delay a program, which would take an error for a missing or bad file."""
+    while True:
+        try:
+            return call()
+        except UnavailableError as error:
+            _logger.warning("costage: still waiting: %s", error)
+
+
+class Tree:
+    def __init__(self, client: Client, nodes: NodeTable) -> None:
+        self._client = client
+        self._nodes = nodes
+        self._local_directories: set[str] = set()
+        """The cluster has a directory only while it has a file below it."""
+
+    def _send_request(self, request: Request[None]) -> None:
+        _retry_while_unavailable(partial(self._client.session.call, request))
+
+    def stat_path(self, path: str) -> Entry:
+        if (node := self._nodes.find_node(path)) and node.is_being_written:
+            return node.entry
+        try:
+            return _retry_while_unavailable(partial(self._client.stat, path))
+        except PathNotFoundError:
+            if path not in self._local_directories:
+                raise
+            return Entry(path, is_directory=True)
+
+    def list_directory(self, path: str) -> list[Entry]:
+        entries = [Entry(directory, is_directory=True) for directory in list(self._local_directories)]
+        # Collected first: an output that is saved meanwhile would be in neither list.
+        nodes = self._nodes.list_nodes(path) if is_output_path(path) else []
+        unsaved_entries = [node.entry for node in nodes if node.is_being_written]
+        with contextlib.suppress(PathNotFoundError):
+            entries += _retry_while_unavailable(lambda: list(self._client.list_directory(path)))
+        children = {entry.path: entry for entry in entries + unsaved_entries if posixpath.dirname(entry.path) == path}
+        return list(children.values())
+
+    def keep_directory(self, path: str) -> None:
+        """Keep an output directory and its ancestors visible while they are empty."""
+        while is_output_path(path):
+            self._local_directories.add(path)
+            path = posixpath.dirname(path)
+
+    def make_directory(self, path: str) -> None:
+        require_output_path(path)
+        self._send_request(CheckOutputName(path, overwrite=False))
+        self.keep_directory(path)
+
+    def remove_directory(self, path: str) -> None:
+        require_output_path(path)
+        self._require_empty(path)
+        self._local_directories.discard(path)
+        self.keep_directory(posixpath.dirname(path))
+        self._nodes.remove_path(path)
+
+    def _require_empty(self, path: str) -> None:
+        if self.list_directory(path):
+            raise OSError(errno.ENOTEMPTY, f"{path} is not empty")
+
+    def remove_file(self, path: str) -> None:
+        require_output_path(path)
+        self._change_name(path, None, partial(self._send_request, RemoveOutput(path, generate_request_id())))
+        self._nodes.remove_path(path)
+
+    def rename_path(self, path: str, new_path: str, overwrite: bool) -> None:
+        require_output_path(path)
+        require_output_path(new_path)
+        if is_within(new_path, path):
+            raise OSError(errno.EINVAL, f"{new_path} is inside {path}")
+        node = self._nodes.find_node(path)
+        entry = node.entry if node else self.stat_path(path)
+        if entry.is_directory:
+            self._require_empty(new_path)
+        self._move_entry(entry, new_path, overwrite)
+
+    def _move_entry(self, entry: Entry, new_path: str, overwrite: bool) -> None:
+        if entry.is_directory:
+            self.make_directory(new_path)
+            for child in self.list_directory(entry.path):
+                self._move_entry(child, f"{new_path}/{posixpath.basename(child.path)}", overwrite=False)
+            self._local_directories.discard(entry.path)
+        else:
+            rename = partial(self._send_request, RenameOutput(entry.path, new_path, overwrite, generate_request_id()))
+            # A replaced file that is still open is unlinked, so that closing it does not undo the rename.
+            self._change_name(new_path, None, partial(self._change_name, entry.path, new_path, rename, overwrite))
+        self._nodes.move_path(entry.path, new_path)
+
+    def _change_name(
+        self, path: str, new_path: str | None, change_saved_name: Callable[[], None], overwrite: bool = True
+    ) -> None:
+        if (node := self._nodes.find_node(path)) and (spool := node.spool):
+            spool.change_name(new_path, change_saved_name, overwrite)
+        else:
+            change_saved_name()
+        self.keep_directory(posixpath.dirname(path))
