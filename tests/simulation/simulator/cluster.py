@@ -32,7 +32,8 @@ CONVERGENCE_TIMEOUT = 400.0
 
 
 class Cluster:
-    def __init__(self, seed, *, is_tracing=False):
+    def __init__(self, seed, *, fault_names=(), is_tracing=False):
+        """`fault_names` replaces the seed's choice of fault kinds."""
         self.kernel = Kernel(seed, is_tracing)
         generator = self.kernel.random
         self.config, self.files = draw_config(generator), draw_files(generator)
@@ -60,7 +61,7 @@ class Cluster:
         self.copies, self.reads, self.recalls = CopyChecker(self), ReadChecker(self), RecallChecker(self)
         self.durability, self.reservations = DurabilityChecker(self), ReservationChecker(self)
         self.workload = Workload(self, FAULT_DURATION + 5)
-        self._faults = FaultInjector(self, FAULT_DURATION)
+        self._faults = FaultInjector(self, FAULT_DURATION, fault_names)
 
     def load_state(self, sequence):
         state = ClusterState()

@@ -13,7 +13,7 @@ MIN_SERVER_COUNT = 2
 
 
 class FaultInjector:
-    def __init__(self, cluster, duration):
+    def __init__(self, cluster, duration, fault_names):
         self._cluster, self._random = cluster, cluster.kernel.random
         self._end_time = duration + cluster.config.server_lost_timeout
         self._leaving_names = set()
@@ -21,6 +21,7 @@ class FaultInjector:
         self.tasks = []
         kinds = [getattr(self, name) for name in dir(self) if name.startswith("inject_")]
         kinds = self._random.sample(kinds, self._random.randint(2, len(kinds)))
+        kinds = [getattr(self, f"inject_{name}") for name in fault_names] or kinds
         for kind in self._random.choices(kinds, k=self._random.randint(2, 16)):
             cluster.controller.call_later(self._random.uniform(1, duration), self._start_fault, kind)
 
