@@ -12,7 +12,7 @@ from costage.broker.core import BrokerCore
 from costage.broker.storage.durability import OutputRepairer
 from costage.broker.storage.space import SpaceLedger
 from costage.broker.storage.uploads import UploadManager
-from costage.model.jobs import JobPlan, JobState, JobStatus
+from costage.model.jobs import JobPlan, JobStatus
 from costage.model.layout import Layout
 from costage.model.records import Output, Recall, ReplicaState
 from costage.mover.scheduler import DriveScheduler

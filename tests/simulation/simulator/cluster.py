@@ -81,6 +81,10 @@ class Cluster:
     def find_leader(self):
         return next((broker for broker in self.brokers if broker.is_leader and broker.is_responsive), None)
 
+    def list_unfinished_jobs(self):
+        leader = self.find_leader()
+        return leader.core.handle_request(leader.get_leader_time(), SERVICE, ListJobs()) if leader else []
+
     def list_servers(self, site=None):
         return [server for server in self.servers.values() if site in (None, server.site) and not server.is_removed]
 
@@ -128,16 +132,16 @@ class Cluster:
                 if self.kernel.now % 20 == 0:
                     self._remove_destroyed_outputs()
                     self._cancel_jobs_of_destroyed_site()
-        if self.kernel.is_tracing and (leader := self.find_leader()):
-            for view in leader.core.handle_request(leader.get_leader_time(), SERVICE, ListJobs()):
-                self.kernel.trace("job", view.id, view.state, view.site, view.reason)
+        for view in self.list_unfinished_jobs():
+            self.kernel.trace("job", view.id, view.state, view.site, view.reason)
         raise error
 
     def _cancel_jobs_of_destroyed_site(self):
         """They rightly wait with a reason, since the broker cannot know that the site will never return."""
-        for job in self.state.jobs.values():
-            if job.site == self.destroyed_site and self.state.job_statuses[job.job_id].state is JobState.QUEUED:
-                self.workload.start_action(functools.partial(_cancel_job, job), job.user)
+        for view in self.list_unfinished_jobs() if self.destroyed_site else ():
+            is_bound = view.site == self.destroyed_site or f"agent of {self.destroyed_site}" in view.reason
+            if is_bound and view.state is JobState.QUEUED and view.id in self.state.jobs:
+                self.workload.start_action(functools.partial(_cancel_job, self.state.jobs[view.id]), view.user)
 
     def _remove_destroyed_outputs(self):
         """No promise covers an output whose two sites both lost it before a repair. Its owner removes the name."""

@@ -3,13 +3,15 @@
 import contextlib
 
 from costage.model.errors import UsageError
+from costage.model.layout import BLOCK_SIZE
+from costage.model.records import ServerState
 from costage.protocol.admin_api import SetDraining
 from tests.simulation.simulator.brokers import SERVICE
 from tests.simulation.simulator.clients import Client
 from tests.simulation.simulator.kernel import Task
 
-MIN_SERVER_COUNT = 2
-"""No removal leaves a site with fewer servers, so that the outputs still fit."""
+MIN_SITE_CAPACITY = 22 * BLOCK_SIZE
+"""No removal leaves a site with less, so that the outputs still fit."""
 
 
 class FaultInjector:
@@ -140,11 +142,17 @@ class FaultInjector:
             self._cluster.add_server(site)
 
     def _draw_leaving_servers(self):
-        servers = [server for server in self._draw_servers() if server.name not in self._leaving_names]
-        if servers:
-            names = {server.name for server in self._cluster.list_servers(servers[0].site)} - self._leaving_names
-            servers = servers[: max(len(names) - MIN_SERVER_COUNT, 0)]
-        self._leaving_names.update(server.name for server in servers)
+        servers = []
+        for server in self._draw_servers():
+            staying = [
+                other for other in self._cluster.list_servers(server.site) if other.name not in self._leaving_names
+            ]
+            if (
+                server in staying
+                and sum(other.config.capacity for other in staying if other is not server) >= MIN_SITE_CAPACITY
+            ):
+                self._leaving_names.add(server.name)
+                servers.append(server)
         return servers
 
     async def inject_server_loss(self):
@@ -173,10 +181,17 @@ class FaultInjector:
         cluster = self._cluster
         for server in servers:
             cluster.event_counts["completed drain"] += 1
+            has_undetected_loss = any(
+                record.site == server.site
+                and record.state is ServerState.UP
+                and not (record.is_draining or cluster.servers[name].is_responsive)
+                for name, record in cluster.state.servers.items()
+            )
             cluster.remove_process(server)
             while server.disk.pieces:
-                cluster.durability.check_deletion(server, *server.disk.pieces.popitem())
-            cluster.copies.record_damage(server, [])
+                key, piece = server.disk.pieces.popitem()
+                cluster.copies.record_damage(server, [key] if has_undetected_loss else [])
+                cluster.durability.check_deletion(server, key, piece)
 
     async def inject_site_destruction(self):
         """The site returns with empty disks, or never if two storage sites and the tape remain."""

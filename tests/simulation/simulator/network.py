@@ -14,6 +14,8 @@ _REFUSED = ConnectionFailedError("the connection was refused")
 
 
 class Network:
+    name = "network"
+
     def __init__(self, kernel):
         self._random = kernel.random
         self.blocked_links = Counter()

@@ -54,6 +54,7 @@ def draw_config(generator):
         server_lost_timeout=generator.choice([6.0, 10.0]),
         upload_timeout=generator.choice([8.0, 20.0]),
         grace_period=1.0,
+        output_fraction=0.8,
     )
 
 

@@ -83,7 +83,9 @@ class Workload:
                 await client.read_file(identity, path)
 
     async def _save_output(self, client, identity):
-        size = self._random.choice([0, 5000, BLOCK_SIZE, *(self._random.randint(1, 3 * BLOCK_SIZE) for _ in range(3))])
+        size = self._random.choice(
+            [0, 5000, BLOCK_SIZE, *(self._random.randint(1, 9 * BLOCK_SIZE // 4) for _ in range(2))]
+        )
         if self._random.random() < 0.15:
             client.call_later(self._random.uniform(0, 0.3), client.crash)
         with contextlib.suppress(ConflictError, QuotaExceededError):

@@ -15,6 +15,8 @@ from costage.broker.storage.space import Integers
 from costage.model.paths import is_output_path
 from costage.model.records import FileInfo, Recall, RecallCause, Replica, ReplicaState
 
+_REBUILD_CHECK_INTERVAL = 2.0
+
 
 class PendingReplica(NamedTuple):
     file: FileInfo
@@ -35,6 +37,7 @@ class Stager:
         self._index = index
         self._space = space
         self._pending: dict[str, dict[int, PendingReplica]] = {site: {} for site in index.site_bits}
+        self._next_rebuild_check_time = 0.0
 
     def _list_pending_files(self, site: str, has_parity: bool) -> list[FileInfo]:
         return [pending.file for pending in self._pending[site].values() if pending.has_parity == has_parity]
@@ -143,8 +146,20 @@ class Stager:
                 demand = self._context.space.compute_demand(layout, outputs)
                 self._space.evict_replicas(self._space.select_victims(now, layout.site, demand, math.inf) or [])
 
+    def _evict_for_rebuilds(self, now: float) -> None:
+        """A server that took over another's cells may lack the space to rebuild their blocks."""
+        for site in self._pending:
+            for layout in self._context.servers.list_active_layouts(site):
+                free_sizes = self._context.space.get_free_sizes(layout, after_deletions=True, for_output=True)
+                for name, free_size in free_sizes.items():
+                    if free_size < 0:
+                        self._space.evict_replicas(self._space.select_victims(now, site, {name: 1}, math.inf) or [])
+
     def handle_tick(self, now: float) -> None:
         self._evict_for_outputs(now)
+        if now >= self._next_rebuild_check_time:
+            self._next_rebuild_check_time = now + _REBUILD_CHECK_INTERVAL
+            self._evict_for_rebuilds(now)
         for site, pending in self._pending.items():
             if not pending:
                 continue

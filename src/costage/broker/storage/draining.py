@@ -9,7 +9,11 @@ from costage.broker.storage.layouts import LayoutManager
 from costage.model.errors import UsageError
 from costage.model.identity import Identity
 from costage.model.records import Replica, ReplicaState
+from costage.model.state import Change
 from costage.protocol.admin_api import SetDraining
+
+_INSPECTION_TIMEOUT = 5.0
+"""An agent inspects a replica 2 s after its seal, and then counts it among its pending repairs."""
 
 
 class DrainMonitor:
@@ -18,6 +22,19 @@ class DrainMonitor:
         self._layouts = layouts
         self._changed_at = context.started_at
         self._changed_sequence = context.state.sequence
+        self._seal_times: dict[str, float] = {}
+        """By site, when a replica on a draining server was last sealed, perhaps without the piece of a straggler."""
+        context.state.observers.append(self._observe_change)
+
+    def _observe_change(self, old: Change | None, new: Change | None) -> None:
+        context = self._context
+        if (
+            context.servers.draining
+            and isinstance(new, Replica)
+            and new.state is ReplicaState.SEALED
+            and not context.servers.draining.isdisjoint(context.state.layouts[new.layout_id].servers)
+        ):
+            self._seal_times[new.site] = max(context.agent_report_times.values(), default=context.started_at)
 
     def set_draining(self, now: float, identity: Identity, request: SetDraining) -> list[str]:
         identity.require_admin()
@@ -39,6 +56,8 @@ class DrainMonitor:
         report = context.agent_reports[site]
         if now - self._changed_at < SILENCE_TIMEOUT or report.sequence <= self._changed_sequence:
             return [f"the agent of {site} has not yet reported on the new layouts"]
+        if now - self._seal_times.get(site, 0.0) < _INSPECTION_TIMEOUT:
+            return [f"the agent of {site} has not yet inspected the newest replicas"]
         if report.pending_repair_count:
             return [f"{report.pending_repair_count} replicas at {site} are being rebuilt"]
         if site in self._layouts.draining_sites:
@@ -49,7 +68,7 @@ class DrainMonitor:
             for layout in context.state.layouts.values()
             if layout.site == site
             and context.space.count_replicas(layout.layout_id)
-            and len(stopped.intersection(layout.servers)) > layout.parity_count
+            and not context.servers.draining.isdisjoint(layout.servers)
         }
         if not layout_ids:
             return []
@@ -59,11 +78,15 @@ class DrainMonitor:
         counts = Counter(
             self._classify_replica(now, replica, stopped, input_file_ids)
             for replica in context.state.files.iterate_replicas(site)
-            if replica.layout_id in layout_ids
-            and replica.state is ReplicaState.SEALED
-            and not context.servers.is_usable_without(replica, stopped)
+            if replica.layout_id in layout_ids and self._is_at_risk(replica, stopped)
         )
         return [f"{count} {kind} would be unreadable at {site}" for kind, count in counts.items() if kind]
+
+    def _is_at_risk(self, replica: Replica, stopped: set[str]) -> bool:
+        # A writer seals a replica without any one of its servers, so it may come to depend on a draining one.
+        return replica.state is ReplicaState.FILLING or (
+            replica.is_readable and not self._context.servers.is_usable_without(replica, stopped)
+        )
 
     def _classify_replica(self, now: float, replica: Replica, stopped: set[str], input_file_ids: set[int]) -> str:
         """Return what makes the replica indispensable, or an empty string."""
@@ -77,5 +100,7 @@ class DrainMonitor:
             other.state is ReplicaState.SEALED and context.servers.is_usable_without(other, stopped)
             for other in context.state.files.list_replicas(replica.file_id)
         )
+        if replica.state is ReplicaState.FILLING:
+            return "files in transfer" if has_other_copy or replica.file_id in context.state.recalls else ""
         is_retained = recall_time is not None and now < recall_time + context.config.recall_window
         return "last copies within their recall window" if is_retained and not has_other_copy else ""

@@ -35,9 +35,10 @@ def choose_output_layouts(
     return chosen
 
 
-def get_output_allowance(context: BrokerContext, site: str) -> int:
+def get_output_allowance(context: BrokerContext, site: str, *, with_lost_servers: bool = False) -> int:
     """Return the further output bytes that `site` may take."""
-    return int(context.space.get_capacity(site) * context.config.output_fraction) - context.space.output_sizes[site]
+    capacity = context.space.get_data_capacity(site, with_lost_servers=with_lost_servers)
+    return int(capacity * context.config.output_fraction) - context.space.output_sizes[site]
 
 
 class OutputRepairer:

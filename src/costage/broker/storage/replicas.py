@@ -71,7 +71,9 @@ class ReplicaTracker:
         """Return whether `site` can take new replicas, and has stopped getting its lost servers back."""
         context = self._context
         is_settled = now - self._return_times.get(site, -math.inf) >= context.config.server_lost_timeout
-        return is_settled and context.is_site_reachable(now, site) and bool(context.servers.list_active_layouts(site))
+        layouts = context.servers.list_active_layouts(site)
+        has_up_layout = any(context.servers.unavailable.isdisjoint(layout.servers) for layout in layouts)
+        return is_settled and has_up_layout and context.is_site_reachable(now, site)
 
     def _continue_scan(self, site: str) -> None:
         replicas = list(itertools.islice(self._scans[site], _SCAN_BATCH_SIZE))

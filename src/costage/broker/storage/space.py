@@ -7,7 +7,7 @@ from typing import Protocol
 import numpy as np
 import numpy.typing as npt
 
-from costage.model.layout import BLOCK_OVERHEAD, BLOCK_SIZE, PAGE_SIZE, Layout, get_stored_size
+from costage.model.layout import BLOCK_OVERHEAD, BLOCK_SIZE, MAX_DATA_COUNT, PAGE_SIZE, Layout, get_stored_size
 from costage.model.records import Replica, ReplicaState, ServerState
 from costage.model.state import Change, ClusterState
 
@@ -139,6 +139,18 @@ class SpaceLedger:
             for server in self._state.servers.values()
             if server.site == site and server.state is not ServerState.LOST
         )
+
+    def get_data_capacity(self, site: str, *, with_lost_servers: bool = False) -> int:
+        """Return the site's disk space less that of parity, which takes half of it on two servers."""
+        capacities = [
+            server.capacity
+            for server in self._state.servers.values()
+            if server.site == site and (with_lost_servers or server.state is not ServerState.LOST)
+        ]
+        if len(capacities) < 2:
+            return sum(capacities)
+        # A row names each server once, so the others must hold a block for each one of the largest.
+        return sum(capacities) - max(*capacities, sum(capacities) // (MAX_DATA_COUNT + 1))
 
     def get_used_size(self, site: str) -> int:
         return self._get_used_sizes(site, False).total() + self._get_used_sizes(site, True).total()

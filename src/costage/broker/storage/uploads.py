@@ -143,12 +143,9 @@ class UploadManager:
     def _check_site_limits(self, upload: Upload) -> None:
         """Refuse an output that neither an eviction nor the return of a lost server can make space for."""
         context = self._context
-        allowances = {server.site: 0 for server in context.state.servers.values()}
-        for site in allowances:
-            allowances[site] = get_output_allowance(context, site)
-        for server in map(context.state.servers.__getitem__, context.servers.lost):
-            allowances[server.site] += int(server.capacity * context.config.output_fraction)
-        allowance = sorted(allowances.values())[-OUTPUT_SITE_COUNT]
+        sites = {server.site for server in context.state.servers.values()}
+        allowances = sorted(get_output_allowance(context, site, with_lost_servers=True) for site in sites)
+        allowance = allowances[-OUTPUT_SITE_COUNT]
         if upload.size > allowance:
             raise QuotaExceededError(
                 f"{upload.path}: {format_size(upload.size)} exceeds the {format_size(max(allowance, 0))} that remain "

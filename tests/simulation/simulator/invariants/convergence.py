@@ -72,10 +72,13 @@ def _iterate_leaks(cluster):
     state, used_sizes, assigned_pieces = cluster.state, Counter(), set()
     for replica in state.files.iterate_replicas():
         key, layout = PieceKey(replica.content_id, replica.generation), state.layouts[replica.layout_id]
-        for name, numbers in layout.map_blocks(replica.content_id, replica.size).items():
+        pieces = layout.map_blocks(replica.content_id, replica.size)
+        for name, numbers in pieces.items():
             assigned_pieces.add((name, key))
             used_sizes[replica.site] += sum(get_stored_size(layout.get_block_length(replica.size, n)) for n in numbers)
-        if replica.state is not ReplicaState.SEALED or not replica.size:
+        # The pieces on a replica's former servers stay until it is whole.
+        is_whole = replica.state is ReplicaState.SEALED and not any(cluster.servers[name].is_removed for name in pieces)
+        if not (is_whole and replica.size):
             assigned_pieces.update((server.name, key) for server in cluster.list_servers(replica.site))
     for server in cluster.list_servers():
         for key in server.disk.pieces:

@@ -63,7 +63,7 @@ class CopyChecker:
                 if is_needed and not self.detect_loss(server.site, key):
                     raise InvariantError("deleted live piece", f"{server.name} deleted a piece of {replica}")
 
-    def _is_counted(self, server):
+    def is_counted(self, server):
         record = self._cluster.state.servers.get(server.name)
         return record is None or record.state is not ServerState.LOST
 
@@ -76,7 +76,7 @@ class CopyChecker:
     def detect_loss(self, site, key, *, is_new=False):
         """Return whether faults have ever made the copy unreadable."""
         copy = site, key
-        if copy in self.impaired and (is_new or copy not in self.lost) and not self.is_stored(*copy, self._is_counted):
+        if copy in self.impaired and (is_new or copy not in self.lost) and not self.is_stored(*copy, self.is_counted):
             self._cluster.kernel.trace("TRUTH: lost", site, key)
             self.lost.add(copy)
             self._cluster.recalls.permit_repeat(key.content_id)
@@ -95,9 +95,14 @@ class CopyChecker:
             self._cluster.event_counts[f"{new.state.name.lower()} replica"] += 1
             if new.state is ReplicaState.SEALED and not (self.is_stored(*copy) or self.detect_loss(*copy)):
                 raise InvariantError("false seal", f"the disks have never held all blocks of {new}")
-            if new.state is ReplicaState.DAMAGED:
+            if new.state is ReplicaState.DAMAGED and not new.size:
+                row = self._cluster.state.layouts[new.layout_id].get_row(new.content_id, 0)
+                if any(self.is_counted(self._cluster.servers[name]) for name in row):
+                    raise InvariantError("false damage", f"a server of the empty {new} is not lost")
+                self._cluster.durability.record_site_failure(new.site, new.content_id)
+            elif new.state is ReplicaState.DAMAGED:
                 for server in self._cluster.list_servers(new.site):
-                    if copy[1] in server.disk.pieces and not self._is_counted(server):
+                    if copy[1] in server.disk.pieces and not self.is_counted(server):
                         self.impaired[copy] = None
                 if not self.detect_loss(*copy) and self.is_stored(*copy):
                     raise InvariantError("false damage", f"the disks hold all blocks of {new}")

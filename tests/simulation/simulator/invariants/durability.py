@@ -34,12 +34,13 @@ class DurabilityChecker:
         return len(self._failed_sites[output.content_id]) > 1
 
     def list_sealed_sites(self, output):
+        copies = self._cluster.copies
         return [
             replica.site
             for replica in self._cluster.state.files.list_replicas(output.file_id)
             if replica.state is ReplicaState.SEALED
             and replica.is_durable
-            and self._cluster.copies.is_stored(replica.site, PieceKey(replica.content_id, replica.generation))
+            and copies.is_stored(replica.site, PieceKey(replica.content_id, replica.generation), copies.is_counted)
         ]
 
     def _forget_repaired_failures(self):

@@ -17,6 +17,8 @@ class RecallChecker:
         self._permit_times = {}
         self._unrecorded_ids = set()
         """The files whose earlier read no disk may record, so that nobody can know the cause of a repeat."""
+        self._abandoned_orders = set()
+        """The names of lost movers, each with a file id that it may still be reading into its unreachable spool."""
         self._failed_read_counts = Counter()
         cluster.state.observers.append(self._observe_change)
 
@@ -42,6 +44,9 @@ class RecallChecker:
                 raise InvariantError("needless recall", f"file {new.file_id} has a sealed replica")
         elif isinstance(new, Recall) and old.mover not in (None, new.mover) and cluster.copies.may_be_lost(old.mover):
             self.permit_repeat(cluster.files[new.file_id].content_id)
+            self._abandoned_orders.add((old.mover, new.file_id))
+        elif isinstance(new, Recall):
+            self._abandoned_orders.discard((new.mover, new.file_id))
 
     def check_tape_read(self, mover, file, offset, cause):
         cluster, now = self._cluster, self._cluster.kernel.now
@@ -49,6 +54,8 @@ class RecallChecker:
         cluster.event_counts["tape read"] += 1
         previous_time = self._read_times.get((file.content_id, offset), -math.inf)
         self._read_times[file.content_id, offset] = now
+        if (mover.name, file.file_id) in self._abandoned_orders:
+            return self.permit_repeat(file.content_id)
         # The window is measured on the brokers' clocks, which differ by up to twice the skew.
         if now - previous_time >= cluster.config.recall_window - 2 * cluster.max_clock_skew:
             return

@@ -4,8 +4,6 @@ from collections import Counter
 
 from costage.model.jobs import Job, JobKind, JobPlan, JobState, JobStatus, NoticeKind, RevokePolicy
 from costage.model.records import Replica, ReplicaState
-from costage.protocol.job_api import ListJobs
-from tests.simulation.simulator.brokers import SERVICE
 from tests.simulation.simulator.invariants import InvariantError
 
 _CHECK_INTERVAL = 2.0
@@ -27,7 +25,7 @@ class ReservationChecker:
     def check_submission(self, spec, view):
         job = self._state.jobs.get(view.id)
         if job is None or job.spec != spec:
-            raise InvariantError("uncommitted reply", f"the log lacks the acknowledged job {view.id}")
+            raise InvariantError("lost submission", f"the log lacks the acknowledged job {view.id}")
 
     def check_launch(self, group):
         key = group.attempt.job_id, group.attempt.attempt
@@ -44,7 +42,7 @@ class ReservationChecker:
     def _check_waiting_jobs(self):
         overdue_keys = set()
         if leader := self._cluster.find_leader():
-            for view in leader.core.handle_request(leader.get_leader_time(), SERVICE, ListJobs()):
+            for view in self._cluster.list_unfinished_jobs():
                 if view.state is JobState.QUEUED and view.reason_code != "starting":
                     self.check_reason(view.id, view.reason)
                 elif view.state is JobState.ADMITTED and leader.get_leader_time() > view.start_deadline:
