@@ -12,6 +12,7 @@ import tempfile
 from pathlib import Path
 
 import msgspec
+import psutil
 
 import costage
 from benchmarks.goodput import worker
@@ -54,6 +55,11 @@ def run_job(job: worker.JobFile, site: str) -> list[worker.WorkerResult]:
     return [result for output in outputs for result in msgspec.json.decode(output, type=list[worker.WorkerResult])]
 
 
+def measure_cpu_time() -> float:
+    times = psutil.cpu_times()
+    return times.user + times.system + times.softirq
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--conditions", nargs="+", choices=CONDITIONS, default=CONDITIONS)
@@ -69,14 +75,16 @@ def main() -> None:
     wait_fractions = []
     with start_cluster(Topology(sites, (link,), server_lost_timeout=600.0)) as testbed:
         sizes = stage_dataset(testbed, ["east"], 3 * WORKER_COUNT, int(PARAMETERS.median_file_size))
-        print("condition  pattern    slowest  median  first read: longest   median")
+        print("condition  pattern    slowest  median  first read: longest   median   CPU s")
         for _, condition, pattern in itertools.product(
             range(arguments.repeats), arguments.conditions, arguments.patterns
         ):
             site = "remote" if condition == "remote" else "east"
             if condition in FAULTS:
                 FAULTS[condition][0](testbed.faults, "server-east-3")
+            initial_cpu_time = measure_cpu_time()
             results = testbed.run_function(site, run_job, worker.JobFile(pattern, PARAMETERS.worker_rate, sizes), site)
+            cpu_time = measure_cpu_time() - initial_cpu_time
             if condition in FAULTS:
                 FAULTS[condition][1](testbed.faults, "server-east-3")
                 testbed.wait_until_ready()
@@ -84,7 +92,7 @@ def main() -> None:
             first_waits = [result.first_wait_time for result in results]
             print(
                 f"{condition:10} {pattern:10} {max(fractions):7.1%} {statistics.median(fractions):7.1%} "
-                f"{max(first_waits):18.2f} s {statistics.median(first_waits):6.2f} s",
+                f"{max(first_waits):18.2f} s {statistics.median(first_waits):6.2f} s {cpu_time:7.1f}",
                 flush=True,
             )
             wait_fractions += fractions

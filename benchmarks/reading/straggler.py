@@ -24,6 +24,8 @@ POLICIES = {
     "both": ReadPolicy(),
 }
 REQUEST_SIZES = {"sequential": 2**20, "random": 2**18, "sparse": 1_490_000}
+AMPLIFICATIONS = {"sequential": 1.0, "random": 1.016, "sparse": 1.26}
+"""Servers send whole pages, and a load is the fraction of their rate that they send."""
 
 
 def plan_faults(testbed: Testbed, stragglers: str, duration: float) -> FaultPlan:
@@ -49,6 +51,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--workers", type=int, default=60)
     parser.add_argument("--threads", type=int, default=1, help="workers in each process")
     parser.add_argument("--second-site", action="store_true", help="also cache the dataset 30 ms away")
+    parser.add_argument("--file-size", type=parse_size, default=50 * 10**6)
     parser.add_argument("--duration", type=float, default=30.0)
     parser.add_argument("--repeats", type=int, default=1)
     return parser.parse_args()
@@ -62,11 +65,14 @@ def main() -> None:
     wait_fractions = []
     with start_cluster(Topology(sites)) as testbed:
         sizes = stage_dataset(
-            testbed, ["east", "west"] if arguments.second_site else ["east"], file_count=12, file_size=200 * 10**6
+            testbed,
+            ["east", "west"] if arguments.second_site else ["east"],
+            file_count=64,
+            file_size=arguments.file_size,
         )
         print("pattern    load stragglers policy   slowest  median  first read  sent/requested   CPU")
         for _, pattern, fraction, stragglers, policy in itertools.product(*cases):
-            rate = fraction * len(SERVER_NAMES) * arguments.server_rate / arguments.workers
+            rate = fraction * len(SERVER_NAMES) * arguments.server_rate / arguments.workers / AMPLIFICATIONS[pattern]
             request_size = arguments.request_size or REQUEST_SIZES[pattern]
             load = Load(
                 sizes,

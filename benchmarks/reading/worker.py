@@ -1,6 +1,5 @@
 """Paced workers that check every byte and record their own waits."""
 
-import itertools
 import multiprocessing
 import os
 import random
@@ -85,7 +84,7 @@ def run_worker(load: Load, open_file: Callable[[str], InputFile], start_time: fl
     """Process each request for `bytes / rate` seconds, and issue the next one meanwhile."""
     generator, trace, busy_until = random.Random(), Trace(), start_time
     time.sleep(start_time - time.time())
-    for path in itertools.cycle(paths):
+    for path in paths:
         with closing(open_file(path)) as file:
             for ranges in iterate_requests(load, load.sizes[path], generator):
                 issue_time = time.time()
@@ -103,16 +102,21 @@ def run_worker(load: Load, open_file: Callable[[str], InputFile], start_time: fl
                 if load.holds_gil:
                     # One thread cannot both execute bytecode and wait for the next request.
                     process_until(load, busy_until)
-                trace.duration = busy_until - start_time
-                if trace.duration >= load.duration:
-                    trace.peak_memory = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024
-                    return trace
-    raise AssertionError("the dataset is empty")
+    trace.duration = busy_until - start_time
+    trace.peak_memory = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024
+    return trace
 
 
-def _run_process(load: Load, options: dict[str, str], start_time: float) -> list[Trace]:
+def _list_share(load: Load, worker_index: int) -> list[str]:
+    """Return files for about `load.duration`. At any time the workers read different files, if there are enough."""
+    paths = sorted(load.sizes)
+    file_count = max(1, round(load.rate * load.duration / load.sizes[paths[0]]))
+    return [paths[(worker_index + 7 * index) % len(paths)] for index in range(file_count)]
+
+
+def _run_process(load: Load, options: dict[str, str], start_time: float, first_index: int) -> list[Trace]:
     ReadPlanner.policy = load.policy
-    shares = [random.sample(sorted(load.sizes), len(load.sizes)) for _ in range(load.thread_count)]
+    shares = [_list_share(load, first_index + index) for index in range(load.thread_count)]
     with tempfile.NamedTemporaryFile("w") as file_list, ThreadPoolExecutor(load.thread_count) as pool:
         print(*shares[0], sep="\n", file=file_list, flush=True)
         os.environ.update(COSTAGE_FILE_LIST=file_list.name, COSTAGE_WORKER_THREADS=str(load.thread_count))
@@ -121,7 +125,7 @@ def _run_process(load: Load, options: dict[str, str], start_time: float) -> list
 
 def run_workers(load: Load, options: dict[str, str], start_time: float) -> list[Trace]:
     """`options` are the arguments of each worker's `Client`."""
-    process_count = load.worker_count // load.thread_count
-    with multiprocessing.get_context("fork").Pool(process_count) as pool:
-        results = pool.starmap(_run_process, [(load, options, start_time)] * process_count, chunksize=1)
+    first_indexes = range(0, load.worker_count, load.thread_count)
+    with multiprocessing.get_context("fork").Pool(len(first_indexes)) as pool:
+        results = pool.map(partial(_run_process, load, options, start_time), first_indexes, chunksize=1)
     return [trace for traces in results for trace in traces]

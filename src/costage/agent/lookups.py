@@ -46,6 +46,7 @@ class LookupService:
         broker: BrokerClient,
         authority: CapabilityAuthority,
         reservations: Reservations,
+        get_observed_rates: Callable[[], dict[str, float]],
     ) -> None:
         self._config = config
         self._follower = follower
@@ -54,6 +55,7 @@ class LookupService:
         self._broker = broker
         self._authority = authority
         self._reservations = reservations
+        self._get_observed_rates = get_observed_rates
         self._servers = ServerIndex(self._state)
         self._wakeups = Wakeups()
         self._state.observers.append(self._observe_change)
@@ -112,7 +114,7 @@ class LookupService:
         located = [self._locate_file(identity, file, request.site, estimates.get(file.file_id)) for file in files]
         layout_ids = {replica.layout_id for file in located for replica in file.location.replicas}
         capability = self._authority.issue_capability(self._reservations.build_read_claims(identity))
-        return Locations(located, self._state.build_cluster_map(layout_ids), capability)
+        return Locations(located, self._state.build_cluster_map(layout_ids), capability, self._get_observed_rates())
 
     async def _resolve_files(self, identity: Identity, raw_paths: list[str]) -> list[FileInfo]:
         if len(raw_paths) > MAX_LOCATE_PATH_COUNT:

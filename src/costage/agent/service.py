@@ -60,7 +60,9 @@ class AgentService:
         self._storage = StorageDriver(self._reconciler, self._pool, handle_step)
         self._jobs = JobRunner(config, config_path, process, follower, TokenIssuer(security_directory), handle_step)
         follower.listeners += self._jobs.has_work.set, self._storage.has_work.set
-        lookups = LookupService(config, follower, self._broker, authority, self._jobs.reservations)
+        lookups = LookupService(
+            config, follower, self._broker, authority, self._jobs.reservations, self._reconciler.get_observed_rates
+        )
         uploads = UploadIssuer(config, follower, self._output_pool)
         self._monitor = Monitor(config, follower.peers.client, self._broker, self._reconciler)
         self._handlers: dict[type, RequestHandler] = {

@@ -1,10 +1,17 @@
 """Classifies the reads of one file handle, and sizes its read-ahead. Sans-I/O."""
 
+import math
 from dataclasses import dataclass
 
 from costage.model.layout import BLOCK_SIZE
 
 READ_AHEAD_TIME = 2.0
+_INITIAL_READ_AHEAD_TIME = 0.1
+"""Covers a round trip between sites."""
+_IN_FLIGHT_TIME = 0.4
+_PART_TIME = 0.25
+_MIN_PART_SIZE = 1 << 16
+_MIN_MEASUREMENT_TIME = 0.25
 _MIN_RUN_COUNT = 3
 _MIN_RUN_LENGTH = 1 << 16
 _REORDER_DISTANCE = 4 * BLOCK_SIZE
@@ -29,6 +36,8 @@ class AccessPattern:
     def record_read(self, now: float, offset: int, length: int, size: int, is_buffered: bool) -> None:
         """Record a read from a file of `size` bytes. `is_buffered` tells whether read-ahead has requested `offset`."""
         gap = offset - self.end_offset
+        # A format that seeks starts with a small header, so a large first read is a scan.
+        is_scan = offset == 0 and length >= min(size, BLOCK_SIZE if self.run_count else _MIN_RUN_LENGTH)
         is_reordered = -_REORDER_DISTANCE <= gap < 0 and self.run_length > _REORDER_DISTANCE
         if not self.run_count or (gap and not is_buffered and not is_reordered):
             self.run_count = self.run_length = self.end_offset = gap = 0
@@ -38,18 +47,39 @@ class AccessPattern:
         self.run_length = max(0, self.run_length + length - 2 * max(gap, 0))
         self.end_offset = max(self.end_offset, offset + length)
         self.last_length = length
-        if offset == 0 and length >= min(size, _MIN_RUN_LENGTH):
-            # A format that seeks starts with a small header, so this is a scan.
+        if is_scan:
             self.run_count = max(self.run_count, _MIN_RUN_COUNT)
             self.run_length = max(self.run_length, _MIN_RUN_LENGTH)
 
     def estimate_rate(self, now: float, reserved_rate: float) -> float:
-        elapsed_time = now - self.started_at
-        measured_rate = (self.run_length - self.last_length) / elapsed_time if elapsed_time > 0 else 0.0
-        return max(measured_rate, reserved_rate) or _DEFAULT_RATE
+        elapsed_time = max(now - self.started_at, _MIN_MEASUREMENT_TIME)
+        measured_rate = (self.run_length - self.last_length) / elapsed_time
+        if reserved_rate:
+            return max(measured_rate, reserved_rate)
+        return max(measured_rate, _DEFAULT_RATE * _MIN_MEASUREMENT_TIME / elapsed_time)
 
     def compute_window(self, rate: float) -> int:
-        """Return how many bytes to read ahead. It never exceeds the run's length, which bounds the waste."""
+        """Return how many bytes to read ahead. It grows with the run's length, which bounds the waste."""
         if not self.is_sequential:
             return 0
-        return min(self.run_length, max(int(READ_AHEAD_TIME * rate), 2 * BLOCK_SIZE, 2 * self.last_length))
+        full_size = max(int(READ_AHEAD_TIME * rate), 2 * BLOCK_SIZE, 2 * self.last_length)
+        return min(max(self.run_length, self._compute_initial_window(rate)), full_size)
+
+    def compute_in_flight_limit(self, rate: float, part_size: int) -> int:
+        """Return how many parts may be in flight. It starts low, because all workers of a job start together."""
+        initial_size = max(self.run_length / 2, self._compute_initial_window(rate), 1)
+        return math.ceil(min(initial_size, max(_IN_FLIGHT_TIME * rate, 2 * part_size, self.last_length)) / part_size)
+
+    def choose_part_size(self, rate: float) -> int:
+        """Return the unit of read-ahead. A whole block would delay the start of a slow reader by a second or more."""
+        if self.run_length >= 2 * BLOCK_SIZE:
+            return BLOCK_SIZE
+        return min(1 << round(math.log2(max(_PART_TIME * rate, self.last_length, _MIN_PART_SIZE))), BLOCK_SIZE)
+
+    def _compute_initial_window(self, rate: float) -> int:
+        return min(int(_INITIAL_READ_AHEAD_TIME * rate), 3 * self.run_length)
+
+
+def is_part_size_outgrown(part_size: int, rate: float) -> bool:
+    """Return whether a reader is so much faster than its reservation that its small parts waste CPU time."""
+    return part_size < BLOCK_SIZE and _PART_TIME * rate > 4 * BLOCK_SIZE

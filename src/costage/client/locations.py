@@ -167,10 +167,23 @@ class Locator:
 
     def _update_reader(self, locations: Locations) -> None:
         self._reader.pool.set_capability(locations.capability)
-        for server in locations.cluster_map.servers.values():
-            if server.state is not ServerState.UP and server.name not in self._reader.planner.routes.estimates:
-                error = UnavailableError(f"block server {server.name} at {server.address} is {server.state}")
-                self._reader.planner.routes.get_estimate(server).error = error
+        routes, servers = self._reader.planner.routes, locations.cluster_map.servers
+        for server in servers.values():
+            is_new = server.name not in routes.estimates
+            estimate = routes.get_estimate(server)
+            estimate.configured_rate = server.rate
+            observed_rate = locations.observed_rates.get(server.name, server.rate if is_new else estimate.rate)
+            estimate.rate = observed_rate or server.rate
+            if is_new and (server.state is not ServerState.UP or not observed_rate):
+                estimate.error = UnavailableError(f"block server {server.name} at {server.address} is unreachable")
+        # Otherwise a remote worker would wait for one TLS handshake after another.
+        if locations.files[0].is_reserved and (location := locations.files[0].location).replicas:
+            layout = locations.cluster_map.layouts[location.replicas[0].layout_id]
+            is_remote = layout.site != self._session.site
+            for name in layout.count_piece_blocks(location.content_id, location.size) if is_remote else ():
+                if name in servers:
+                    self._reader.pool.get_connection(servers[name])
+                    routes.estimates[name].record_connection_start(time.monotonic())
 
     def _update_file(self, file: RemoteFile, located: LocatedFile, locations: Locations) -> CostageError | None:
         location, servers, layouts = located.location, locations.cluster_map.servers, locations.cluster_map.layouts

@@ -1,6 +1,7 @@
 """Unbuffered reads: byte ranges become page runs and whole blocks, with one vector request for each server."""
 
 import threading
+import time
 from collections.abc import Iterator, Sequence
 
 from costage.client.read_context import ReadCall
@@ -13,6 +14,7 @@ Range = tuple[int, int]
 
 MAX_BATCH_SIZE = 16 * BLOCK_SIZE
 """Bounds the receive buffers of one call, which exist in addition to its results."""
+_MAX_SLACK = 0.5
 
 
 def iterate_batches(ranges: Sequence[Range]) -> Iterator[list[tuple[int, int, int]]]:
@@ -68,15 +70,18 @@ def plan_parts(fragments: list[tuple[int, int, int]], size: int) -> tuple[list[P
 def fetch_ranges(call: ReadCall, ranges: Sequence[Range]) -> list[bytes]:
     """Return the bytes of each range. The ranges lie within the file, and may be unsorted, overlapping or empty."""
     pieces: list[list[bytes]] = [[] for _ in ranges]
+    # A reply within the time that the reserved rate allows is not worth the extra load of a reconstruction.
+    rate = call.context.monitor.rate
+    needed_at = rate and time.monotonic() + min(sum([length for _, length in ranges]) / rate, _MAX_SLACK)
     for fragments in iterate_batches(ranges):
         keys, positions = plan_parts(fragments, call.file.source.size)
-        blocks = _fetch_parts(call, keys)
+        blocks = _fetch_parts(call, keys, needed_at)
         for (offset, end, index), position in zip(fragments, positions, strict=True):
             pieces[index].append(bytes(blocks[offset // BLOCK_SIZE][position : position + end - offset]))
     return list(map(b"".join, pieces))
 
 
-def _fetch_parts(call: ReadCall, keys: list[PartKey]) -> dict[int, Buffer]:
+def _fetch_parts(call: ReadCall, keys: list[PartKey], needed_at: float) -> dict[int, Buffer]:
     blocks: dict[int, Buffer] = {}
     # A lock that the I/O thread releases is the cheapest way to wake this thread.
     is_finished = threading.Lock()
@@ -100,7 +105,7 @@ def _fetch_parts(call: ReadCall, keys: list[PartKey]) -> dict[int, Buffer]:
     loop, reader = call.context.loop, call.context.reader
     read = Read(call.file.source, store_part)
     try:
-        loop.call_soon_threadsafe(reader.request_parts, read, range(0), [(key, 0.0) for key in keys])
+        loop.call_soon_threadsafe(reader.request_parts, read, range(0), [(key, needed_at) for key in keys])
         call.wait_until(poll_parts)
     except BaseException:
         loop.call_soon_threadsafe(reader.close_read, read)

@@ -9,7 +9,7 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-from costage.client.access_pattern import AccessPattern
+from costage.client.access_pattern import AccessPattern, is_part_size_outgrown
 from costage.client.budget import BlockBudget
 from costage.client.locations import RemoteFile
 from costage.client.read_context import ReadCall, ReadContext
@@ -19,7 +19,7 @@ from costage.model.layout import BLOCK_SIZE, count_blocks
 from costage.model.paths import is_output_path
 from costage.model.tags import Buffer
 from costage.model.units import parse_size
-from costage.transfer.parts import WHOLE_BLOCK, Part, Read
+from costage.transfer.parts import WHOLE_BLOCK, Part, PartKey, Read
 
 DEFAULT_BUDGET = 128 * BLOCK_SIZE
 MIN_WORKER_BUDGET = 24 * BLOCK_SIZE
@@ -63,6 +63,11 @@ class ReadAhead:
         paths = map(self._paths.__getitem__, range(first_index, len(self._paths)))
         return list(itertools.islice(filter(self._unclaimed_paths.__contains__, paths), count))
 
+    def list_lookup_paths(self, path: str, count: int) -> list[str]:
+        """Return the paths to locate together with `path`. Threads open a small share in any order."""
+        is_small_share = path in self._path_indexes and len(self._paths) <= count
+        return self._paths if is_small_share else self.list_next_paths(path, count)
+
     def open_stream(self, context: ReadContext, file: RemoteFile) -> "Stream":
         with self.lock:
             self._unclaimed_paths.discard(file.path)
@@ -91,44 +96,49 @@ class Stream:
         self._read = Read(file.source, self._store_part)
         self._pattern = AccessPattern()
         self._has_changed = threading.Condition(read_ahead.lock)
-        self._blocks: dict[int, Buffer] = {}
+        self._parts: dict[PartKey, Buffer] = {}
+        self._part_size = BLOCK_SIZE
         self._requested = range(0)
+        """In bytes, from and to multiples of `_part_size`."""
         self._window = range(0)
         """The blocks charged to the budget: `_requested`, and the rest of its last stripe if memory allows."""
-        self._awaited_numbers: list[int] = []
+        self._awaited_offsets: list[int] = []
         self._successor: Stream | None = None
 
     def record_read(self, offset: int, length: int) -> bool:
         """Return whether the read is sequential. One that is not releases the buffered blocks."""
         with self._read_ahead.lock:
-            is_buffered = offset // BLOCK_SIZE in self._requested
+            is_buffered = offset in self._requested
             self._pattern.record_read(time.monotonic(), offset, length, self._file.source.size, is_buffered)
             is_sequential = self._pattern.is_sequential
             if not is_sequential or (not is_buffered and self._pattern.end_offset == offset + length):
                 self.shrink_window(0)
             return is_sequential
 
-    def get_block(self, call: ReadCall, number: int, end_offset: int) -> Buffer | None:
-        """Return block `number` of a read that ends at `end_offset`, or None if it cannot be buffered."""
+    def get_chunk(self, call: ReadCall, offset: int, end_offset: int) -> memoryview | None:
+        """Return the first bytes of a read from `offset` to `end_offset`, or None if they cannot be buffered."""
         with self._read_ahead.lock:
-            was_requested = number in self._requested
-            if not self._requested or number >= self._requested.start:
-                self._advance_windows(number, end_offset)
-            if (data := self._blocks.get(number)) is not None or number not in self._requested:
-                return data
-            if was_requested:
-                self._send_requests([(number, 0.0)])
-            self._awaited_numbers.append(number)
-        try:
-            call.wait_until(functools.partial(self._poll_block, number))
-        finally:
-            with self._read_ahead.lock:
-                self._awaited_numbers.remove(number)
-                data = self._blocks.get(number)
-        return data
+            was_requested = offset in self._requested
+            if not self._requested or offset >= self._requested.start:
+                self._advance_windows(offset, end_offset)
+            key, start = self._get_part_key(offset), offset % self._part_size
+            if is_awaited := (data := self._parts.get(key)) is None and offset in self._requested:
+                self._awaited_offsets.append(offset)
+                if was_requested:
+                    self._send_requests([(key, 0.0)])
+        if is_awaited:
+            try:
+                call.wait_until(functools.partial(self._poll_part, key, offset))
+            finally:
+                with self._read_ahead.lock:
+                    self._awaited_offsets.remove(offset)
+                    data = self._parts.get(key)
+        return None if data is None else memoryview(data)[start : start + end_offset - offset]
 
     def shrink_window(self, block_count: int) -> None:
-        self._set_window(self._requested[:block_count], self._window[:block_count], [])
+        window = range(self._requested.start // BLOCK_SIZE, self._window.stop)[:block_count]
+        requested = range(self._requested.start, min(self._requested.stop, window.stop * BLOCK_SIZE))
+        self._set_window(requested, window, [])
 
     def close(self) -> None:
         # The garbage collector can call this in a thread that holds the lock.
@@ -139,16 +149,16 @@ class Stream:
             self._successor = None
             self.shrink_window(0)
 
-    def _advance_windows(self, number: int, end_offset: int) -> None:
+    def _advance_windows(self, offset: int, end_offset: int) -> None:
         now = time.monotonic()
         rate = self._pattern.estimate_rate(now, self._context.monitor.rate)
         window_size = self._pattern.compute_window(rate)
         for stream in self._iterate_chain():
             size = stream._file.source.size
-            stream._move_window(now, number, end_offset, window_size, rate)
-            if end_offset + window_size <= size or stream._requested.stop < count_blocks(size):
+            stream._move_window(now, offset, end_offset, window_size, rate)
+            if end_offset + window_size <= size or stream._requested.stop < size:
                 return
-            number, end_offset = 0, end_offset - size
+            offset, end_offset = offset - size, end_offset - size
 
     def _iterate_chain(self) -> Iterator["Stream"]:
         """Yield this stream, and then those of the files that the worker will open next."""
@@ -163,51 +173,70 @@ class Stream:
             stream._pattern = copy.copy(self._pattern)
             stream._pattern.end_offset = 0
 
-    def _move_window(self, now: float, number: int, end_offset: int, window_size: int, rate: float) -> None:
-        """Request the blocks from `number` to `window_size` bytes past `end_offset`, as far as the budget allows."""
+    def _move_window(self, now: float, offset: int, end_offset: int, window_size: int, rate: float) -> None:
+        """Request the bytes from `offset` to `window_size` past `end_offset`, as far as the budget allows.
+
+        The offsets are negative while the worker reads an earlier file.
+        """
         self.used_at = now
-        source = self._file.source
-        block_count = count_blocks(source.size)
-        replicas = source.replicas
-        width = replicas[0].layout.data_count if replicas else 1
-        first = start = min([number, *self._awaited_numbers])
-        end = min(count_blocks(end_offset + window_size), block_count)
-        # With whole stripes in memory, reading parity instead of a slow server's block takes no extra bytes.
-        stripe = range(first - first % width, min(first - first % width + width, block_count))
-        if self._requested and not all(map(self._blocks.__contains__, range(first, stripe.stop))):
-            start = min(first, max(stripe.start, self._requested.start))
-        stop = min(end + -end % width, block_count)
-        allowance = self._read_ahead.budget.obtain_blocks(now, self, stop - start, is_speculative=not self.is_opened)
-        if allowance < min(stop - start, 2 * width):
-            start = first
-        window = range(start, min(stop, start + allowance))
-        requested = window[: end - start]
-        new_numbers = [new for new in requested if new not in self._requested] if requested != self._requested else []
-        requests = [(new, now + (new * BLOCK_SIZE - end_offset) / rate) for new in new_numbers]
+        if is_part_size_outgrown(self._part_size, rate) and not self._awaited_offsets:
+            self.shrink_window(0)
+        if not self._requested and not self._awaited_offsets:
+            self._part_size = self._pattern.choose_part_size(rate)
+        source, part_size = self._file.source, self._part_size
+        self._read.in_flight_limit = self._pattern.compute_in_flight_limit(rate, part_size)
+        first, end = min([max(offset, 0), *self._awaited_offsets]), min(end_offset + window_size, source.size)
+        window = self._obtain_window(now, first // BLOCK_SIZE, count_blocks(end))
+        requested = range(first - first % part_size, min(end + -end % part_size, window.stop * BLOCK_SIZE))
+        new_start = self._requested.stop if requested.start in self._requested else requested.start
+        requests = [
+            (self._get_part_key(start), now + (start - offset) / rate if start >= end_offset else 0.0)
+            for start in range(new_start, requested.stop, part_size)
+        ]
         self._set_window(requested, window, requests)
 
-    def _set_window(self, requested: range, window: range, requests: list[tuple[int, float]]) -> None:
-        if window == self._window and requested == self._requested:
+    def _obtain_window(self, now: float, first_number: int, end_number: int) -> range:
+        """Return the blocks that the budget allows, extended to whole stripes so that parity takes no extra bytes."""
+        source = self._file.source
+        width = source.replicas[0].layout.data_count if source.replicas else 1
+        start = first_number
+        if self._requested:
+            start = min(first_number, max(first_number - first_number % width, self._window.start))
+        stop = min(end_number + -end_number % width, count_blocks(source.size))
+        allowance = self._read_ahead.budget.obtain_blocks(now, self, stop - start, is_speculative=not self.is_opened)
+        if allowance < min(stop - start, 2 * width):
+            start = first_number
+        return range(start, min(stop, start + allowance))
+
+    def _get_part_key(self, offset: int) -> PartKey:
+        if self._part_size == BLOCK_SIZE:
+            return offset // BLOCK_SIZE, WHOLE_BLOCK
+        offset -= offset % self._part_size
+        return offset // BLOCK_SIZE, ((offset % BLOCK_SIZE, min(self._part_size, self._file.source.size - offset)),)
+
+    def _set_window(self, requested: range, window: range, requests: list[tuple[PartKey, float]]) -> None:
+        self._requested = requested
+        if window != self._window:
+            self._window = window
+            self._parts = {key: data for key, data in self._parts.items() if key[0] in window}
+            self._read_ahead.budget.set_holding(self, len(window))
+        elif not requests:
             return
-        self._requested, self._window = requested, window
-        self._blocks = {number: data for number, data in self._blocks.items() if number in requested}
-        self._read_ahead.budget.set_holding(self, len(window))
         self._send_requests(requests)
-        if self._awaited_numbers:
+        if self._awaited_offsets:
             self._has_changed.notify_all()
 
-    def _send_requests(self, requests: list[tuple[int, float]]) -> None:
-        keyed_requests = [((number, WHOLE_BLOCK), needed_at) for number, needed_at in requests]
-        context = self._context
-        context.loop.call_soon_threadsafe(context.reader.request_parts, self._read, self._window, keyed_requests)
+    def _send_requests(self, requests: list[tuple[PartKey, float]]) -> None:
+        self._context.loop.call_soon_threadsafe(self._context.reader.request_parts, self._read, self._window, requests)
 
-    def _poll_block(self, number: int, timeout: float) -> bool:
+    def _poll_part(self, key: PartKey, offset: int, timeout: float) -> bool:
         with self._has_changed:
-            return self._has_changed.wait_for(lambda: number in self._blocks or number not in self._requested, timeout)
+            return self._has_changed.wait_for(lambda: key in self._parts or offset not in self._requested, timeout)
 
     def _store_part(self, part: Part) -> None:
+        key = part.block_number, part.runs
         with self._read_ahead.lock:
-            if part.block_number in self._requested:
-                self._blocks[part.block_number] = part.data
-                if part.block_number in self._awaited_numbers:
+            if part.block_number in self._window:
+                self._parts[key] = part.data
+                if key in map(self._get_part_key, self._awaited_offsets):
                     self._has_changed.notify_all()

@@ -10,6 +10,8 @@ from collections import OrderedDict
 from collections.abc import Hashable, Iterable, Iterator
 from typing import Any
 
+import numpy  # noqa: F401  Otherwise the first reconstruction would stop all reads for the 0.1 s of this import.
+
 from costage.client.locations import LOOKUP_BATCH_SIZE
 from costage.client.ranges import MAX_BATCH_SIZE, Range, fetch_ranges
 from costage.client.read_ahead import ReadAhead, Stream
@@ -162,8 +164,8 @@ class InputFile(io.BufferedIOBase):
     def _attach_to_process(self) -> None:
         context, read_ahead = _process_state.get_context(self._session)
         paths = [self.name]
-        if not all(map(context.locator.get_cached_file, read_ahead.list_next_paths(self.name, 32))):
-            paths += read_ahead.list_next_paths(self.name, LOOKUP_BATCH_SIZE - 1)
+        if not all(map(context.locator.get_cached_file, paths + read_ahead.list_next_paths(self.name, 32))):
+            paths += read_ahead.list_lookup_paths(self.name, LOOKUP_BATCH_SIZE - 1)
         deadline = math.inf if self._timeout is None else time.monotonic() + self._timeout
         file = context.locator.start_lookup(paths, deadline)
         call = ReadCall(context, file, self._timeout)
@@ -214,12 +216,10 @@ class InputFile(io.BufferedIOBase):
             yield from fetch_ranges(call, [(offset, end - offset)])
             return
         while offset < end:
-            number, start = divmod(offset, BLOCK_SIZE)
-            chunk: Buffer
-            if (block := self._stream.get_block(call, number, end)) is None:
-                (chunk,) = fetch_ranges(call, [(offset, min(end - offset, MAX_BATCH_SIZE - start))])
+            chunk: Buffer | None = self._stream.get_chunk(call, offset, end)
+            if chunk is None:
+                (chunk,) = fetch_ranges(call, [(offset, min(end - offset, MAX_BATCH_SIZE - offset % BLOCK_SIZE))])
             else:
-                chunk = memoryview(block)[start : start + end - offset]
                 self._context.monitor.record_bytes(len(chunk))
             offset += len(chunk)
             yield chunk

@@ -6,6 +6,7 @@ import itertools
 import math
 import os
 import ssl
+import threading
 import time
 from pathlib import Path
 from typing import Any
@@ -40,6 +41,10 @@ class _Cluster:
         self.penalty_deadlines: dict[str, float] = {}
 
 
+# By process id, so that a fork inherits no held lock. Workers that start together must not all parse the file.
+_load_locks: dict[int, threading.Lock] = {}
+
+
 @functools.lru_cache(maxsize=8)
 def _load_cluster(config_path: Path, modification_time: int) -> _Cluster:
     return _Cluster(config_path)
@@ -58,7 +63,8 @@ class Session:
             raise UsageError("COSTAGE_CONFIG is not set: it must name the cluster's configuration file")
         self.config_path = Path(config).absolute()
         try:
-            self._cluster = _load_cluster(self.config_path, self.config_path.stat().st_mtime_ns)
+            with _load_locks.setdefault(os.getpid(), threading.Lock()):
+                self._cluster = _load_cluster(self.config_path, self.config_path.stat().st_mtime_ns)
         except OSError as error:
             raise UsageError(f"cannot read the configuration file {config}: {error.strerror}") from None
         self.config = self._cluster.config

@@ -57,6 +57,8 @@ class Locations(msgspec.Struct, frozen=True):
     cluster_map: ClusterMap
     capability: Capability
     """Of the reserved class for the token of a running job; otherwise best effort."""
+    observed_rates: dict[str, float] = msgspec.field(default_factory=dict)
+    """The rates of the slow servers at the agent's site, and 0 for the unreachable ones."""
 
 
 class LocateFiles(Request[Locations], frozen=True):

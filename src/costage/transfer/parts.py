@@ -17,7 +17,8 @@ from costage.model.tags import (
     verify_block,
 )
 from costage.transfer.connection import ServerEndpoint
-from costage.transfer.sources import ServerEstimate, SourceFile
+from costage.transfer.estimates import ServerEstimate
+from costage.transfer.sources import SourceFile
 
 PageRuns = tuple[tuple[int, int], ...]
 """The ascending `(offset, length)` of disjoint runs of pages within one block."""
@@ -40,10 +41,14 @@ class Read:
 
     A read without a window keeps its parts until the last requested one arrives.
     """
+    in_flight_limit: float = math.inf
+    """Keeps read-ahead from sharing a saturated link with the part that is needed next."""
+    deferred_parts: dict["Part", None] = field(default_factory=dict)
+    """The requested parts that wait for `in_flight_limit`, as an ordered set."""
 
     def expects_part(self, block_number: int, runs: PageRuns) -> bool:
         part = self.parts.get((block_number, runs))
-        return (part is not None and part.is_requested) or (not runs and block_number in self.window)
+        return (part is not None and part.is_requested) or block_number in self.window
 
 
 @dataclass(slots=True, eq=False)
@@ -67,8 +72,6 @@ class Part:
     """The operands of each reconstruction in progress, parity last, by parity server name and generation."""
     dependents: list["Part"] = field(default_factory=list)
     """The parts that have this one as an operand."""
-    hedge_server: str | None = None
-    """Names the route of a hedge that was charged to the budget."""
 
     @property
     def is_needed(self) -> bool:
@@ -113,12 +116,20 @@ class Fetch:
     parts: list[Part] = field(default_factory=list)
     length: int = 0
     extent_count: int = 0
-    expected_at: float = 0.0
-    is_probe: bool = False
-    """A probe only measures the server; its data is discarded."""
+    needed_at: float = math.inf
+    is_server_probe: bool = False
+    """Whether it reads one page only to measure the server."""
+
+    def compute_delay(self, now: float) -> float:
+        """Return the time that the request has taken beyond the round trip and the transfer; it may be negative."""
+        estimate = self.estimate
+        transfer_time = (self.preceding_bytes + self.length) / estimate.rate
+        return now - max(self.sent_at, estimate.connected_at) - estimate.site.round_trip - transfer_time
 
     def predict_remaining_time(self, now: float) -> float:
-        return max(self.expected_at - now, 2 * (now - self.expected_at))
+        lateness = self.compute_delay(now) - max(self.estimate.delay, self.estimate.site.delay)
+        # In a general slowdown no request is late, but each is as unlikely to end soon as its delay is long.
+        return max(-lateness, 2 * lateness, min(self.estimate.site.delay, self.compute_delay(now)))
 
 
 def clip_runs(runs: PageRuns, block_length: int) -> PageRuns:

@@ -4,6 +4,7 @@ Its owner feeds it requests, replies and ticks, and after each one executes `tak
 while no route exists, the planner probes failed servers and asks for a new location, until the owner closes the read.
 """
 
+import itertools
 import math
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
@@ -14,15 +15,19 @@ from costage.model.tags import TAG_SIZE, Buffer, count_pages
 from costage.protocol.block import MAX_EXTENT_COUNT, MAX_READ_SIZE, BlockMissingError, DiskError
 from costage.transfer.connection import ServerEndpoint
 from costage.transfer.parts import Fetch, PageRuns, Part, PartKey, Read, get_part_length
-from costage.transfer.routes import STEERING_MARGIN, Route, RouteFinder, Step
+from costage.transfer.routes import STEERING_MARGIN, Route, RouteFinder, Step, list_extra_steps
 from costage.transfer.sources import BlockFailure, SourceFile
 
 MIN_HEDGE_DELAY = 0.03
-HEDGE_BURST = 8.0
-HEDGE_CREDIT_PER_PART = 0.02
-"""Bounds the fraction of parts with a hedge that loses. A hedge that wins is refunded."""
-_FAILOVER_DELAY = 2.0
-"""A route with this much predicted time left counts as failed, so replacing it needs no hedge credit."""
+HEDGE_BURST = 64.0
+HEDGE_CREDIT_PER_PART = 0.04
+"""Bounds the extra parts that hedges read, as a fraction of the requested parts."""
+_HEDGE_LEAD_TIME = 0.6
+"""Read-ahead is hedged no earlier than this before it is needed, since servers postpone it on purpose."""
+_FAILOVER_DELAY = 0.5
+_FAILOVER_FACTOR = 8
+"""A route with this much time left, and this many times another's, counts as failed: replacing it needs no credit."""
+_MIN_REVIEW_INTERVAL = 0.01
 _BLOCKED_REVIEW_INTERVAL = 0.1
 _MISSING_RETRY_DELAY = 0.5
 _CORRUPT_RETRY_DELAY = 2.0
@@ -49,8 +54,8 @@ class Commands:
 class ReadPlanner:
     policy = ReadPolicy()
 
-    def __init__(self, round_trips: Mapping[str, float]) -> None:
-        self.routes = RouteFinder(round_trips)
+    def __init__(self, round_trips: Mapping[str, float], seed: int = 0) -> None:
+        self.routes = RouteFinder(round_trips, seed)
         self.next_tick_at = math.inf
         self._pending: dict[Part, None] = {}
         """The requested parts without data, as an ordered set."""
@@ -79,8 +84,12 @@ class ReadPlanner:
                 read.requested_count += 1
                 self._pending[part] = None
                 self._hedge_credit = min(self._hedge_credit + HEDGE_CREDIT_PER_PART, HEDGE_BURST)
+                read.deferred_parts[part] = None
+            if needed_at <= now:
+                read.deferred_parts.pop(part, None)
         for part in parts:
             self._plan_part(now, part)
+        self._start_deferred_parts(now, read)
 
     def set_window(self, read: Read, window: range) -> None:
         """Set `read.window`, and release the parts of all other blocks."""
@@ -105,7 +114,7 @@ class ReadPlanner:
                 continue
             part_data, part_tags = data[data_start:data_end], tags[tags_start:tags_end]
             if part.verify_reply(part_data, part_tags):
-                self._complete_part(now, part, part_data, part_tags, fetch.server.name)
+                self._complete_part(now, part, part_data, part_tags)
             else:
                 self._record_corruption(now, fetch.file, fetch.server.name, fetch.generation, part.block_number)
                 corrupt_parts.append(part)
@@ -123,7 +132,14 @@ class ReadPlanner:
         self._replan_parts(now, parts)
 
     def handle_tick(self, now: float) -> None:
-        for part in [part for part in self._pending if part.review_at <= now]:
+        parts = [part for part in self._pending if part.review_at <= now]
+        # On a congested link no reply may have arrived yet, so the pending requests must show the site's delay.
+        for part in parts:
+            for operand in itertools.chain([part], *part.reconstructions.values()):
+                for fetch in operand.fetches:
+                    if (delay := fetch.compute_delay(now)) > fetch.estimate.site.delay:
+                        fetch.estimate.site.record_delay(fetch.estimate, delay)
+        for part in parts:
             self._plan_part(now, part)
         self.next_tick_at = min((part.review_at for part in self._pending), default=math.inf)
 
@@ -151,23 +167,42 @@ class ReadPlanner:
 
     def _plan_part(self, now: float, part: Part) -> None:
         """Start a route if `part` has none, or hedge a late one."""
-        if not part.is_requested:
+        if not part.is_requested or part in part.read.deferred_parts:
             return
-        replicas = part.read.file.replicas
-        slack = (part.needed_at - now) / 2
-        if replicas and not part.fetches and not part.reconstructions:
-            step = self.routes.build_step(now, part, replicas[0], part.block_number, part.runs, None)
-            if step.duration < (max(STEERING_MARGIN, slack) if self.policy.steering else math.inf):
-                self._fetch_part(now, part, step)
-                self._schedule_review(part, now + max(MIN_HEDGE_DELAY, 2 * step.duration, slack))
-                return
+        slack = part.needed_at - now
+        if not part.fetches and not part.reconstructions and (step := self._find_timely_step(now, part)):
+            self._fetch_part(now, part, step, part.needed_at)
+            self._schedule_review(part, now + max(MIN_HEDGE_DELAY, 2 * step.duration, slack / 2))
+            return
         duration = self._select_route(now, part)
         if duration == math.inf:
             part.read.file.blocked_at = now
             part.read.file.request_refresh()
             self._schedule_review(part, now + _BLOCKED_REVIEW_INTERVAL)
         else:
-            self._schedule_review(part, now + max(MIN_HEDGE_DELAY, duration / 2, slack / 2))
+            self._schedule_review(part, now + max(_MIN_REVIEW_INTERVAL, duration / 4, slack / 3))
+
+    def _start_deferred_parts(self, now: float, read: Read) -> None:
+        while read.deferred_parts and read.requested_count - len(read.deferred_parts) < read.in_flight_limit:
+            part = next(iter(read.deferred_parts))
+            del read.deferred_parts[part]
+            self._plan_part(now, part)
+
+    def _find_timely_step(self, now: float, part: Part) -> Step | None:
+        """Return the direct read from the preferred replica, if it is fast enough to make a comparison pointless."""
+        file = part.read.file
+        if not file.replicas:
+            return None
+        layout = file.replicas[0].layout
+        step = self.routes.build_step(now, part, file.replicas[0], part.block_number, part.runs, None)
+        if step.duration == math.inf:
+            return None
+        if not self.policy.steering:
+            return step
+        if layout.data_count == 1 or file.size <= BLOCK_SIZE:
+            return None  # The parity block is an equal copy.
+        slack_fraction = 0.25 if self.routes.estimates[step.server_name].is_slow else 0.5
+        return step if step.duration < max(STEERING_MARGIN, slack_fraction * (part.needed_at - now)) else None
 
     def _select_route(self, now: float, part: Part) -> float:
         """Start the cheapest route if it beats those in progress, and return the predicted remaining time."""
@@ -180,19 +215,20 @@ class ReadPlanner:
         if remaining_time < math.inf and not self._authorize_hedge(now, part, best, remaining_time):
             return remaining_time
         self._start_route(now, part, best)
-        preferred_step = routes[0].steps[0]
-        if preferred_step.duration < math.inf and self.routes.estimates[preferred_step.server_name].is_probe_due(now):
-            self._send_probe(now, part.read, preferred_step)
+        if best is not routes[0] and remaining_time == math.inf and STEERING_MARGIN < routes[0].duration < math.inf:
+            self._probe_avoided_source(now, part.read, routes[0].steps[0], is_site_avoided=best.replica_index > 0)
         return best.duration
 
     def _authorize_hedge(self, now: float, part: Part, route: Route, remaining_time: float) -> bool:
-        if not self.policy.hedging or remaining_time < max(MIN_HEDGE_DELAY, (part.needed_at - now) / 2):
+        slack = part.needed_at - now
+        if not self.policy.hedging or remaining_time < max(MIN_HEDGE_DELAY, slack / 2):
             return False
-        if remaining_time < _FAILOVER_DELAY:
-            if self._hedge_credit < 1:
+        if slack > max(_HEDGE_LEAD_TIME, 2 * route.duration):
+            return False
+        if remaining_time < max(_FAILOVER_DELAY, _FAILOVER_FACTOR * route.duration):
+            if self._hedge_credit < (part_count := 1 + len(list_extra_steps(part, route.steps))):
                 return False
-            self._hedge_credit -= 1
-            part.hedge_server = route.steps[-1].server_name
+            self._hedge_credit -= part_count
         return True
 
     def _schedule_review(self, part: Part, review_at: float) -> None:
@@ -223,11 +259,13 @@ class ReadPlanner:
                     operand.dependents.append(part)
         for operand, step in zip(operands, route.steps, strict=True):
             if not step.is_started:
-                self._fetch_part(now, operand, step)
+                self._fetch_part(now, operand, step, part.needed_at)
 
-    def _fetch_part(self, now: float, part: Part, step: Step) -> Fetch:
+    def _fetch_part(self, now: float, part: Part, step: Step, needed_at: float = 0.0) -> Fetch:
         key = (part.read, step.server_name, step.generation)
-        fetch = self._open_fetches.get(key) if part.runs else None
+        # Read-ahead parts have different deadlines, and probes different lifetimes.
+        can_share = bool(part.runs) and not part.read.window and part.is_needed
+        fetch = self._open_fetches.get(key) if can_share else None
         if (
             fetch is None
             or fetch.length + part.length > MAX_READ_SIZE
@@ -237,12 +275,12 @@ class ReadPlanner:
             estimate = self.routes.get_estimate(server)
             fetch = Fetch(part.read.file, server, step.generation, estimate, now, estimate.pending_bytes)
             self._commands.fetches.append(fetch)
-            if part.runs:
+            if can_share:
                 self._open_fetches[key] = fetch
         fetch.parts.append(part)
         fetch.length += part.length
         fetch.extent_count += len(part.runs)
-        fetch.expected_at = now + step.duration
+        fetch.needed_at = min(fetch.needed_at, needed_at)
         fetch.estimate.record_request(now, part.length)
         part.fetches.append(fetch)
         return fetch
@@ -250,31 +288,34 @@ class ReadPlanner:
     def _probe_failed_servers(self, now: float, part: Part, routes: list[Route]) -> None:
         for step in [step for route in routes if route.duration == math.inf for step in route.steps]:
             estimate = self.routes.estimates.get(step.server_name)
-            if (
-                estimate
-                and estimate.error
-                and estimate.is_probe_due(now)
-                and step.server_name in part.read.file.servers
-            ):
-                offset, length = step.runs[0] if step.runs else (0, step.length)
-                length = min(length, PAGE_SIZE)
-                self._send_probe(now, part.read, step._replace(runs=((offset, length),), length=length))
+            if estimate and estimate.error and step.server_name in part.read.file.servers:
+                self._probe_server(now, part.read, step)
 
-    def _send_probe(self, now: float, read: Read, step: Step) -> None:
-        self._fetch_part(now, Part(read, step.block_number, step.runs, step.length), step).is_probe = True
+    def _probe_avoided_source(self, now: float, read: Read, step: Step, *, is_site_avoided: bool) -> None:
+        site = self.routes.estimates[step.server_name].site
+        if is_site_avoided and site.delay > STEERING_MARGIN and site.is_probe_due(now):
+            site.probed_at = now
+            self._fetch_part(now, Part(read, step.block_number, step.runs, step.length), step)
+        else:
+            self._probe_server(now, read, step)
+
+    def _probe_server(self, now: float, read: Read, step: Step) -> None:
+        if self.routes.estimates[step.server_name].is_probe_due(now):
+            offset, length = step.runs[0] if step.runs else (0, step.length)
+            length = min(length, PAGE_SIZE)
+            probe = Part(read, step.block_number, ((offset, length),), length)
+            self._fetch_part(now, probe, step).is_server_probe = True
 
     def _measure_reply(self, now: float, fetch: Fetch, queue_delay: float, service_rate: float) -> None:
         estimate = fetch.estimate
         estimate.record_reply(now)
         if service_rate > 0:
             estimate.rate = service_rate
-        delay = now - fetch.sent_at - (fetch.preceding_bytes + fetch.length) / estimate.rate
-        if fetch.is_probe:
-            estimate.record_probe(now, now - fetch.sent_at)
+        delay = max(fetch.compute_delay(now), queue_delay / 2, 0.0)
+        if fetch.is_server_probe:
+            estimate.delay = delay
         else:
-            estimate.probe_at = estimate.probe_interval = 0.0
-            delay = (estimate.delay + delay) / 2
-        estimate.delay = max(delay, estimate.round_trip + queue_delay)
+            estimate.record_delay(delay)
 
     def _detach_fetch(self, fetch: Fetch) -> list[Part]:
         parts, fetch.parts = fetch.parts, []
@@ -302,18 +343,17 @@ class ReadPlanner:
         if (server := file.servers.get(name)) is not None:
             self._commands.corruption_reports.append((file, server, generation, block_number))
 
-    def _complete_part(self, now: float, part: Part, data: Buffer, tags: bytes, server_name: str) -> None:
+    def _complete_part(self, now: float, part: Part, data: Buffer, tags: bytes) -> None:
         part.data, part.tags = data, tags
-        if part.hedge_server == server_name:
-            self._hedge_credit += 1
         if part.is_requested:
             part.read.on_part(part)
         for fetch in part.fetches:
             # The reply that would have measured this slower server is about to be cancelled.
-            fetch.estimate.delay = max(fetch.estimate.delay, 2 * (now - fetch.expected_at))
+            fetch.estimate.delay = max(fetch.estimate.delay, 2 * fetch.compute_delay(now))
         self._withdraw_part(part)
         for dependent in list(part.dependents):
             self._finish_reconstruction(now, dependent)
+        self._start_deferred_parts(now, part.read)
 
     def _finish_reconstruction(self, now: float, part: Part) -> None:
         for key, operands in part.reconstructions.items():
@@ -327,7 +367,7 @@ class ReadPlanner:
                     self._finish_reconstruction(now, part)
                     self._plan_part(now, part)
                 else:
-                    self._complete_part(now, part, data, tags, key[0])
+                    self._complete_part(now, part, data, tags)
                 return
 
     def _withdraw_part(self, part: Part) -> None:
@@ -335,6 +375,7 @@ class ReadPlanner:
         part.read.requested_count -= part.is_requested
         part.is_requested = False
         self._pending.pop(part, None)
+        part.read.deferred_parts.pop(part, None)
         while part.reconstructions:
             self._release_operands(part, part.reconstructions.popitem()[1])
         self._release_part(part)

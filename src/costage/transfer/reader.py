@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import secrets
 import time
 from collections.abc import AsyncGenerator, Iterable, Mapping, Sequence
 
@@ -15,6 +16,8 @@ from costage.transfer.planner import ReadPlanner
 from costage.transfer.pool import ConnectionPool
 from costage.transfer.sources import SourceFile
 
+_MAX_TIMER_LAG = 0.01
+
 
 class BlockReader:
     """Keep one for each pool, since it learns the speed of the servers. Create and use it on the pool's event loop.
@@ -24,11 +27,12 @@ class BlockReader:
 
     def __init__(self, pool: ConnectionPool, round_trips: Mapping[str, float] | None = None) -> None:
         self.pool = pool
-        self.planner = ReadPlanner(round_trips or {})
+        self.planner = ReadPlanner(round_trips or {}, secrets.randbits(8))
         self._loop = asyncio.get_running_loop()
         self._requests: dict[Fetch, PendingRequest] = {}
         self._timer: asyncio.TimerHandle | None = None
         self._timer_at = math.inf
+        self._is_tick_postponed = False
 
     def request_parts(self, read: Read, window: range, requests: Iterable[tuple[PartKey, float]]) -> None:
         """Release the blocks of `read` outside `window`, and obtain each part by the time paired with it."""
@@ -92,11 +96,12 @@ class BlockReader:
         connection = self.pool.get_connection(fetch.server)
         key = PieceKey(fetch.file.content_id, fetch.generation)
         buffer = memoryview(bytearray(fetch.length))
+        slack = fetch.needed_at - fetch.sent_at
         if not fetch.extent_count:
             number = fetch.parts[0].block_number
-            return connection.read_block(key, fetch.file.grant, number, buffer, self._handle_reply, fetch)
+            return connection.read_block(key, fetch.file.grant, number, buffer, self._handle_reply, fetch, slack)
         extents = [extent for part in fetch.parts for extent in part.list_extents()]
-        return connection.read_pages(key, fetch.file.grant, extents, buffer, self._handle_reply, fetch)
+        return connection.read_pages(key, fetch.file.grant, extents, buffer, self._handle_reply, fetch, slack)
 
     def _handle_reply(self, request: PendingRequest) -> None:
         fetch, connection, now = request.context, request.connection, time.monotonic()
@@ -117,6 +122,12 @@ class BlockReader:
         self._timer = self._loop.call_later(expires_at - time.monotonic() + 0.001, self._handle_timer)
 
     def _handle_timer(self) -> None:
+        now = time.monotonic()
+        # After a pause of this thread, the replies that seem late may be waiting in its sockets.
+        self._is_tick_postponed = now - self._timer_at > _MAX_TIMER_LAG and not self._is_tick_postponed
+        if self._is_tick_postponed:
+            self._start_timer(now + _MAX_TIMER_LAG)
+            return
         self._timer_at = math.inf
-        self.planner.handle_tick(time.monotonic())
+        self.planner.handle_tick(now)
         self._execute_commands()

@@ -6,14 +6,20 @@ from typing import NamedTuple
 
 from costage.model.layout import Layout
 from costage.transfer.connection import ServerEndpoint
+from costage.transfer.estimates import ServerEstimate, SiteEstimate
 from costage.transfer.parts import PageRuns, Part, clip_runs, get_part_length
-from costage.transfer.sources import ReplicaDescription, ServerEstimate
+from costage.transfer.sources import ReplicaDescription
 
 STEERING_MARGIN = 0.015
 STEERING_FACTOR = 1.5
 """A route replaces the preferred one only if it is faster by this factor plus the margin, since estimates are noisy."""
 _EXTRA_LOAD_WEIGHT = 0.5
 """The cost of a second of extra service time on servers, in seconds of this reader's latency."""
+_EXTRA_LINK_LOAD_COST = 1 / 50e6
+"""The same for an extra byte on a link."""
+_SLOW_SERVER_FACTOR = 4
+"""A sequential reader avoids a slow server without extra bytes, so it leaves that server to the other readers."""
+_TIE_BREAKING_COST = 0.002
 _UNPLANNED_SITE_PENALTY = 0.03
 """Only the link to the first replica is reserved."""
 
@@ -37,6 +43,7 @@ class Route(NamedTuple):
     steps: list[Step]
     duration: float
     cost: float
+    replica_index: int
 
     @property
     def is_reconstruction(self) -> bool:
@@ -48,33 +55,45 @@ class Route(NamedTuple):
 
 
 class RouteFinder:
-    def __init__(self, round_trips: Mapping[str, float]) -> None:
-        """`round_trips` has the round trip to each site; an absent site has none."""
-        self._round_trips = round_trips
+    def __init__(self, round_trips: Mapping[str, float], seed: int) -> None:
+        """`round_trips` has the round trip to each site; an absent site has none. `seed` selects among equal copies."""
+        self._sites = {site: SiteEstimate(round_trip) for site, round_trip in round_trips.items()}
+        self._seed = seed
         self.estimates: dict[str, ServerEstimate] = {}
 
     def get_estimate(self, server: ServerEndpoint) -> ServerEstimate:
         if (estimate := self.estimates.get(server.name)) is None:
-            round_trip = self._round_trips.get(server.site, 0.0)
-            # The first request also waits for the TCP and TLS handshakes.
-            estimate = self.estimates[server.name] = ServerEstimate(round_trip, 3 * round_trip)
+            site = self._sites.setdefault(server.site, SiteEstimate(0.0))
+            estimate = self.estimates[server.name] = ServerEstimate(site)
         return estimate
 
     def list_routes(self, now: float, part: Part) -> list[Route]:
         """Return the direct route and the reconstruction of each replica. The first is the preferred route."""
         routes = []
         for replica_index, replica in enumerate(part.read.file.replicas):
-            penalty = STEERING_MARGIN + (_UNPLANNED_SITE_PENALTY if replica_index else 0.0)
             step = self.build_step(now, part, replica, part.block_number, part.runs, part)
-            cost = STEERING_FACTOR * step.duration + penalty if replica_index else step.duration
-            routes.append(Route([step], step.duration, cost))
+            routes.append(self._build_route(part, [step], replica_index))
             if replica.layout.parity_count:
                 steps = self._list_reconstruction_steps(now, part, replica)
-                cost = duration = max(step.duration for step in steps)
-                if duration < math.inf:
-                    cost = STEERING_FACTOR * duration + penalty + _EXTRA_LOAD_WEIGHT * self._sum_extra_load(part, steps)
-                routes.append(Route(steps, duration, cost))
+                routes.append(self._build_route(part, steps, replica_index))
         return routes
+
+    def _build_route(self, part: Part, steps: list[Step], replica_index: int) -> Route:
+        cost = duration = max([step.duration for step in steps])
+        if duration == math.inf:
+            return Route(steps, duration, cost, replica_index)
+        if replica_index or len(steps) > 1:
+            cost = STEERING_FACTOR * duration + STEERING_MARGIN + _UNPLANNED_SITE_PENALTY * bool(replica_index)
+        elif steps[0].block_number < 0:
+            # The parity of a stripe with one data block is a copy, which half of the clients prefer.
+            cost += _TIE_BREAKING_COST * (-1) ** (self._seed + part.block_number)
+        if part.read.window and self.estimates[steps[-1].server_name].is_slow:
+            cost *= _SLOW_SERVER_FACTOR
+        for step in list_extra_steps(part, steps):
+            estimate = self.estimates[step.server_name]
+            link_cost = _EXTRA_LINK_LOAD_COST if estimate.site.round_trip else 0.0
+            cost += step.length * (_EXTRA_LOAD_WEIGHT / estimate.rate + link_cost)
+        return Route(steps, duration, cost, replica_index)
 
     def build_step(
         self, now: float, target: Part, replica: ReplicaDescription, number: int, runs: PageRuns, existing: Part | None
@@ -114,13 +133,12 @@ class RouteFinder:
         existing = operands[-1] if operands else None
         return [*steps, self.build_step(now, part, replica, parity_number, parity_runs, existing)]
 
-    def _sum_extra_load(self, part: Part, steps: list[Step]) -> float:
-        """Return the service time that a reconstruction takes beyond that of a direct read."""
-        return sum(
-            step.length / self.estimates[step.server_name].rate
-            for step in steps[:-1]
-            if not step.is_started and not part.read.expects_part(step.block_number, step.runs)
-        )
+
+def list_extra_steps(part: Part, steps: list[Step]) -> list[Step]:
+    """Return the steps of a route that it takes beyond a direct read, and that the reader does not need anyway."""
+    return [
+        step for step in steps[:-1] if not step.is_started and not part.read.expects_part(step.block_number, step.runs)
+    ]
 
 
 def _list_operands(layout: Layout, size: int, part: Part) -> list[tuple[int, PageRuns]]:

@@ -1,4 +1,4 @@
-"""Where a file can be read, and how long each server is predicted to take. Sans-I/O."""
+"""Where a file can be read. Sans-I/O."""
 
 import math
 from collections.abc import Callable, Mapping, Sequence
@@ -9,10 +9,6 @@ from costage.model.errors import CostageError
 from costage.model.layout import Layout
 from costage.transfer.connection import ServerEndpoint
 
-_INITIAL_RATE = 200e6
-_MIN_RETRY_DELAY = 0.05
-_MAX_RETRY_DELAY = 1.0
-_MAX_PROBE_INTERVAL = 10.0
 _MAX_BLOCK_FAILURE_COUNT = 1024
 
 
@@ -55,51 +51,3 @@ class SourceFile:
         self.block_failures[server, block_number] = failure
         if len(self.block_failures) > _MAX_BLOCK_FAILURE_COUNT:
             del self.block_failures[next(iter(self.block_failures))]
-
-
-@dataclass(slots=True, eq=False)
-class ServerEstimate:
-    """This client's model of one server: a reply takes `delay`, plus the client's pending bytes at `rate`."""
-
-    round_trip: float
-    delay: float
-    """Covers the round trip, other clients' requests, and congestion on the path."""
-    rate: float = _INITIAL_RATE
-    pending_bytes: int = 0
-    progress_at: float = 0.0
-    """The time of the last reply, or of the request that ended an idle period."""
-    probe_at: float = 0.0
-    probe_interval: float = 0.0
-    error: CostageError | None = None
-    """While it is set, the server receives only probes."""
-    retry_delay: float = _MIN_RETRY_DELAY
-
-    def predict_duration(self, now: float, byte_count: int) -> float:
-        if self.error is not None:
-            return math.inf
-        duration = self.delay + (self.pending_bytes + byte_count) / self.rate
-        return max(duration, 2 * (now - self.progress_at)) if self.pending_bytes else duration
-
-    def is_probe_due(self, now: float) -> bool:
-        return now >= self.probe_at and not self.pending_bytes
-
-    def record_request(self, now: float, byte_count: int) -> None:
-        if not self.pending_bytes:
-            self.progress_at = now
-        self.pending_bytes += byte_count
-
-    def record_reply(self, now: float) -> None:
-        self.progress_at = now
-        self.error = None
-        self.retry_delay = _MIN_RETRY_DELAY
-
-    def record_probe(self, now: float, duration: float) -> None:
-        """Back off, so that one slow reply is checked at once, but probes do not keep a slow server overloaded."""
-        self.probe_interval = min(4 * max(self.probe_interval, duration), _MAX_PROBE_INTERVAL)
-        self.probe_at = now + self.probe_interval
-
-    def record_failure(self, now: float, error: CostageError) -> None:
-        if self.error is not None and now >= self.probe_at:
-            self.retry_delay = min(2 * self.retry_delay, _MAX_RETRY_DELAY)
-        self.error = error
-        self.probe_at = now + self.retry_delay

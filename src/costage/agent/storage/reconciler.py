@@ -100,6 +100,13 @@ class StorageReconciler:
     def get_sent_sizes(self) -> dict[str, dict[str, int]]:
         return {name: server.status.sent_bytes for name, server in self._poller.servers.items() if server.status}
 
+    def get_observed_rates(self) -> dict[str, float]:
+        """Return the rate of each slow server, and 0 for each unreachable one."""
+        rates = {
+            name: server.get_observed_rate() if server.status else 0.0 for name, server in self._poller.servers.items()
+        }
+        return {name: rate for name, rate in rates.items() if rate is not None}
+
     def build_report(self) -> AgentReport:
         """Return the facts that the state does not reflect yet, without those about jobs and probes."""
         sealed, damaged, deleted = (

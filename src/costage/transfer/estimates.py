@@ -1,0 +1,102 @@
+"""One client's model of how long each server takes. Sans-I/O."""
+
+import math
+from dataclasses import dataclass, field
+
+from costage.model.errors import CostageError
+
+_INITIAL_RATE = 200e6
+_SLOW_RATE_FRACTION = 0.5
+_DELAY_SMOOTHING = 0.3
+_SITE_SAMPLE_COUNT = 5
+_HANDSHAKE_ROUND_TRIPS = 2
+_MIN_RETRY_DELAY = 0.05
+_MAX_RETRY_DELAY = 1.0
+_SERVER_PROBE_INTERVAL = 0.25
+_SITE_PROBE_INTERVALS = (2.0, 10.0)
+
+
+@dataclass(slots=True, eq=False)
+class SiteEstimate:
+    """The delay that all servers of a site share: a congested link, general overload, or this client's lack of CPU.
+
+    Reading parity cannot avoid it, so telling it from one server's delay keeps an overload from multiplying itself.
+    """
+
+    round_trip: float
+    delay: float = 0.0
+    probed_at: float = -math.inf
+    samples: dict["ServerEstimate", float] = field(default_factory=dict)
+    """The latest delay of each of the servers that were heard of last."""
+
+    def record_delay(self, server: "ServerEstimate", delay: float) -> None:
+        samples = self.samples
+        if samples.pop(server, None) is None and len(samples) == _SITE_SAMPLE_COUNT:
+            del samples[next(iter(samples))]
+        samples[server] = delay
+        if len(samples) > 1:
+            self.delay = sorted(samples.values())[(len(samples) - 1) // 2]
+
+    def is_probe_due(self, now: float) -> bool:
+        """Only a whole read shows congestion on a link, so all parts that are planned together are probed together."""
+        interval = min(max(20 * self.delay, _SITE_PROBE_INTERVALS[0]), _SITE_PROBE_INTERVALS[1])
+        return now == self.probed_at or now >= self.probed_at + interval
+
+
+@dataclass(slots=True, eq=False)
+class ServerEstimate:
+    """A reply takes the round trip, this client's pending bytes at `rate`, and a delay for everything else."""
+
+    site: SiteEstimate
+    delay: float = 0.0
+    rate: float = _INITIAL_RATE
+    configured_rate: float = 0.0
+    pending_bytes: int = 0
+    connected_at: float = math.inf
+    progress_at: float = 0.0
+    """The time of the last reply, or of the request that ended an idle period."""
+    probe_at: float = 0.0
+    error: CostageError | None = None
+    """While it is set, the server receives only probes."""
+    retry_delay: float = _MIN_RETRY_DELAY
+
+    @property
+    def is_slow(self) -> bool:
+        return self.rate < _SLOW_RATE_FRACTION * self.configured_rate
+
+    def predict_duration(self, now: float, byte_count: int) -> float:
+        if self.error is not None:
+            return math.inf
+        site = self.site
+        duration = site.round_trip + max(self.delay, site.delay) + (self.pending_bytes + byte_count) / self.rate
+        if now < self.connected_at:
+            return duration + min(self.connected_at - now, _HANDSHAKE_ROUND_TRIPS * site.round_trip)
+        return max(duration, 2 * (now - self.progress_at)) if self.pending_bytes else duration
+
+    def is_probe_due(self, now: float) -> bool:
+        return now >= self.probe_at and not self.pending_bytes
+
+    def record_connection_start(self, now: float) -> None:
+        self.connected_at = min(self.connected_at, now + _HANDSHAKE_ROUND_TRIPS * self.site.round_trip)
+
+    def record_request(self, now: float, byte_count: int) -> None:
+        if not self.pending_bytes:
+            self.record_connection_start(now)
+            self.progress_at = max(now, self.connected_at)
+        self.pending_bytes += byte_count
+
+    def record_reply(self, now: float) -> None:
+        self.progress_at = now
+        self.probe_at = now + _SERVER_PROBE_INTERVAL
+        self.error = None
+        self.retry_delay = _MIN_RETRY_DELAY
+
+    def record_delay(self, delay: float) -> None:
+        self.delay += _DELAY_SMOOTHING * (delay - self.delay)
+        self.site.record_delay(self, delay)
+
+    def record_failure(self, now: float, error: CostageError) -> None:
+        if self.error is not None and now >= self.probe_at:
+            self.retry_delay = min(2 * self.retry_delay, _MAX_RETRY_DELAY)
+        self.error = error
+        self.probe_at = now + self.retry_delay
