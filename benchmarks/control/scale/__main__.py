@@ -1,0 +1,177 @@
+"""Measure the control plane at a fraction of the design target, and print the p99 of a burst's submissions last."""
+
+import argparse
+import asyncio
+import contextlib
+import pickle
+import tempfile
+import time
+from pathlib import Path
+
+import numpy as np
+import psutil
+
+from benchmarks.control.catalog_import import get_peak_memory, import_catalog
+from benchmarks.control.failover import find_leader_site
+from benchmarks.control.scale import clients, emulators
+from benchmarks.control.scale.initial_state import SITES, Scale, build_state, compute_scale, write_state
+from costage.model import records
+from costage.model.config import ClusterConfig
+from costage.model.units import format_size
+from costage.protocol.admin_api import GetClusterStatus
+from costage.store.etcd import connect_etcd
+from costage.testbed import LinkConditions, Server, Site, Tape, Testbed, Topology, wait_until
+
+
+def seed_etcd(config: ClusterConfig, scale: Scale, catalog: Path, output_count: int, directory: Path) -> None:
+    logged = build_state(config, scale, catalog, output_count)
+    for site in SITES:
+        emulators.save_inventory(logged.state, site, directory / f"{site}.inventory")
+    for each in config.servers:
+        logged.state.apply(records.Server(each.name, each.site, each.address, 0, 1.0, "", records.ServerState.LOST))
+
+    async def write_and_resign() -> None:
+        async with connect_etcd(config, SITES[0]) as etcd:
+            await (await write_state(etcd, logged)).resign(None)
+
+    asyncio.run(write_and_resign())
+
+
+def print_durations(name: str, durations: list[float]) -> None:
+    median, high, longest = np.percentile(durations, [50, 99, 100])
+    print(f"{name} ({len(durations)}): p50 {median:.3f} s, p99 {high:.3f} s, maximum {longest:.3f} s", flush=True)
+
+
+class ScaleRun:
+    def __init__(self, testbed: Testbed, scale: Scale) -> None:
+        self._testbed, self._scale, self._config = testbed, scale, testbed.config
+        self._control_names = [process.name for process in (*self._config.agents, *self._config.brokers)]
+        self._background_calls = []
+
+    def _start_client(self, site: str, function, *arguments):
+        return self._testbed.start_function(site, clients.run_client, function, self._config, *arguments)
+
+    def _run_client(self, site: str, function, *arguments):
+        return self._start_client(site, function, *arguments).wait_for_result(900)
+
+    def _check_emulators(self) -> bool:
+        for call in self._background_calls:
+            assert call.is_running(), call.wait_for_result()
+        return True
+
+    def _find_leader_site(self) -> str:
+        return self._testbed.run_function(SITES[0], find_leader_site, self._config)
+
+    def load_state(self, catalog: Path, output_count: int) -> None:
+        testbed = self._testbed
+        for process in testbed.list_processes():
+            if process.role != "etcd":
+                testbed.faults.erase_disk(process.name)
+            if process.name in self._control_names:
+                # One catalog file serves all processes, since none of them adds a segment during the run.
+                Path(process.data_directory, "store").mkdir()
+                for path in (catalog / "segments", *catalog.glob("catalog-*.sqlite")):
+                    Path(process.data_directory, "store", path.name).symlink_to(path.absolute())
+        testbed.run_function(SITES[0], seed_etcd, self._config, self._scale, catalog, output_count, testbed.directory)
+        for site in SITES:
+            inventory_path = testbed.directory / f"{site}.inventory"
+            self._background_calls.append(testbed.start_function(site, emulators.emulate_servers, inventory_path))
+        self._background_calls.append(testbed.start_function(SITES[0], emulators.emulate_movers, self._config))
+
+    def measure_cold_start(self, description: str, names: list[str]) -> None:
+        for name in [*names, *self._control_names]:
+            self._testbed.faults.kill_process(name)
+        calls = [self._start_client(site, clients.time_admissions, self._scale, site, 1) for site in SITES]
+        time.sleep(3)
+        started_at = time.monotonic()
+        for name in [*names, *self._control_names]:
+            self._testbed.faults.restart_process(name)
+        duration = max(call.wait_for_result(900)[0][1] for call in calls) - started_at
+        print(f"cold start {description}, until a job runs at every site: {duration:.1f} s", flush=True)
+
+    def measure_admissions(self, description: str) -> None:
+        intervals = self._run_client(SITES[-1], clients.time_admissions, self._scale, SITES[-1], 10)
+        print_durations(f"submission to running, {description}", [end - start for start, end in intervals])
+
+    def start_workers(self) -> None:
+        paths, started_at = [self._testbed.directory / f"{site}.lookups" for site in SITES], time.monotonic()
+        for site, path in zip(SITES, paths, strict=True):
+            self._background_calls.append(self._start_client(site, clients.run_workers, self._scale, site, path))
+        wait_until(lambda: self._check_emulators() and all(map(Path.exists, paths)), timeout=900)
+        print(f"start of {len(SITES) * self._scale.site_job_count} jobs: {time.monotonic() - started_at:.1f} s")
+        print_durations("lookup of a share", [each for path in paths for each in pickle.loads(path.read_bytes())])
+
+    def submit_burst(self) -> list[float]:
+        durations = self._run_client(SITES[-1], clients.submit_burst, self._scale)
+        print_durations("acknowledgement of a submission in the burst", durations)
+        return durations
+
+    def measure_steady_state(self, duration: float) -> None:
+        site = self._find_leader_site()
+        processes = {each: psutil.Process(each.pid) for each in self._testbed.list_processes() if each.pid}
+        for process in processes.values():
+            process.cpu_percent()
+        print_durations(
+            "broker request while planning", self._run_client(site, clients.time_status_requests, site, duration)
+        )
+        for role in ("broker", "agent", "etcd"):
+            members = [process for status, process in processes.items() if status.role == role]
+            memory, load = (
+                max(get_peak_memory(each.pid) for each in members),
+                max(each.cpu_percent() for each in members),
+            )
+            print(f"busiest {role}: {load:.0f}% of a core, peak memory {format_size(memory)}")
+        job_counts = self._testbed.call_agent(site, GetClusterStatus()).job_counts
+        print("jobs:", ", ".join(f"{count} {state}" for state, count in job_counts.items()))
+        database = Path(self._config.etcd[0].data_directory, "member/snap/db")
+        print(f"etcd database: {format_size(database.stat().st_size)}", flush=True)
+
+    def measure_failover(self) -> None:
+        name = f"broker-{self._find_leader_site()}"
+        started_at = time.monotonic()
+        self._testbed.faults.kill_process(name)
+        ((_, admitted_at),) = self._run_client(SITES[-1], clients.time_admissions, self._scale, SITES[-1], 1)
+        print(f"failover, until a new job runs: {admitted_at - started_at:.2f} s", flush=True)
+        self._testbed.faults.restart_process(name)
+        self._check_emulators()
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--fraction", type=float, default=0.1, help="1 is the design target, which needs 32 GB")
+    parser.add_argument("--catalog", type=Path, help="reuse the catalog in this directory, or leave it there")
+    parser.add_argument("--outputs", type=int, default=0, help="the number of saved outputs")
+    parser.add_argument("--duration", type=float, default=20.0, help="of each steady phase, in seconds")
+    parser.add_argument("--failovers", type=int, default=3)
+    arguments = parser.parse_args()
+    scale = compute_scale(arguments.fraction)
+    topology = Topology(
+        sites=tuple(Site(name, servers=(Server(),) * (index < 2)) for index, name in enumerate(SITES)),
+        default_link=LinkConditions(rate=4e9),
+        tape=Tape(drives=scale.drive_count, mount_time=80.0, seek_time=1.0),
+        server_lost_timeout=600.0,
+    )
+    with contextlib.ExitStack() as stack:
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        if not (catalog := arguments.catalog or directory / "catalog").exists():
+            with tempfile.TemporaryDirectory() as import_directory:
+                import_catalog(Path(import_directory), scale.file_count, catalog)
+        testbed = stack.enter_context(Testbed.start(directory / "testbed", topology))
+        run = ScaleRun(testbed, scale)
+        run.load_state(catalog, arguments.outputs)
+        run.measure_cold_start("of brokers and agents, with no state on their disks", [])
+        run.measure_admissions("idle")
+        time.sleep(arguments.duration)
+        run.measure_cold_start("of etcd, brokers and agents", [member.name for member in testbed.config.etcd])
+        run.start_workers()
+        durations = run.submit_burst()
+        run.measure_steady_state(arguments.duration)
+        run.measure_admissions("behind the full queue")
+        for _ in range(arguments.failovers):
+            run.measure_failover()
+            time.sleep(arguments.duration)
+    print(f"p99 acknowledgement of {len(durations)} submissions: {np.percentile(durations, 99):.3f} s")
+
+
+if __name__ == "__main__":
+    main()

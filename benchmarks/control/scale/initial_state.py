@@ -1,0 +1,113 @@
+"""The control state of a cluster whose caches are full."""
+
+import random
+import sqlite3
+import time
+from pathlib import Path
+
+import msgspec
+
+from benchmarks.control.catalog_import import FILES_PER_DATASET, MEAN_FILE_SIZE
+from costage.model.config import ClusterConfig, split_address
+from costage.model.layout import MAX_SERVER_COUNT, build_layout
+from costage.model.placement import ServerIndex
+from costage.model.records import Removal, Replica, ReplicaState, Server
+from costage.model.state import ClusterState
+from costage.store.catalog import open_catalog
+from costage.store.etcd import EtcdClient
+from costage.store.log import LoggedState, read_log_status
+from costage.store.log_writer import LogWriter
+
+SITES = tuple(f"site{index}" for index in range(8))
+WORKERS_PER_JOB = 40
+WORKER_RATE = 50e6
+_FIRST_PORT = 2000
+
+
+class Scale(msgspec.Struct, frozen=True):
+    file_count: int
+    cached_dataset_count: int
+    site_server_count: int
+    site_job_count: int
+    queued_job_count: int
+    drive_count: int
+
+
+def compute_scale(fraction: float) -> Scale:
+    counts = (50e6, 10e6 / FILES_PER_DATASET, 125.1, 32, 1000, 40)
+    return Scale(*(max(1, round(count * fraction)) for count in counts))
+
+
+def get_cache_site(dataset_index: int) -> str:
+    """Every fifth dataset is cached, so the cached file ids are scattered over the whole catalog."""
+    return SITES[dataset_index // 5 % len(SITES)]
+
+
+def add_servers(state: ClusterState, scale: Scale, hosts: list[str]) -> None:
+    """The caches are 93% full, and the servers' bandwidth admits exactly `site_job_count` jobs at each site."""
+    cached_size = -(-scale.cached_dataset_count // len(SITES)) * FILES_PER_DATASET * MEAN_FILE_SIZE
+    capacity = int(cached_size * 9 / 8 / 0.93 / scale.site_server_count)
+    rate = (scale.site_job_count + 0.5) * WORKERS_PER_JOB * WORKER_RATE / 0.9 / scale.site_server_count
+    for site, host in zip(SITES, hosts, strict=True):
+        names = [f"emulated-{site}-{index}" for index in range(scale.site_server_count)]
+        for index, name in enumerate(names):
+            state.apply(Server(name, site, f"{host}:{_FIRST_PORT + index}", capacity, rate, disk_id=name))
+        group_count = -(-len(names) // MAX_SERVER_COUNT)
+        for parity in (True, False):
+            for index in range(group_count):
+                capacities = dict.fromkeys(names[index::group_count], capacity)
+                state.apply(build_layout(state.next_layout_id, site, capacities, parity=parity))
+
+
+class ReplicaSeeder:
+    def __init__(self, state: ClusterState) -> None:
+        self._state, servers = state, ServerIndex(state)
+        self._layout_ids = {site: [each.layout_id for each in servers.list_active_layouts(site)] for site in SITES}
+
+    def add_replica(self, file_id: int, site: str, size: int, content_id: int, is_durable: bool = False) -> None:
+        state, layout_ids = self._state, self._layout_ids[site]
+        layout_id = layout_ids[(content_id >> 32) % len(layout_ids)]
+        fields = state.next_generation, layout_id, size, content_id, is_durable
+        state.files.put_replica(Replica(file_id, site, ReplicaState.SEALED, *fields))
+        state.next_generation += 1
+
+    def add_cached_file(self, file_id: int, size: int, content_id: int) -> None:
+        self.add_replica(file_id, get_cache_site(file_id // FILES_PER_DATASET), size, content_id)
+        age = file_id // FILES_PER_DATASET * 7919 % 720 * 3600 + file_id % FILES_PER_DATASET * 4.3
+        self._state.files.set_recall_time(file_id, time.time() - age)
+
+    def add_outputs(self, count: int) -> None:
+        """Add the two replicas of one output for each worker. Their names would be in segments, not in the state."""
+        generator = random.Random(0)
+        for index in range(count):
+            if index % WORKERS_PER_JOB == 0:
+                site_index, job_size = generator.randrange(len(SITES)), generator.lognormvariate(15, 1.5)
+            size, content_id = int(job_size * (0.8 + 0.4 * generator.random())), generator.getrandbits(63)
+            for site in (SITES[site_index], SITES[site_index - 1]):
+                self.add_replica(self._state.next_file_id, site, size, content_id, is_durable=True)
+            self._state.next_file_id += 1
+
+
+def build_state(config: ClusterConfig, scale: Scale, catalog_directory: Path, output_count: int) -> LoggedState:
+    logged = LoggedState()
+    for record in open_catalog(catalog_directory).segments.values():
+        logged.state.apply(record)
+    assert logged.state.next_file_id == scale.file_count, f"the catalog has {logged.state.next_file_id} files"
+    add_servers(logged.state, scale, [split_address(agent.address)[0] for agent in config.agents])
+    seeder, catalog = ReplicaSeeder(logged.state), sqlite3.connect(next(catalog_directory.glob("catalog-*.sqlite")))
+    for dataset_index in range(0, 5 * scale.cached_dataset_count, 5):
+        bounds = dataset_index * FILES_PER_DATASET, (dataset_index + 1) * FILES_PER_DATASET - 1
+        for row in catalog.execute("SELECT file_id, size, content_id FROM files WHERE file_id BETWEEN ? AND ?", bounds):
+            seeder.add_cached_file(*row)
+    seeder.add_outputs(output_count)
+    return logged
+
+
+async def write_state(etcd: EtcdClient, logged: LoggedState) -> LogWriter:
+    """Replace the content of etcd, while no broker runs."""
+    writer = LogWriter(etcd, logged, await read_log_status(etcd, timeout=30), "benchmark", 0)
+    await writer.claim_leadership()
+    await writer.rewrite_state()
+    logged.state.apply(removal := Removal("Recovery", writer.epoch))
+    await writer.commit_changes([removal], time.time())
+    return writer
