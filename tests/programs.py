@@ -2,10 +2,14 @@
 
 import os
 import shutil
+import subprocess
+from pathlib import Path
 
 import pytest
 
+from costage.model.identity import Identity
 from costage.testbed import LinkConditions, Server, Site, Tape, Topology, User
+from costage.testbed.interfaces import get_gateway_address
 
 INTERFACE_TOPOLOGY = Topology(
     sites=(
@@ -23,3 +27,18 @@ def require_programs(*names):
     """Skip where a system package is missing, since `make test` needs no root. In CI the test fails instead."""
     missing_names = [name for name in names if not shutil.which(name)]
     return pytest.mark.skipif(bool(missing_names) and not os.environ.get("CI"), reason=f"{missing_names} not in PATH")
+
+
+def build_grid_environment(testbed, directory):
+    """Return the variables with which grid clients reach the gateway at `$URL`."""
+    certificate_directory = directory / "certificates"
+    certificate_directory.mkdir()
+    certificate_path = shutil.copy(Path(testbed.config.security_directory, "ca.pem"), certificate_directory)
+    subprocess.run(["openssl", "rehash", certificate_directory], check=True)
+    return {
+        "URL": f"https://{get_gateway_address(testbed.config, 'east')}",
+        "BEARER_TOKEN": testbed.issue_token(Identity("demo")),
+        "X509_CERT_DIR": str(certificate_directory),
+        "SSL_CERT_FILE": certificate_path,
+        "GFAL_PYTHONBIN": "/usr/bin/python3",
+    }

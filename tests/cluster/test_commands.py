@@ -10,14 +10,15 @@ import subprocess
 
 import pytest
 
-from costage.testbed import LinkConditions, Tape, Topology, wait_until
+from costage.testbed import wait_until
+from tests.programs import INTERFACE_TOPOLOGY
 
 CONTENTS = {"a.root": random.Random(0).randbytes(2 * 2**20 + 4), "b c.root": b"abc", "sub/empty.root": b""}
 
 
 @pytest.fixture(scope="module")
 def topology():
-    return Topology(tape=Tape(mount_time=0.2, seek_time=0.01), default_link=LinkConditions(round_trip=0.004))
+    return INTERFACE_TOPOLOGY
 
 
 @pytest.fixture(scope="module", autouse=True)

@@ -13,7 +13,8 @@ _NUMBER = r"(\d{1,20}(?:\.\d*)?|\.\d+)"
 # "Mb" is rejected: users write it for both bits and bytes.
 _SIZE = rf"\s*{_NUMBER}\s*((?:[kKMGTP]i?)?)(B|bit)"
 _SECONDS = {"ms": 0.001, "s": 1, "min": 60, "m": 60, "h": 3600, "d": 86400}
-_DURATION_TERM = rf"\s*{_NUMBER}\s*({'|'.join(_SECONDS)})\s*"
+# Possessive, or each space between two terms would double the time that a refusal takes.
+_DURATION_TERM = rf"\s*{_NUMBER}\s*({'|'.join(_SECONDS)})\s*+"
 
 
 def _parse_bytes(text: str, suffix: str, kind: str, examples: str) -> float:

@@ -1,0 +1,266 @@
+"""The HTTPS gateway: its protocols in detail, and davix, gfal2 and rclone against local files."""
+
+import contextlib
+import email
+import json
+import random
+import socket
+import ssl
+import zlib
+from xml.etree import ElementTree
+
+import pytest
+
+from costage.testbed import ArchiveFile, wait_until
+from costage.testbed.interfaces import GatewayConnection
+from tests.programs import INTERFACE_TOPOLOGY, build_grid_environment, require_programs
+
+DIGITS = b"0123456789" * 10
+CONTENT = random.Random(0).randbytes(9 * 2**20 + 5)
+UNUSUAL_NAME = "<a href=x> &%41?#\N{GREEK SMALL LETTER MU}"
+
+
+@pytest.fixture(scope="module")
+def topology():
+    return INTERFACE_TOPOLOGY
+
+
+@pytest.fixture(scope="module", autouse=True)
+def local_directory(testbed, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("archive")
+    for dataset in ("run1", "davix", "gfal2", "rclone"):
+        (directory / dataset / "sub").mkdir(parents=True)
+        (directory / dataset / "large").write_bytes(CONTENT)
+        (directory / dataset / "digits").write_bytes(DIGITS)
+        (directory / dataset / "sub" / UNUSUAL_NAME).write_bytes(b"Wikipedia")
+    testbed.archive_directory(directory, "/data")
+    return directory
+
+
+@pytest.fixture
+def run_requests(testbed):
+    """Call a function at the gateway's site, with the `fetch_reply` of one connection."""
+    return lambda function, **options: testbed.run_function(
+        "east", lambda: function(GatewayConnection().fetch_reply), **options
+    )
+
+
+@pytest.fixture
+def run_script(testbed, local_directory, tmp_path):
+    variables = build_grid_environment(testbed, tmp_path) | {"LOCAL": str(local_directory)}
+    return lambda script: (
+        testbed.run_command(
+            "east", ["bash", "-ec", script], env=variables, cwd=tmp_path, check=True, timeout=120
+        ).stdout
+    )
+
+
+def split_parts(reply):
+    message = email.message_from_bytes(f"Content-Type: {reply.headers['Content-Type']}\r\n\r\n".encode() + reply.body)
+    assert (reply.status, message.defects) == (206, [])
+    assert {tuple(part.keys()) for part in message.get_payload()} == {("Content-Type", "Content-Range")}
+    return [(part["Content-Range"], part.get_payload(decode=True)) for part in message.get_payload()]
+
+
+def test_ranges(run_requests):
+    def check_ranges(send):
+        def request_ranges(ranges, name="digits", **headers):
+            return send("GET", f"/data/run1/{name}", headers={"Range": f"bytes={ranges}", **headers})
+
+        bounds = {"0-0": (0, 0), "90-": (90, 99), "-10": (90, 99), "-200": (0, 99), "90-200": (90, 99)}
+        for ranges, (first, last) in bounds.items():
+            status, headers, body = request_ranges(ranges)
+            assert (status, headers["Content-Range"]) == (206, f"bytes {first}-{last}/100")
+            assert body == DIGITS[first : last + 1]
+        status, headers, _ = request_ranges("100-")
+        assert (status, headers["Content-Range"]) == (416, "bytes */100")
+        assert split_parts(request_ranges("5-6, 0-1,200-")) == [("bytes 5-6/100", b"56"), ("bytes 0-1/100", b"01")]
+        assert request_ranges(",".join(["0-0"] * 1025), "large").status == 400
+        assert len(split_parts(request_ranges(",".join(["0-0"] * 1024), "large"))) == 1024
+        parts = split_parts(request_ranges("1-2,7-8,10-4500000,3-4", "large"))
+        assert [data for _, data in parts] == [CONTENT[1:3], CONTENT[7:9], CONTENT[10:4500001], CONTENT[3:5]]
+        assert {request_ranges(ranges).status for ranges in ("", "5-4", "a-b", "-", "1-2-3")} == {400}
+        assert request_ranges("0-0", **{"If-Range": '"old"'}).body == DIGITS
+        assert request_ranges("0-0", **{"If-Match": '"old"'}).status == 412
+        assert request_ranges("0-0", **{"If-None-Match": request_ranges("0-0").headers["ETag"]}).status == 304
+        assert request_ranges(",".join(["1000000-1000001"] * 1000), "large").status == 400
+
+    run_requests(check_ranges)
+
+
+def test_put_checks_digests_and_names(run_requests):
+    def check_uploads(send):
+        path = "/outputs/demo/digests"
+        for headers in ({"Digest": "adler32=11e60399"}, {"Content-MD5": "A" * 22 + "=="}, {"Content-Range": "bytes"}):
+            assert send("PUT", path, b"Wikipedia", headers).status == 400
+        assert send("HEAD", path).status == 404
+        assert send("PUT", path, iter([b"Wiki", b"pedia"]), {"Digest": "crc32c=0,ADLER32=11E60398"}).status == 201
+        assert send("PUT", path, b"other", {"If-None-Match": "*"}).status == 412
+        headers = send("HEAD", path, headers={"Want-Digest": "md5;q=0.4,adler32"}).headers
+        assert (headers["Digest"], headers["Repr-Digest"]) == ("adler32=11e60398", "adler=:EeYDmA==:")
+        assert send("PUT", path, b"").headers["Digest"] == "adler32=00000001"
+        assert send("GET", path)[::2] == (200, b"")
+        assert send("PUT", path, b"", {"Content-Length": str(2**60)}).status == 413
+
+    run_requests(check_uploads)
+
+
+def test_short_body_saves_nothing(run_requests):
+    def send_short_bodies(send):
+        for framing in ("Content-Length: 9\r\n\r\nWiki", "Transfer-Encoding: chunked\r\n\r\n4\r\nWiki\r\n"):
+            connection = GatewayConnection()
+            head = f"PUT /outputs/demo/short HTTP/1.1\r\nHost: gateway\r\nAuthorization: {connection.authorization}"
+            connection.send(f"{head}\r\n{framing}".encode())
+            socket.socket.shutdown(connection.sock, socket.SHUT_WR)
+            with contextlib.suppress(ConnectionError, ssl.SSLError):
+                assert connection.sock.recv(1) == b""
+            assert send("PUT", "/outputs/demo/later", b"Wiki").status == 201
+        assert send("HEAD", "/outputs/demo/short").status == 404
+
+    run_requests(send_short_bodies)
+
+
+def test_webdav_keeps_names_as_text(run_requests):
+    def check_methods(send):
+        def list_urls(path, depth="1"):
+            root = ElementTree.fromstring(send("PROPFIND", path, headers={"Depth": depth}).body)
+            return [element.text for element in root.iter("{DAV:}href")]
+
+        escaped_name = "%3Ca%20href%3Dx%3E%20%26%2541%3F%23%CE%BC"
+        assert list_urls("/data/run1/sub", "0") == ["/data/run1/sub/"]
+        assert b"&lt;a href=x&gt;" in send("GET", "/data/run1/sub").body
+        assert send("PROPFIND", "/", headers={"Depth": "infinity"}).status == 403
+        assert send("COPY", "/data/run1/sub", headers={"Destination": "/outputs/demo/copy"}).status == 201
+        assert send("MKCOL", "/outputs/demo/copy").status == 405
+        assert send("MOVE", "/outputs/demo/copy", headers={"Destination": "/outputs/demo/moved"}).status == 201
+        assert list_urls("/outputs/demo/moved") == ["/outputs/demo/moved/", f"/outputs/demo/moved/{escaped_name}"]
+        headers = {"Destination": f"/outputs/demo/moved/{escaped_name}", "Overwrite": "F"}
+        assert send("COPY", "/data/run1/digits", headers=headers).status == 412
+        assert send("GET", f"/outputs/demo/moved/{UNUSUAL_NAME}").body == b"Wikipedia"
+        assert [send("DELETE", "/outputs/demo/moved").status for _ in range(2)] == [204, 404]
+
+    run_requests(check_methods)
+
+
+def test_every_method_needs_a_token_that_covers_the_path(run_requests):
+    def check_refusals(send):
+        destination = {"Destination": "/outputs/other/taken"}
+        for method in ("GET", "HEAD", "PUT", "DELETE", "PROPFIND", "MKCOL", "MOVE", "COPY"):
+            for authorization in ("", "Bearer invalid"):
+                assert send(method, "/data/run1/digits", headers={"Authorization": authorization}).status == 401
+            assert send(method, "/outputs/demo/private", headers=destination).status == 403
+            assert send(method, "/outputs/other/../demo/private", headers=destination).status == 400
+        assert send("POST", "/api/v1/archiveinfo", headers={"Authorization": ""}).status == 401
+        assert send("PUT", "/outputs/other/own", b"own").status == 201
+        assert send("MOVE", "/outputs/other/own", headers={"Destination": "/outputs/demo/private"}).status == 403
+        assert [send("DELETE", path).status for path in ("/", "/outputs", "/data/run1")] == [403] * 3
+
+    run_requests(lambda send: send("PUT", "/outputs/demo/private", b"secret").status)
+    run_requests(check_refusals, user="other")
+    assert run_requests(lambda send: send("GET", "/outputs/demo/private").body) == b"secret"
+
+
+def test_tape_rest_api(testbed, run_requests):
+    paths = [f"/data/tape/{name}" for name in ("staged", "cancelled", "corrupt", "missing")]
+
+    def post_paths(send, endpoint, selected_paths):
+        return send("POST", f"/api/v1/{endpoint}", json.dumps({"paths": selected_paths}))
+
+    def poll_request(send):
+        reply = json.loads(send("GET", f"/api/v1/stage/{request_id}").body)
+        return reply if "completedAt" in reply else None
+
+    def start_request(send):
+        for body in ("", "[]", '{"files": []}', '{"files": [{"path": "relative"}]}', "[" * 10**5):
+            assert send("POST", "/api/v1/stage", body).status == 400
+        files = [{"path": "/" + path, "diskLifetime": "PT1H"} for path in paths]
+        status, headers, body = send("POST", "/api/v1/stage", json.dumps({"files": files}))
+        request_id = json.loads(body)["requestId"]
+        assert (status, headers["Location"].rpartition("/")[2]) == (201, request_id)
+        assert post_paths(send, f"stage/{request_id}/cancel", [paths[0], "/data/other"]).status == 400
+        assert post_paths(send, f"stage/{request_id}/cancel", [paths[1]]).status == 200
+        return request_id
+
+    def finish_request(send):
+        files = wait_until(lambda: poll_request(send), timeout=90)["files"]
+        localities = [item.get("locality") for item in json.loads(post_paths(send, "archiveinfo", paths).body)]
+        assert localities[::2] + localities[3:] == ["DISK_AND_TAPE", "TAPE", None]
+        assert post_paths(send, f"release/{request_id}", paths[:1]).status == 200
+        assert [send(method, f"/api/v1/stage/{request_id}").status for method in ("DELETE", "GET")] == [200, 404]
+        return [(file["state"], file["path"] in file.get("error", "")) for file in files]
+
+    testbed.archive_files(ArchiveFile(path, 1000) for path in paths[:3])
+    testbed.faults.corrupt_tape(paths[2])
+    for mover in testbed.config.movers:
+        testbed.faults.pause_process(mover.name)
+    try:
+        request_id = run_requests(start_request)
+    finally:
+        for mover in testbed.config.movers:
+            testbed.faults.resume_process(mover.name)
+    testbed.faults.kill_process("gateway-east")
+    testbed.faults.restart_process("gateway-east")
+    testbed.wait_until_ready()
+    assert run_requests(lambda send: send("DELETE", f"/api/v1/stage/{request_id}").status, user="other") == 404
+    expected = [("COMPLETED", False), ("CANCELLED", False), ("FAILED", True), ("FAILED", True)]
+    assert run_requests(finish_request) == expected
+
+
+@require_programs("davix-get", "openssl")
+def test_davix(run_script):
+    output = run_script("""
+        run_davix() { davix-$1 --capath $X509_CERT_DIR -H "Authorization: Bearer $BEARER_TOKEN" "${@:2}"; }
+        for copy in cold cached; do
+            run_davix get $URL/data/davix/large $copy >&2
+            cmp $copy $LOCAL/davix/large
+        done
+        run_davix mkdir $URL/outputs/demo/davix
+        run_davix put cold $URL/outputs/demo/davix/first
+        # davix-mv exits with 255 also after a success.
+        run_davix mv $URL/outputs/demo/davix/first $URL/outputs/demo/davix/second || true
+        costage cat /outputs/demo/davix/second | cmp - cold
+        run_davix ls $URL/outputs/demo/davix
+        run_davix rm $URL/outputs/demo/davix/second
+        run_davix ls $URL/data/davix
+    """)
+    assert output.split() == ["second", "digits", "large", "sub"]
+
+
+@require_programs("gfal-copy", "openssl")
+def test_gfal2(run_script):
+    output = run_script("""
+        gfal-xattr $URL/data/gfal2/digits user.status
+        gfal-bringonline --polling-timeout 60 $URL/data/gfal2/digits | tail -1 | cut -d' ' -f2
+        gfal-xattr $URL/data/gfal2/digits user.status
+        gfal-evict $URL/data/gfal2/digits
+        for copy in cold cached; do
+            gfal-copy --checksum adler32 $URL/data/gfal2/large $copy > /dev/null
+            cmp $copy $LOCAL/gfal2/large
+        done
+        gfal-copy --parent --checksum adler32 cold $URL/outputs/demo/gfal2/large > /dev/null
+        gfal-sum $URL/outputs/demo/gfal2/large adler32 | cut -d' ' -f2
+        gfal-ls $URL/outputs/demo/gfal2
+        gfal-rm $URL/outputs/demo/gfal2/large | cut -f2
+    """)
+    checksum = f"{zlib.adler32(CONTENT):08x}"
+    assert output.split() == ["NEARLINE", "READY", "ONLINE_AND_NEARLINE", checksum, "large", "DELETED"]
+
+
+@require_programs("rclone", "openssl")
+def test_rclone(run_script):
+    output = run_script("""
+        export RCLONE_WEBDAV_URL=$URL RCLONE_WEBDAV_BEARER_TOKEN=$BEARER_TOKEN RCLONE_CA_CERT=$X509_CERT_DIR/ca.pem
+        export RCLONE_RETRIES=1 RCLONE_LOW_LEVEL_RETRIES=1 RCLONE_CONFIG=/dev/null
+        for copy in cold cached; do
+            rclone copy :webdav:/data/rclone $copy
+            diff -r $copy $LOCAL/rclone
+        done
+        rclone copy cold :webdav:/outputs/demo/rclone/first
+        rclone copy :webdav:/outputs/demo/rclone/first :webdav:/outputs/demo/rclone/second
+        rclone move :webdav:/outputs/demo/rclone/second :webdav:/outputs/demo/rclone/third
+        rclone purge :webdav:/outputs/demo/rclone/first
+        costage get -r /outputs/demo/rclone/third .
+        diff -r third $LOCAL/rclone
+        rclone lsf :webdav:/outputs/demo/rclone
+    """)
+    assert output == "third/\n"

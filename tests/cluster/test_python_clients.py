@@ -1,0 +1,200 @@
+"""The Python API and the fsspec file system, with real analysis libraries compared against local files."""
+
+import multiprocessing
+import operator
+import pickle
+import subprocess
+import sys
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from pathlib import Path
+
+import fsspec
+import h5py
+import numpy as np
+import pytest
+import uproot
+
+import costage
+from tests.programs import INTERFACE_TOPOLOGY
+
+REPOSITORY = Path(__file__).parents[2]
+EVENTS_URL = "costage:///data/python/events.root"
+DIGITS = b"0123456789" * 10
+
+
+def generate_energies():
+    return np.random.default_rng(0).integers(2**30, size=2_000_000)
+
+
+@pytest.fixture(scope="module")
+def topology():
+    return INTERFACE_TOPOLOGY
+
+
+@pytest.fixture(scope="module", autouse=True)
+def archive(testbed, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("archive")
+    with uproot.recreate(directory / "events.root", compression=None) as file:
+        tree = file.mktree("Events", {"energy": "int64"})
+        for basket in np.split(generate_energies(), 20):
+            tree.extend({"energy": basket})
+    (directory / "digits.txt").write_bytes(DIGITS)
+    testbed.archive_directory(directory, "/data/python")
+
+
+def test_file_system_reads(testbed):
+    def check_reads():
+        filesystem, path = fsspec.core.url_to_fs("costage:///data/python/digits.txt", timeout=60)
+        assert filesystem.glob("/data/python/events.*") == ["/data/python/events.root"]
+        bounds = [(90, 200), (0, 4), (2, 6), (5, 5), (7, 3), (100, 101), (-3, None), (None, -98)] * 300
+        starts, ends = map(list, zip(*bounds, strict=True))
+        assert filesystem.cat_ranges([path] * len(bounds), starts, ends) == [DIGITS[slice(*pair)] for pair in bounds]
+        with pytest.raises(FileNotFoundError, match="/data/missing"):
+            filesystem.cat_ranges([path, "/data/missing"], 0, 2)
+        results = filesystem.cat_ranges([path, "/data/missing"], 0, 2, on_error="return")
+        assert (results[0], type(results[1])) == (b"01", costage.PathNotFoundError)
+        assert filesystem.read_text(path) == DIGITS.decode()
+        assert not filesystem.exists("/data/missing")
+        with pytest.raises(costage.AccessDeniedError):
+            filesystem.exists("/outputs/other/file")
+
+    testbed.run_function("east", check_reads)
+
+
+def test_file_system_writes(testbed, tmp_path):
+    def check_writes():
+        filesystem = fsspec.filesystem("costage")
+        with fsspec.open("costage:///outputs/demo/tree/a.txt", "w") as file:
+            file.write("first")
+        with filesystem.open("/outputs/demo/tree/a.txt", "ab") as file:
+            file.write(b" second")
+        with pytest.raises(FileExistsError):
+            filesystem.pipe_file("/outputs/demo/tree/a.txt", b"", mode="create")
+        filesystem.copy("/outputs/demo/tree/a.txt", "/outputs/demo/tree/sub/b.txt")
+        filesystem.mv("/outputs/demo/tree/a.txt", "/outputs/demo/tree/c.txt")
+        filesystem.get("/outputs/demo/tree", str(tmp_path), recursive=True)
+        filesystem.rm("/outputs/demo/tree", recursive=True)
+        assert not filesystem.exists("/outputs/demo/tree")
+        filesystem.put(str(tmp_path / "tree"), "/outputs/demo/copy", recursive=True)
+        return filesystem.cat(filesystem.find("/outputs/demo/copy"))
+
+    expected = dict.fromkeys(["/outputs/demo/copy/c.txt", "/outputs/demo/copy/sub/b.txt"], b"first second")
+    assert testbed.run_function("east", check_writes) == expected
+
+
+def test_range_reads_never_mix_two_versions_of_an_output(testbed):
+    def read_while_replacing():
+        reader, writer, path = fsspec.filesystem("costage"), fsspec.filesystem("costage"), "/outputs/demo/replaced"
+        writer.pipe_file(path, b"first")
+        assert reader.cat_file(path, 0, 2) == b"fi"
+        writer.pipe_file(path, b"second")
+        with pytest.raises(costage.ConflictError):
+            reader.cat_file(path, 2, 4)
+        assert reader.cat_file(path) == b"second"
+        reader.pipe_file(path, b"third")
+        assert reader.cat_file(path, 0, 2) == b"th"
+
+    testbed.run_function("east", read_while_replacing)
+
+
+def test_uproot_and_h5py_write(testbed):
+    def write_files():
+        with uproot.recreate("costage:///outputs/demo/result.root") as file:
+            tree = file.mktree("Events", {"energy": "int64"})
+            tree.extend({"energy": [1, 2]})
+            tree.extend({"energy": [3]})
+            assert costage.Client().stat("/outputs/demo/result.root").size == 0
+        with uproot.update("costage:///outputs/demo/result.root") as file:
+            file["histogram"] = np.histogram([1, 1, 2], bins=2)
+        with fsspec.open("costage:///outputs/demo/result.h5", "w+b") as file, h5py.File(file, "w") as hdf_file:
+            hdf_file["first"] = [1, 2]
+            hdf_file.create_dataset("second", data=[3], maxshape=(None,)).resize((2,))
+            hdf_file.flush()
+            hdf_file.attrs["unit"] = "GeV"
+            assert not fsspec.filesystem("costage").exists("/outputs/demo/result.h5")
+
+    def read_files():
+        root_file = uproot.open("costage:///outputs/demo/result.root")
+        with costage.open("/outputs/demo/result.h5") as file, h5py.File(file) as hdf_file:
+            arrays = root_file["Events/energy"].array(), root_file["histogram"].values(), *hdf_file.values()
+            return [list(array) for array in arrays], hdf_file.attrs["unit"]
+
+    testbed.run_function("east", write_files)
+    assert testbed.run_function("west", read_files) == ([[1, 2, 3], [2, 1], [1, 2], [3, 0]], "GeV")
+
+
+def test_exception_in_a_librarys_with_block_completes_no_output(testbed):
+    def fail_while_writing():
+        with pytest.raises(ZeroDivisionError), uproot.recreate("costage:///outputs/demo/failed/a.root") as file:
+            file["first"] = "text"
+            file["second"] = 1 / 0
+        with pytest.raises(ZeroDivisionError), fsspec.open("costage:///outputs/demo/failed/b.txt", "w") as file:
+            file.write("text")
+            file.write(1 / 0)
+        report = fsspec.open("costage:///outputs/demo/failed/report.txt", "w").open()
+        try:
+            raise ValueError("handled")
+        except ValueError as error:
+            report.write(str(error))
+            report.close()
+        return [entry.path for entry in costage.Client().list_directory("/outputs/demo/failed") if entry.is_complete]
+
+    assert testbed.run_function("east", fail_while_writing) == ["/outputs/demo/failed/report.txt"]
+
+
+@pytest.mark.parametrize("start_method", ["fork", "spawn"])
+def test_used_objects_work_in_other_processes(testbed, start_method):
+    def read_in_processes():
+        filesystem = fsspec.filesystem("costage", wait_timeout=50)
+        file = filesystem.open("/data/python/digits.txt")
+        file.read(13)
+        tree = uproot.open(EVENTS_URL)["Events"]
+        assert pickle.loads(pickle.dumps(filesystem)).storage_options == {"wait_timeout": 50}
+        with ProcessPoolExecutor(2, multiprocessing.get_context(start_method)) as executor:
+            return (
+                executor.submit(operator.methodcaller("cat_file", "/data/python/digits.txt"), filesystem).result(),
+                executor.submit(operator.methodcaller("read", 2), file).result(),
+                executor.submit(operator.methodcaller("arrays", library="np"), tree).result()["energy"].sum(),
+                file.read(2),
+            )
+
+    assert testbed.run_function("east", read_in_processes) == (DIGITS, b"34", generate_energies().sum(), b"34")
+
+
+def test_dask_workers_read_under_a_reservation(testbed):
+    def sum_with_dask():
+        import distributed
+
+        with (
+            distributed.Client(n_workers=2, threads_per_worker=1, host="127.0.0.1", dashboard_address=None),
+            costage.Client().reserve("/data/python", workers=2, rate="1MB/s", time="10m") as reservation,
+        ):
+            events = uproot.dask({EVENTS_URL: "Events"}, library="np", step_size=500_000, **reservation.storage_options)
+            total = events["energy"].sum().compute()
+            assert reservation.get_status().state == "running"
+        return total, reservation.get_status().state
+
+    assert testbed.run_function("west", sum_with_dask) == (generate_energies().sum(), "completed")
+
+
+def test_threads_share_a_client(testbed):
+    def run_jobs():
+        client = costage.Client()
+
+        def run_job(number):
+            job = client.submit("/data/python/digits.txt", ["echo", str(number)], workers=1, rate="1MB/s")
+            return job.wait(timeout=60).state, b"".join(chunk.data for chunk in job.read_logs())
+
+        with ThreadPoolExecutor(8) as executor:
+            return list(executor.map(run_job, range(8)))
+
+    assert testbed.run_function("east", run_jobs) == [("completed", b"%d\n" % number) for number in range(8)]
+
+
+def test_dimuon_example_finds_the_z_boson(testbed, tmp_path):
+    example_directory = REPOSITORY / "examples/dimuon"
+    subprocess.run([sys.executable, example_directory / "generate_events.py", tmp_path / "events", "20000"], check=True)
+    testbed.archive_directory(tmp_path / "events", "/data/dimuon")
+    result = testbed.run_command("east", [example_directory / "run.sh"], cwd=tmp_path, check=True, timeout=200)
+    assert "80000 muon pairs, Z peak at 91 GeV" in result.stdout
+    assert (tmp_path / "dimuon_mass.png").read_bytes().startswith(b"\x89PNG")
