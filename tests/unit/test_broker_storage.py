@@ -65,6 +65,7 @@ class Cluster:
         self.state = ClusterState()
         self.stopped = set()
         self.stopped_agents = set()
+        self.pending_repair_count = 0
         self.restart_broker()
         self.advance_time(4)
 
@@ -89,7 +90,10 @@ class Cluster:
                     for server in self.config.servers
                     if server.site != site
                 }
-                self.call(AgentReport(site, self.state.sequence, heartbeats, probes), SERVICE)
+                report = AgentReport(
+                    site, self.state.sequence, heartbeats, probes, pending_repair_count=self.pending_repair_count
+                )
+                self.call(report, SERVICE)
             self.core.handle_tick(self.now)
             self.state.sequence += 1
 
@@ -263,3 +267,62 @@ def test_drain_is_unsafe_while_an_output_depends_on_the_servers(cluster):
         assert cluster.call(SetDraining(servers, True), SERVICE)
         cluster.advance_time(5)
         assert cluster.call(SetDraining(servers, True), SERVICE) == expected
+
+
+def test_drain_moves_the_next_server_only_after_the_rebuild():
+    cluster = Cluster(servers_per_site=12)
+    output = cluster.call(cluster.reserve_upload())
+    layout_id = cluster.state.files.get_replica(output.file_id, "east").layout_id
+    request = SetDraining(("east-0", "east-1"), True)
+    cluster.call(request, SERVICE)
+    cluster.advance_time(0.5)
+    for repair_count, expected in [(1, {"east-1"}), (0, set())]:
+        cluster.pending_repair_count = repair_count
+        cluster.advance_time(5)
+        assert set(request.servers).intersection(cluster.state.layouts[layout_id].servers) == expected
+        assert len(cluster.call(request, SERVICE)) == repair_count
+
+
+def test_drain_waits_for_a_replica_that_is_being_written(cluster):
+    commit, request = cluster.reserve_upload(), SetDraining(("east-0",), True)
+    cluster.call(request, SERVICE)
+    cluster.advance_time(6)
+    assert cluster.call(request, SERVICE) == ["1 outputs would be unreadable at east"]
+    cluster.call(commit)
+    assert cluster.call(request, SERVICE) == ["the agent of east has not yet inspected the newest replicas"]
+    cluster.advance_time(6)
+    assert cluster.call(request, SERVICE) == []
+
+
+def test_lost_site_keeps_its_cache_while_its_servers_return_one_by_one(cluster):
+    context = cluster.core.context
+    (layout,) = context.servers.list_active_layouts("east")
+    replica = context.create_replica(FileInfo(0, "/file", 20 * BLOCK_SIZE, 1, CHECKSUM), layout)
+    context.set_replica_state(replica, ReplicaState.SEALED)
+    cluster.stop_site("east")
+    cluster.advance_time(2 * LOST_TIMEOUT)
+    cluster.stopped_agents.clear()
+    for name in ("east-0", "east-1"):
+        cluster.stopped.remove(name)
+        cluster.advance_time(LOST_TIMEOUT - 1)
+        assert cluster.get_states(0) == {"east": "DAMAGED"}
+    cluster.advance_time(2)
+    assert cluster.get_states(0) == {"east": "DELETING"}
+
+
+def test_damaged_output_replica_is_kept_until_a_third_site_has_sealed_one(cluster):
+    output = cluster.call(cluster.reserve_upload())
+    cluster.stopped.update({"east-0", "east-1"})
+    cluster.advance_time(2 * LOST_TIMEOUT)
+    assert cluster.get_states(output.file_id) == {"archive": "SEALED", "east": "DAMAGED", "west": "FILLING"}
+    generation = cluster.state.files.get_replica(output.file_id, "west").generation
+    cluster.call(AgentReport("west", 0, sealed=(ReplicaKey(output.file_id, generation),)), SERVICE)
+    cluster.advance_time(2)
+    assert cluster.get_states(output.file_id)["east"] == "DELETING"
+
+
+def test_output_limit_counts_parity():
+    cluster = Cluster(servers_per_site=2)
+    cluster.call(cluster.reserve_upload(size=4 * 10**8))
+    with pytest.raises(QuotaExceededError, match="output_fraction"):
+        cluster.reserve_upload("second", f"{PATH}2", size=6 * 10**8)

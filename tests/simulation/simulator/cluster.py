@@ -62,6 +62,8 @@ class Cluster:
         self.durability, self.reservations = DurabilityChecker(self), ReservationChecker(self)
         self.workload = Workload(self, FAULT_DURATION + 5)
         self._faults = FaultInjector(self, FAULT_DURATION, fault_names)
+        for process in self.list_processes():
+            self.start_process(process)
 
     def load_state(self, sequence):
         state = ClusterState()
@@ -112,16 +114,14 @@ class Cluster:
     def run(self):
         """Return a digest of the whole run. Raises InvariantError, or whatever a core raises."""
         self.kernel.trace(replace(self.config, servers=(), brokers=(), agents=(), links=(), movers=(), sites=()))
-        for process in self.list_processes():
-            self.start_process(process)
         self.kernel.advance_time(FAULT_DURATION + 5)
-        self._wait_for_convergence()
+        self.wait_for_convergence()
         for output in self.state.outputs.values():
             self.workload.start_action(functools.partial(_read_output, output), output.owner)
-        self._wait_for_convergence()
+        self.wait_for_convergence()
         return f"{self.etcd.digest.hexdigest()[:16]} {self.kernel.now} {self.kernel.random.random()}"
 
-    def _wait_for_convergence(self):
+    def wait_for_convergence(self):
         deadline = self.kernel.now + CONVERGENCE_TIMEOUT
         error = InvariantError("blocked client", "a drain has not ended")
         while self.kernel.now < deadline:

@@ -1,0 +1,10 @@
+"""Replay a failure with `python -m tests.simulation.simulator SEED`."""
+
+import pytest
+
+from tests.simulation.simulator.cluster import Cluster
+
+
+@pytest.mark.parametrize("seed", range(200))
+def test_promises_hold_and_cluster_converges(seed):
+    Cluster(seed).run()
