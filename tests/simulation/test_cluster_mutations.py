@@ -12,7 +12,7 @@ from costage.broker.core import BrokerCore
 from costage.broker.storage.durability import OutputRepairer
 from costage.broker.storage.space import SpaceLedger
 from costage.broker.storage.uploads import UploadManager
-from costage.model.jobs import JobPlan, JobStatus
+from costage.model.jobs import Job, JobPlan, JobState, JobStatus
 from costage.model.layout import Layout
 from costage.model.records import Output, Recall, ReplicaState
 from costage.mover.scheduler import DriveScheduler
@@ -116,6 +116,17 @@ def multiply_rates(plan):
     return [replace(plan, source_rates={site: 20 * rate for site, rate in plan.source_rates.items()})]
 
 
+def reopen_job(status):
+    return [status, replace(status, state=JobState.QUEUED)] if status.state.is_final else [status]
+
+
+def keep_plans(original, context, record_type, key):
+    """Remove a plan only from the broker's memory, and not from the log."""
+    original(context, record_type, key)
+    if record_type is JobPlan:
+        context.changes.pop()
+
+
 async def skip_commit(*arguments):
     pass
 
@@ -149,6 +160,16 @@ MUTATIONS = {
     ),
     "missing reason": ("partition", change_records(JobStatus, lambda status: [replace(status, reason="no")])),
     "lost submission": ("crash", change_requests(SubmitJob, is_dry_run=True)),
+    "repeated submission": ("crash", change_records(Job, lambda job: [job, replace(job, job_id=job.job_id + 100)])),
+    "changed result": ("crash", change_records(JobStatus, reopen_job)),
+    "repeated launch": (
+        "empty_disk",
+        wrap_method(
+            JobTracker, "handle_synchronized", lambda original, tracker, **_: original(tracker, has_empty_disk=False)
+        ),
+        change_records(JobStatus, lambda status: [replace(status, is_launched=False)]),
+    ),
+    "leaked booking": ("slow_server", wrap_method(BrokerContext, "remove_record", keep_plans)),
     "false success": ("crash", wrap_method(JobTracker, "handle_exit", report_success)),
     "unfinished job": ("slow_server", change_requests(AgentReport, jobs=())),
     # Promise 4
@@ -177,17 +198,23 @@ MUTATIONS = {
 }
 
 
+def find_violation(seed, fault_name):
+    try:
+        Cluster(seed, fault_names=[fault_name]).run()
+    except InvariantError as error:
+        return error.invariant
+    return None
+
+
 @pytest.mark.parametrize("invariant", MUTATIONS)
 def test_mutation_violates_invariant(invariant, monkeypatch):
     fault_name, *mutations = MUTATIONS[invariant]
-    for apply_mutation in mutations:
-        apply_mutation(monkeypatch)
-    violations = []
+    monkeypatch.setattr("tests.simulation.simulator.cluster.CONVERGENCE_TIMEOUT", 50.0)
     for seed in range(MAX_SEED_COUNT):
-        try:
-            Cluster(seed, fault_names=[fault_name]).run()
-        except InvariantError as error:
-            violations.append(error.invariant)
-        if invariant in violations:
-            break
-    assert invariant in violations
+        with monkeypatch.context() as patches:
+            for apply_mutation in mutations:
+                apply_mutation(patches)
+            violation = find_violation(seed, fault_name)
+        if violation == invariant and find_violation(seed, fault_name) is None:
+            return
+    pytest.fail(f"none of {MAX_SEED_COUNT} seeds violates {invariant!r} only under the mutation")

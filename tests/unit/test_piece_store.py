@@ -141,6 +141,7 @@ def test_capacity_is_enforced_and_released(tmp_path):
     with pytest.raises(DiskFullError, match=f"capacity {2 * BLOCK_SIZE}"):
         write_blocks(store, blocks)
     write_blocks(store, blocks[:2])
+    write_blocks(store, blocks[:2])  # A repeated write needs no further capacity.
     check_accounting(store)
 
 

@@ -35,6 +35,10 @@ class Inventory:
         with self._lock:
             return bool(self._entries[self._find_entry(key)])
 
+    def get_size(self, key: PieceKey) -> int:
+        with self._lock:
+            return sum(entry & _MASK for entry in self._entries[self._find_entry(key)])
+
     def set_size(self, key: PieceKey, size: int | None) -> None:
         """Add or resize a piece, or remove it if `size` is None."""
         with self._lock:

@@ -270,7 +270,8 @@ class PieceStore:
     def _reserve_space(self, write: PendingWrite, size: int) -> None:
         with self._condition:
             used_bytes = self.inventory.used_bytes + self._reserved_bytes
-            if used_bytes + size > self.capacity * _CAPACITY_SLACK:
+            # A repeated write adds no block that the piece already holds.
+            if used_bytes + size - self.inventory.get_size(write.key) > self.capacity * _CAPACITY_SLACK:
                 raise DiskFullError(
                     f"cannot write piece {write.key}: ENOSPC ({used_bytes} bytes used, capacity {self.capacity})"
                 )

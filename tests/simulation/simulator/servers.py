@@ -125,7 +125,10 @@ class BlockServer(Process):
             raise PieceDeletedError(f"piece {key} was deleted")
         if self.write_error:
             raise DiskError(self.write_error)
-        if sum(map(compute_piece_size, [blocks, *self.disk.pieces.values()])) > self.config.capacity * _CAPACITY_SLACK:
+        if (
+            sum(map(compute_piece_size, (self.disk.pieces | {key: blocks}).values()))
+            > self.config.capacity * _CAPACITY_SLACK
+        ):
             raise DiskFullError(f"cannot write piece {key}: ENOSPC")
         self.kernel.trace(self.name, "stores", key, list(blocks))
         self.disk.pieces[key] = self.disk.pieces.get(key, {}) | blocks

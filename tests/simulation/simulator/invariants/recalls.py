@@ -1,7 +1,7 @@
 """Promise 4: each block is read from tape once in a recall window, unless a read failed or the copies were lost."""
 
 import math
-from collections import Counter
+from collections import defaultdict
 
 from costage.model.records import FileFailure, Recall, ReplicaState
 from tests.simulation.simulator.invariants import InvariantError
@@ -12,6 +12,8 @@ MAX_FAILED_READ_COUNT = 4
 class RecallChecker:
     def __init__(self, cluster):
         self._cluster = cluster
+        # The window is measured on the brokers' clocks, which differ by up to twice the skew.
+        self._window = cluster.config.recall_window - 2 * cluster.max_clock_skew
         self._read_times = {}
         """The tape log: by content id and offset, the time of the latest read."""
         self._permit_times = {}
@@ -19,31 +21,33 @@ class RecallChecker:
         """The files whose earlier read no disk may record, so that nobody can know the cause of a repeat."""
         self._abandoned_orders = set()
         """The names of lost movers, each with a file id that it may still be reading into its unreachable spool."""
-        self._failed_read_counts = Counter()
+        self._failure_times = defaultdict(list)
         cluster.state.observers.append(self._observe_change)
 
     def permit_repeat(self, content_id):
         self._permit_times[content_id] = self._cluster.kernel.now
 
     def record_ledger_loss(self, content_id):
-        del self._failed_read_counts[content_id]
+        self._failure_times[content_id].clear()
         self._unrecorded_ids.add(content_id)
 
     def record_failed_read(self, file):
         self.permit_repeat(file.content_id)
-        self._failed_read_counts[file.content_id] += 1
-        if self._failed_read_counts[file.content_id] > MAX_FAILED_READ_COUNT:
+        now, times = self._cluster.kernel.now, self._failure_times[file.content_id]
+        times.append(now)
+        if sum(now - time < self._window for time in times) > MAX_FAILED_READ_COUNT:
             raise InvariantError("unbounded retries", f"{file.path} failed more than {MAX_FAILED_READ_COUNT} reads")
 
     def _observe_change(self, old, new):
         cluster = self._cluster
         if isinstance(old, FileFailure) and new is None:
-            del self._failed_read_counts[cluster.files[old.file_id].content_id]
+            self._failure_times[cluster.files[old.file_id].content_id].clear()
         elif isinstance(new, Recall) and old is None:
             if any(replica.state is ReplicaState.SEALED for replica in cluster.state.files.list_replicas(new.file_id)):
                 raise InvariantError("needless recall", f"file {new.file_id} has a sealed replica")
         elif isinstance(new, Recall) and old.mover not in (None, new.mover) and cluster.copies.may_be_lost(old.mover):
             self.permit_repeat(cluster.files[new.file_id].content_id)
+            self._failure_times[cluster.files[new.file_id].content_id].clear()
             self._abandoned_orders.add((old.mover, new.file_id))
         elif isinstance(new, Recall):
             self._abandoned_orders.discard((new.mover, new.file_id))
@@ -56,8 +60,7 @@ class RecallChecker:
         self._read_times[file.content_id, offset] = now
         if (mover.name, file.file_id) in self._abandoned_orders:
             return self.permit_repeat(file.content_id)
-        # The window is measured on the brokers' clocks, which differ by up to twice the skew.
-        if now - previous_time >= cluster.config.recall_window - 2 * cluster.max_clock_skew:
+        if now - previous_time >= self._window:
             return
         description = f"{mover.name} read {file.path} at offset {offset} again after {now - previous_time:.1f} s"
         if self._permit_times.get(file.content_id, -math.inf) < previous_time:
