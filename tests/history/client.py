@@ -1,6 +1,7 @@
 """The client process of one site: `python -m tests.history.client load|audit_jobs|audit_files HISTORY_DIRECTORY`."""
 
 import faulthandler
+import itertools
 import os
 import random
 import signal
@@ -42,16 +43,17 @@ def audit_jobs(scenario, site, files, jobs):
 
 def audit_files(scenario, site, files, jobs):
     with ThreadPoolExecutor(AUDIT_THREAD_COUNT) as executor:
-        list(executor.map(files.read_file, files.list_outputs(OUTPUT_DIRECTORY)))
+        interfaces = itertools.cycle(name for name in scenario.interfaces if name != "command")
+        list(executor.map(files.read_file, files.list_outputs(OUTPUT_DIRECTORY), interfaces))
 
 
 def run_client(phase, history_directory):
     faulthandler.register(signal.SIGTERM, chain=True)  # Shows where a client that had to be stopped was blocked.
     scenario, site = Scenario.load(history_directory), os.environ["COSTAGE_SITE"]
     recorder = Recorder(history_directory, "client", site)
-    interfaces = {name: INTERFACES[name]() for name in scenario.interfaces}
-    files, jobs = FileLoad(scenario, site, recorder, interfaces), JobLoad(scenario, site, recorder, history_directory)
     with recorder.record_operation("client", phase=phase):
+        files = FileLoad(scenario, site, recorder, {name: INTERFACES[name]() for name in scenario.interfaces})
+        jobs = JobLoad(scenario, site, recorder, history_directory)
         {"load": generate_load, "audit_jobs": audit_jobs, "audit_files": audit_files}[phase](
             scenario, site, files, jobs
         )

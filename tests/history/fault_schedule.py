@@ -3,7 +3,7 @@
 import itertools
 import random
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from dataclasses import asdict, dataclass, field
 
 from tests.history.scenario import COLD_DATASET_INTERVAL
@@ -15,6 +15,7 @@ VARIANTS = (
     *itertools.product(("corrupt-disk",), ("flip", "swap", "truncate")),
     *itertools.product(("kill", "pause"), ("two-servers", "all-brokers", "two-members")),
     *itertools.product(("degrade",), ("--rate=1MB/s", "--round-trip=300ms", "--loss=0.05")),
+    ("kill", "gateway"),
     ("fail-drive", "failed"),
     ("fail-drive", "stalled"),
     ("slow", "0.2"),
@@ -88,14 +89,16 @@ def _draw_fault(scenario, generator, kind, variant, site, offset):
     return Fault(kind, targets, targets) if targets else None
 
 
-def _has_conflict(first, second):
+def _can_interfere(first, second):
     """Return whether the undo of one fault could end the other."""
-    starts = [each.offset - SNAPSHOT_AGE * (each.fault == "rollback") for each in (first, second)]
-    if max(starts) > min(each.offset + each.duration for each in (first, second)) + 2:
-        return False
     if first.other_side or second.other_side:
         return first.fault == second.fault
     return bool({*first.targets} & {*second.targets})
+
+
+def _has_conflict(first, second):
+    start = max(each.offset - SNAPSHOT_AGE * (each.fault == "rollback") for each in (first, second))
+    return start <= min(each.offset + each.duration for each in (first, second)) + 2 and _can_interfere(first, second)
 
 
 def build_schedule(scenario, mean_interval, kinds=None):
@@ -128,7 +131,8 @@ def run_schedule(scenario, schedule, recorder, injector):
     def sleep_until(offset):
         time.sleep(max(0, scenario.start + offset - time.time()))
 
-    def run_fault(fault):
+    def run_fault(fault, predecessors):
+        wait(predecessors)  # On a loaded machine an undo can be late.
         if fault.fault == "rollback":
             with recorder.record_operation("snapshot"):
                 injector.snapshot_disks(fault)
@@ -140,7 +144,9 @@ def run_schedule(scenario, schedule, recorder, injector):
             result["undone_at"] = time.time()
             injector.undo_fault(fault)
 
+    started = []
     with ThreadPoolExecutor(32) as executor:
         for fault in schedule:
             sleep_until(fault.offset - SNAPSHOT_AGE)
-            executor.submit(run_fault, fault)
+            predecessors = [future for other, future in started if _can_interfere(fault, other)]
+            started.append((fault, executor.submit(run_fault, fault, predecessors)))

@@ -1,9 +1,16 @@
 """The public interfaces, behind the same methods."""
 
+import atexit
+import http.client
 import json
+import os
+import ssl
 import subprocess
 import sys
 import tempfile
+import time
+import tomllib
+from contextlib import closing
 from pathlib import Path
 
 import fsspec
@@ -15,6 +22,10 @@ COSTAGE_COMMAND = (sys.executable, "-m", "costage")
 
 class CommandError(Exception):
     """Exit status 1, with a message and no traceback."""
+
+
+class GatewayError(Exception):
+    """An HTTP error status, or a broken connection."""
 
 
 def run_costage(*arguments, input=b""):
@@ -113,4 +124,70 @@ class FsspecInterface(FileInterface):
         self._create_file_system().rm_file(path)
 
 
-INTERFACES = {"python": PythonInterface, "command": CommandInterface, "fsspec": FsspecInterface}
+class MountInterface(FileInterface):
+    def __init__(self, mount_point=None):
+        """Without the `mount_point` of a job, run `costage mount` until this process exits."""
+        self._mount_point = mount_point or tempfile.mkdtemp(prefix="history-mount-")
+        if mount_point is None:
+            process = subprocess.Popen([*COSTAGE_COMMAND, "mount", self._mount_point])
+            atexit.register(lambda: (process.terminate(), process.wait()))
+            while not os.path.ismount(self._mount_point):
+                if process.poll() is not None:
+                    raise RuntimeError(f"costage mount exited with status {process.returncode}")
+                time.sleep(0.05)
+
+    def open_file(self, path, mode):
+        return open(self._mount_point + path, mode)
+
+    def remove_file(self, path):
+        os.unlink(self._mount_point + path)
+
+
+class HttpsInterface:
+    def __init__(self):
+        config = tomllib.loads(Path(os.environ["COSTAGE_CONFIG"]).read_text())
+        self._address = next(each for each in config["gateways"] if each["site"] == os.environ["COSTAGE_SITE"])[
+            "address"
+        ]
+        self._context = ssl.create_default_context(cafile=Path(config["security_directory"], "ca.pem"))
+        self._headers = {"Authorization": f"Bearer {Path(os.environ['BEARER_TOKEN_FILE']).read_text()}"}
+
+    def _send_request(self, method, path, body=None, **headers):
+        """Only a refused connection is retried: the gateway may still be starting."""
+        while True:
+            with closing(http.client.HTTPSConnection(self._address, context=self._context)) as connection:
+                try:
+                    connection.request(method, path, body, self._headers | headers)
+                    response = connection.getresponse()
+                    data = response.read()
+                    break
+                except ConnectionRefusedError:
+                    time.sleep(0.2)
+                except (OSError, http.client.HTTPException) as error:
+                    raise GatewayError(repr(error)) from None
+        if response.status == http.HTTPStatus.REQUESTED_RANGE_NOT_SATISFIABLE:
+            return b""
+        if response.status >= 300:
+            raise (FileNotFoundError if response.status == 404 else GatewayError)(f"{response.status} {data.decode()}")
+        return data
+
+    def read_file(self, path):
+        return self._send_request("GET", path)
+
+    def read_ranges(self, path, ranges):
+        return [self._send_request("GET", path, Range=f"bytes={start}-{start + count - 1}") for start, count in ranges]
+
+    def write_file(self, path, data):
+        self._send_request("PUT", path, data)
+
+    def remove_file(self, path):
+        self._send_request("DELETE", path)
+
+
+INTERFACES = {
+    "python": PythonInterface,
+    "command": CommandInterface,
+    "fsspec": FsspecInterface,
+    "mount": MountInterface,
+    "https": HttpsInterface,
+}

@@ -37,6 +37,8 @@ class JobLoad:
     def _submit_job(self, dataset, options, behavior, interface="python", **fields):
         """Return the job's id, or None. Without `behavior`, which is the worker's argument, the job only stages."""
         command = [sys.executable, "-m", "tests.history.worker", str(self._history_directory), json.dumps(behavior)]
+        if behavior and behavior["interface"] == "mount":
+            command.append("{file_list}")
         fields |= {"name": options["name"], "dataset": dataset, "options": options, "behavior": behavior}
         with self._recorder.record_operation("submit", interface=interface, **fields) as result:
             if behavior is None:
@@ -74,9 +76,11 @@ class JobLoad:
         if variant == "reserve":
             self._use_reservation(dataset, duration)
             return
-        options = self._build_options(site, 1000 if variant == "oversized" else generator.randint(1, 3), duration)
-        options["on_revoke"] = generator.choices(["stop", "requeue", "continue"], [4, 1, 1])[0]
+        worker_count = generator.randint(1, min(3, len(self._scenario.list_files(dataset))))
+        options = self._build_options(site, 1000 if variant == "oversized" else worker_count, duration)
         interface = generator.choice([name for name in self._scenario.interfaces if name not in ("command", "https")])
+        # A worker on the mount can record only a notice that comes as a signal.
+        options["on_revoke"] = generator.choices(["stop", "requeue", "continue"], [4, 1, interface != "mount"])[0]
         behavior = {"dataset": dataset, "duration": duration, "rate": WORKER_RATE, "interface": interface}
         behavior |= {"should_crash": variant == "crash", "has_output_glob": generator.random() < 0.5}
         if behavior["has_output_glob"]:

@@ -97,8 +97,9 @@ class TestbedRun:
     def _start_client(self, site, phase):
         prefix = [*COSTAGE_COMMAND, "testbed", "--directory", self._testbed.directory, "exec", "--site", site, "--"]
         command = [*prefix, COSTAGE_COMMAND[0], "-m", "tests.history.client", phase, self._directory]
+        environment = os.environ | {"TMPDIR": str(self._testbed.directory / "tmp")}
         with (self._testbed.directory / "logs" / f"client-{site}.log").open("ab") as log:
-            self._clients.append(subprocess.Popen(command, stdout=log, stderr=log, cwd=REPOSITORY))
+            self._clients.append(subprocess.Popen(command, stdout=log, stderr=log, cwd=REPOSITORY, env=environment))
 
     def _wait_for_clients(self):
         """Return whether all clients ended in time. The checks report the operations of those that did not."""
@@ -166,6 +167,8 @@ def run_on_testbed(directory, create_schedule, should_audit=True, **settings):
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
     topology = build_topology("https" in settings["interfaces"])
     with Testbed.start(directory / "testbed", topology) as testbed:
+        # The testbed removes the mounts below its directory that killed clients and jobs leave.
+        (testbed.directory / "tmp").mkdir()
         scenario = build_scenario(topology, testbed.config, **settings)
         TestbedRun(testbed, scenario, history_directory).record_history(create_schedule(scenario), should_audit)
         tape_log = testbed.get_status().tape_log

@@ -6,12 +6,13 @@ import logging
 import os
 import signal
 import sys
+import threading
 import time
 from contextlib import ExitStack
 from pathlib import Path
 
 from tests.history.content import compute_digest, generate_content, get_size
-from tests.history.interfaces import INTERFACES
+from tests.history.interfaces import INTERFACES, MountInterface
 from tests.history.record import Recorder
 from tests.history.scenario import Scenario
 
@@ -62,20 +63,31 @@ def save_output(recorder, interface, behavior):
     return not result.error
 
 
-def run_worker(history_directory, behavior):
+def find_mount_point(file_list):
+    return Path(file_list).read_text().splitlines()[0].rpartition("/data/")[0]
+
+
+def run_worker(history_directory, behavior, file_list=None):
     recorder = Recorder(history_directory, "worker", os.environ["COSTAGE_SITE"])
 
-    def handle_termination(*_):
+    def wait_for_termination():
+        os.read(read_descriptor, 1)
         recorder.record_event("notice", message="SIGTERM")
         os._exit(1)
 
-    signal.signal(signal.SIGTERM, handle_termination)
+    # A signal handler would not run while the main thread is blocked in a read of the mount.
+    signal.signal(signal.SIGTERM, lambda *_: None)
+    read_descriptor, write_descriptor = os.pipe()
+    os.set_blocking(write_descriptor, False)
+    signal.set_wakeup_fd(write_descriptor)
+    threading.Thread(target=wait_for_termination, daemon=True).start()
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
     logging.getLogger("costage").addHandler(NoticeHandler(recorder))
     job_id, index = int(os.environ["COSTAGE_JOB_ID"]), int(os.environ["COSTAGE_WORKER_INDEX"])
     paths = Scenario.load(history_directory).list_files(behavior["dataset"])
     paths = paths[index % len(paths) :] + paths[: index % len(paths)]
     name, rate = behavior["interface"], behavior["rate"]
-    interface = INTERFACES[name]()
+    interface = MountInterface(find_mount_point(file_list)) if file_list else INTERFACES[name]()
     exit_status = 1
     with recorder.record_operation("worker", job=job_id, index=index, rate=rate) as result:
         if not read_at_rate(recorder, name, interface, paths, rate, behavior["duration"]):
@@ -88,4 +100,4 @@ def run_worker(history_directory, behavior):
 
 
 if __name__ == "__main__":
-    sys.exit(run_worker(sys.argv[1], json.loads(sys.argv[2])))
+    sys.exit(run_worker(sys.argv[1], json.loads(sys.argv[2]), *sys.argv[3:]))

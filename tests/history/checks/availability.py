@@ -1,5 +1,6 @@
 """Promise 5: faults delay reads, but never fail them. No client of the load passes a timeout."""
 
+import itertools
 import math
 
 from tests.history.checks.disks import list_complete_sites
@@ -29,20 +30,20 @@ def check_read_errors(history):
             )
             if error == "FileNotFoundError" or (error in (None, "ConflictError") and is_replaced):
                 continue
-        if history.find_kill_time(read) > read.end:
+        if not history.has_lost_host(read):
             yield Violation("failed_read", "the read had no timeout, and a copy existed", read)
 
 
 def _is_copy_reachable(history, read, time):
-    client = history.get_agent(read.site)
+    clients = [history.get_agent(read.site)] + [f"gateway-{read.site}"] * (read.interface == "https")
     faults = history.list_faults(time, time)
     unreachable = set()
-    for fault in faults:
+    for fault, client in itertools.product(faults, clients):
         if not fault.other_side or client in fault.other_side:
             unreachable.update(fault.targets)
         elif client in fault.targets:
             unreachable.update(fault.other_side)
-    if unreachable >= set(history.scenario.list_processes("agent")):
+    if unreachable >= set(history.scenario.list_processes("agent")) or unreachable & set(clients[1:]):
         return False
     # The current version of an output is known only to a quorum of etcd and the broker.
     control_processes = {name for role in ("etcd", "broker") for name in history.scenario.list_processes(role)}

@@ -13,6 +13,8 @@ CLOCK_TOLERANCE = 0.1
 """The largest difference between the clocks of two hosts, in seconds."""
 RECOVERY_TIME = 20.0
 """How long after its undo a fault still explains an unavailable control service."""
+LAUNCH_TIME = 2.0
+"""The time from the creation of a job's directory to its workers' first records."""
 FINAL_STATES = ("completed", "failed", "refused", "revoked", "cancelled")
 
 Violation = namedtuple("Violation", "rule description event")
@@ -86,6 +88,17 @@ class History:
         faults = self.list_faults(last_time, math.inf, ("destroy", "power-loss"), self.get_agent(event.site))
         first_time = self.process_events[event.process][0].start
         return min((fault.start for fault in faults if (fault.applied_at or fault.end) > first_time), default=math.inf)
+
+    def has_lost_host(self, event):
+        """Return whether the caller's own host failed. A worker's directory and token are on its agent's disk."""
+        worker = self.workers.get(event.process)
+        if worker and not worker.is_external:
+            agent = self.get_agent(event.site)
+            if self.list_faults(worker.start - LAUNCH_TIME, event.end, ("erase", "rollback"), agent):
+                return True
+        if event.interface == "https" and self.list_faults(event.start, event.end, ("kill",), f"gateway-{event.site}"):
+            return True  # An HTTP client has to repeat a request whose connection broke.
+        return self.find_kill_time(event) <= event.end
 
     @cached_property
     def job_statuses(self):

@@ -23,7 +23,7 @@ def _is_error_expected(history, event):
 def check_errors(history):
     for event in history.events:
         is_suspect = "error" in event and event.kind != "read" and not _is_error_expected(history, event)
-        if is_suspect and (event.site is None or history.find_kill_time(event) > event.end):
+        if is_suspect and (event.site is None or not history.has_lost_host(event)):
             yield Violation(f"unexpected_{event.kind}_error", "no fault explains an error of this class", event)
 
 
