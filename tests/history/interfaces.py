@@ -139,6 +139,10 @@ class MountInterface(FileInterface):
     def open_file(self, path, mode):
         return open(self._mount_point + path, mode)
 
+    def write_file(self, path, data):
+        os.makedirs(os.path.dirname(self._mount_point + path), exist_ok=True)
+        super().write_file(path, data)
+
     def remove_file(self, path):
         os.unlink(self._mount_point + path)
 

@@ -67,10 +67,18 @@ def read_json_lines(path):
                 continue
 
 
-def load_events(directory):
+def load_events(directory, process_prefix=""):
     events = {}
-    for path in Path(directory).glob("*.jsonl"):
+    for path in Path(directory).glob(f"{process_prefix}*.jsonl"):
         process = path.stem
         for fields in read_json_lines(path):
             events.setdefault((process, fields["id"]), Event(process=process)).update(fields)
     return sorted(events.values(), key=lambda event: event["start"])
+
+
+def finish_operations(directory, process_prefix):
+    """Record that the pending operations of dead processes end now."""
+    for event in load_events(directory, process_prefix):
+        if "end" not in event:
+            with Path(directory, f"{event.process}.jsonl").open("a") as file:
+                print(json.dumps({"id": event.id, "end": time.time()}), file=file)

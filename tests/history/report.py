@@ -18,9 +18,11 @@ def summarize_history(history):
     reads = [read for read in history.list_events("read") if read.has_succeeded]
     writes = [write for write in history.list_events("write") if write.has_succeeded]
     power_losses = [fault.applied_at for fault in history.faults if fault.fault == "power-loss"]
+    # Each affected host records a scheduled fault.
+    distinct_faults = {(fault.fault, fault.offset or fault.start) for fault in history.faults}
     return {
         "seed, duration": f"{history.scenario.seed}, {history.scenario.duration:g} s",
-        "faults": format_counts(fault.fault for fault in history.faults),
+        "faults": format_counts(kind for kind, _ in distinct_faults),
         "reads": format_counts(read.interface for read in reads),
         "bytes read": f"{sum(int(digest.partition(':')[0]) for read in reads for digest in read.digests):,}",
         "longest read": f"{max((read.end - read.start for read in reads), default=0):.1f} s",

@@ -20,7 +20,7 @@ from tests.history.disk_observer import DiskObserver
 from tests.history.fault_schedule import build_schedule, run_schedule
 from tests.history.hosts.probes import list_host_processes, record_power_loss, run_probes
 from tests.history.interfaces import COSTAGE_COMMAND
-from tests.history.record import Recorder
+from tests.history.record import Recorder, finish_operations
 from tests.history.scenario import CORRUPT_PATH, USER
 from tests.history.testbed_run import list_archive_files
 
@@ -146,16 +146,24 @@ class HostRun:
         (self._directory / "logs" / "tape.jsonl").symlink_to(open_tape(self._config).log_path)
         configure_client(self._deployment, self._site, USER)
 
+    def _end_interrupted_faults(self, schedule):
+        """The restart after a power loss ends every fault of this host, but the tape library keeps its state."""
+        for fault in schedule:
+            if fault.fault in ("fail-drive", "corrupt-tape"):
+                self.undo_fault(fault)
+        finish_operations(self._directory, f"driver-{self._host}-")
+
     def run_until_killed(self):
         scenario, heartbeat_path = self._scenario, self._directory / f"{self._host}.heartbeat"
         linux.become_subreaper()  # Jobs outlive their agent, and must still be found when the site is destroyed.
         for name in self._names:
             self._start_service(name)
+        schedule = list(filter(self._is_local, build_schedule(scenario, FAULT_INTERVAL, LOCAL_KINDS)))
         if heartbeat_path.exists():
+            self._end_interrupted_faults(schedule)
             record_power_loss(scenario, self._host, self._recorder, heartbeat_path.stat().st_mtime)
         elif "mover" in self._roles:
             self._create_archive()
-        schedule = filter(self._is_local, build_schedule(scenario, FAULT_INTERVAL, LOCAL_KINDS))
         schedule = [fault for fault in schedule if scenario.start + fault.offset > time.time() + 2]
         threading.Thread(target=run_probes, args=(scenario, self._host, self._recorder, heartbeat_path)).start()
         threading.Thread(target=run_schedule, args=(scenario, schedule, self._recorder, self)).start()
