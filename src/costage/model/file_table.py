@@ -1,4 +1,8 @@
-"""Per-file control state in NumPy columns, allocated and checkpointed in pages of consecutive file ids."""
+"""Per-file control state in NumPy columns, allocated and checkpointed in pages of consecutive file ids.
+
+A page has as many layers as its most replicated file has replicas, and each row names its site. Neighbouring outputs
+come from all sites, so a layer for each site would be mostly empty.
+"""
 
 from collections.abc import Iterator
 from typing import Any
@@ -11,7 +15,7 @@ from costage.model.records import RecallCompletion, Replica, ReplicaRemoval, Rep
 
 FILES_PER_PAGE = 1024
 
-# The fields follow `Replica`'s order; state 0 marks an empty row.
+# The fields before `site_number` follow `Replica`'s order. An empty row is all zeros.
 _REPLICA_ROW = np.dtype(
     [
         ("state", "u1"),
@@ -20,30 +24,39 @@ _REPLICA_ROW = np.dtype(
         ("size", "<u8"),
         ("content_id", "<u8"),
         ("is_durable", "?"),
+        ("site_number", "u1"),
     ]
 )
 _STATES = {state.value: state for state in ReplicaState}
 
 # NumPy copies opaque rows many times faster than rows with fields.
 _OPAQUE_ROW = np.dtype(f"V{_REPLICA_ROW.itemsize}")
-_EMPTY_PAGE = np.zeros(FILES_PER_PAGE, _REPLICA_ROW)
+_EMPTY_ROW = np.zeros((), _REPLICA_ROW)
+_EMPTY_PAGE = np.zeros((0, FILES_PER_PAGE), _REPLICA_ROW)
 
 
 class FilePage(msgspec.Struct, frozen=True):
-    """The stored form of a page."""
+    """The stored form of a page. Equal bytes of all values are adjacent, so that the constant ones compress away."""
 
     sites: list[str]
-    columns: dict[str, bytes]
-    """Each field's values, site after site, so that the sizes and content ids that sites share compress away."""
+    """By site number."""
+    rows: bytes
     recall_times: bytes
 
 
-def _get_writable(pages: dict[Any, npt.NDArray[Any]], key: int | str, row_type: npt.DTypeLike) -> npt.NDArray[Any]:
-    """Return `pages[key]`, first allocated if it is missing, or copied if a snapshot shares it."""
-    page = pages.get(key)
-    if page is None or not page.flags.writeable:
-        page = pages[key] = np.zeros(FILES_PER_PAGE, row_type) if page is None else page.copy()
-    return page
+def _shuffle_bytes(values: npt.NDArray[Any]) -> bytes:
+    return np.frombuffer(values, np.uint8).reshape(-1, values.itemsize).T.tobytes()
+
+
+def _unshuffle_bytes(data: bytes, value_type: np.dtype[Any]) -> npt.NDArray[Any]:
+    return np.frombuffer(data, np.uint8).reshape(value_type.itemsize, -1).T.flatten().view(value_type)
+
+
+def _resize_page(page: npt.NDArray[Any], layer_count: int) -> npt.NDArray[Any]:
+    """Return a writable copy of the first `layer_count` layers."""
+    rows = np.zeros((layer_count, FILES_PER_PAGE), _OPAQUE_ROW)
+    rows[: len(page)] = page[:layer_count].view(_OPAQUE_ROW)
+    return rows.view(_REPLICA_ROW)
 
 
 def _group_by_page(file_ids: npt.NDArray[np.int64]) -> Iterator[tuple[int, npt.NDArray[np.intp]]]:
@@ -53,45 +66,46 @@ def _group_by_page(file_ids: npt.NDArray[np.int64]) -> Iterator[tuple[int, npt.N
     return zip(page_indexes.tolist(), np.split(order, starts)[1:], strict=True)
 
 
-def _build_replica(file_id: int, site: str, row: tuple[Any, ...]) -> Replica:
-    return Replica(file_id, site, _STATES[row[0]], *row[1:])
-
-
 class FileTable:
     def __init__(self) -> None:
-        self._replica_pages: dict[int, dict[str, npt.NDArray[Any]]] = {}
+        self._replica_pages: dict[int, npt.NDArray[Any]] = {}
         self._recall_time_pages: dict[int, npt.NDArray[np.float64]] = {}
+        self._sites = [""]
+
+    def _get_site_number(self, site: str) -> int:
+        if site not in self._sites:
+            self._sites.append(site)
+        return self._sites.index(site)
+
+    def _list_rows(self, file_id: int) -> list[tuple[Any, ...]]:
+        page = self._replica_pages.get(file_id // FILES_PER_PAGE, _EMPTY_PAGE)
+        rows: list[tuple[Any, ...]] = page[:, file_id % FILES_PER_PAGE].tolist()
+        return rows
+
+    def _build_replica(self, file_id: int, row: tuple[Any, ...]) -> Replica:
+        return Replica(file_id, self._sites[row[-1]], _STATES[row[0]], *row[1:-1])
 
     def get_replica(self, file_id: int, site: str) -> Replica | None:
-        page_index, row_index = divmod(file_id, FILES_PER_PAGE)
-        page = self._replica_pages.get(page_index, {}).get(site)
-        if page is None or not (row := page.item(row_index))[0]:
-            return None
-        return _build_replica(file_id, site, row)
+        for row in self._list_rows(file_id):
+            if row[0] and self._sites[row[-1]] == site:
+                return self._build_replica(file_id, row)
+        return None
 
     def list_replicas(self, file_id: int) -> list[Replica]:
         """Return the file's replicas in site order."""
-        page_index, row_index = divmod(file_id, FILES_PER_PAGE)
-        pages = self._replica_pages.get(page_index, {})
-        return [_build_replica(file_id, site, row) for site in sorted(pages) if (row := pages[site].item(row_index))[0]]
+        replicas = [self._build_replica(file_id, row) for row in self._list_rows(file_id) if row[0]]
+        return replicas if len(replicas) < 2 else sorted(replicas, key=lambda replica: replica.site)
 
     def iterate_replicas(self, site: str | None = None) -> Iterator[Replica]:
         """Scan the whole table. The table may be changed between two steps."""
-        for page_index, pages in sorted(self._replica_pages.items()):
-            for page_site in sorted(pages):
-                if site in (None, page_site) and page_site in pages:
-                    for row_index in np.flatnonzero(pages[page_site]["state"]).tolist():
-                        # A write after a snapshot replaces the page, so each step looks it up again.
-                        if (page := pages.get(page_site)) is not None and (row := page.item(row_index))[0]:
-                            yield _build_replica(page_index * FILES_PER_PAGE + row_index, page_site, row)
-
-    def get_rows(self, file_ids: npt.NDArray[np.int64], site: str) -> npt.NDArray[Any]:
-        """Return a structured array with the row of each of `file_ids` at `site`; `state` is 0 without a replica."""
-        rows = np.zeros(len(file_ids), _REPLICA_ROW)
-        for page_index, selection in _group_by_page(file_ids):
-            if (page := self._replica_pages.get(page_index, {}).get(site)) is not None:
-                rows[selection] = page[file_ids[selection] % FILES_PER_PAGE]
-        return rows
+        for page_index in sorted(self._replica_pages):
+            site_numbers = self._replica_pages.get(page_index, _EMPTY_PAGE)["site_number"]
+            is_selected = site_numbers if site is None else site_numbers == self._get_site_number(site)
+            for file_id in (np.flatnonzero(np.any(is_selected, axis=0)) + page_index * FILES_PER_PAGE).tolist():
+                if site is None:
+                    yield from self.list_replicas(file_id)
+                elif replica := self.get_replica(file_id, site):
+                    yield replica
 
     def get_recall_times(self, file_ids: npt.NDArray[np.int64]) -> npt.NDArray[np.float64]:
         """Return when each file's latest recall completed, or 0."""
@@ -103,35 +117,36 @@ class FileTable:
 
     def scan_rows(self, site: str) -> tuple[npt.NDArray[np.int64], npt.NDArray[Any]]:
         """Return the ascending file ids of all replicas at `site`, and their rows."""
-        file_ids, rows = [np.zeros(0, np.int64)], [np.zeros(0, _OPAQUE_ROW)]
-        for page_index in sorted(self._replica_pages):
-            if (page := self._replica_pages[page_index].get(site)) is not None:
-                (row_indexes,) = page["state"].nonzero()
+        file_ids, rows, site_number = [np.zeros(0, np.int64)], [np.zeros(0, _OPAQUE_ROW)], self._get_site_number(site)
+        for page_index, page in sorted(self._replica_pages.items()):
+            if site_number in (site_numbers := page["site_number"]).tobytes():
+                row_indexes, layers = np.nonzero(site_numbers.transpose() == site_number)
                 file_ids.append(row_indexes + page_index * FILES_PER_PAGE)
-                rows.append(np.frombuffer(page, _OPAQUE_ROW).take(row_indexes))
+                rows.append(np.frombuffer(page, _OPAQUE_ROW).take(layers * FILES_PER_PAGE + row_indexes))
         return np.concatenate(file_ids), np.concatenate(rows).view(_REPLICA_ROW)
 
+    def _write_row(self, file_id: int, layer: int, row: object) -> npt.NDArray[Any]:
+        page_index, row_index = divmod(file_id, FILES_PER_PAGE)
+        page = self._replica_pages.get(page_index, _EMPTY_PAGE)
+        if layer >= len(page) or not page.flags.writeable:
+            page = self._replica_pages[page_index] = _resize_page(page, max(len(page), layer + 1))
+        page[layer, row_index] = row
+        return page
+
     def put_replica(self, replica: Replica) -> None:
-        page_index, row_index = divmod(replica.file_id, FILES_PER_PAGE)
-        pages = self._replica_pages.setdefault(page_index, {})
-        _get_writable(pages, replica.site, _REPLICA_ROW)[row_index] = (
-            replica.state,
-            replica.generation,
-            replica.layout_id,
-            replica.size,
-            replica.content_id,
-            replica.is_durable,
-        )
+        site_number = self._get_site_number(replica.site)
+        site_numbers = [*(row[-1] for row in self._list_rows(replica.file_id)), 0]
+        layer = site_numbers.index(site_number if site_number in site_numbers else 0)
+        self._write_row(replica.file_id, layer, (*msgspec.structs.astuple(replica)[2:], site_number))
 
     def remove_replica(self, file_id: int, site: str) -> None:
-        page_index, row_index = divmod(file_id, FILES_PER_PAGE)
-        pages = self._replica_pages.get(page_index, {})
-        page = _get_writable(pages, site, _REPLICA_ROW)
-        page[row_index] = _EMPTY_PAGE[0]
-        if not np.count_nonzero(page["state"]):
-            del pages[site]
-        if not pages:
-            self._replica_pages.pop(page_index, None)
+        for layer, row in enumerate(self._list_rows(file_id)):
+            if self._sites[row[-1]] == site:
+                page = self._write_row(file_id, layer, _EMPTY_ROW)
+                while len(page) and not np.count_nonzero(page[-1]["state"]):
+                    page = self._replica_pages[file_id // FILES_PER_PAGE] = _resize_page(page, len(page) - 1)
+                if not len(page):
+                    del self._replica_pages[file_id // FILES_PER_PAGE]
 
     def get_recall_time(self, file_id: int) -> float | None:
         """Return when the file's latest recall completed."""
@@ -141,7 +156,10 @@ class FileTable:
 
     def set_recall_time(self, file_id: int, completed_at: float) -> None:
         page_index, row_index = divmod(file_id, FILES_PER_PAGE)
-        _get_writable(self._recall_time_pages, page_index, "<f8")[row_index] = completed_at
+        page = self._recall_time_pages.get(page_index)
+        if page is None or not page.flags.writeable:
+            page = self._recall_time_pages[page_index] = np.zeros(FILES_PER_PAGE) if page is None else page.copy()
+        page[row_index] = completed_at
 
     def list_page_indexes(self) -> list[int]:
         return sorted(self._replica_pages.keys() | self._recall_time_pages.keys())
@@ -149,43 +167,48 @@ class FileTable:
     def take_snapshot(self, page_indexes: list[int]) -> "FileTable":
         """Return a copy-on-write copy of some pages, which another thread may read."""
         snapshot = FileTable()
-        for page_index in page_indexes:
-            pages = snapshot._replica_pages[page_index] = dict(self._replica_pages.get(page_index, {}))
-            for page in pages.values():
-                page.setflags(write=False)
-            if (recall_times := self._recall_time_pages.get(page_index)) is not None:
-                recall_times.setflags(write=False)
-                snapshot._recall_time_pages[page_index] = recall_times
+        snapshot._sites = list(self._sites)
+        for source, copy in (
+            (self._replica_pages, snapshot._replica_pages),
+            (self._recall_time_pages, snapshot._recall_time_pages),
+        ):
+            for page_index in source.keys() & page_indexes:
+                copy[page_index] = source[page_index]
+                copy[page_index].setflags(write=False)
         return snapshot
 
     def dump_page(self, page_index: int) -> FilePage | None:
         """Return None for an empty page."""
-        pages = self._replica_pages.get(page_index, {})
-        recall_times = self._recall_time_pages.get(page_index)
-        if not pages and recall_times is None:
-            return None
-        sites = sorted(pages)
-        columns = {name: b"".join(pages[site][name].tobytes() for site in sites) for name in _REPLICA_ROW.names or ()}
-        return FilePage(sites, columns, b"" if recall_times is None else recall_times.tobytes())
+        rows = _shuffle_bytes(self._replica_pages.get(page_index, _EMPTY_PAGE))
+        recall_times = _shuffle_bytes(self._recall_time_pages.get(page_index, np.zeros(0)))
+        return FilePage(self._sites, rows, recall_times) if rows or recall_times else None
 
     def load_page(self, page_index: int, page: FilePage) -> None:
-        pages = self._replica_pages[page_index] = {site: np.zeros(FILES_PER_PAGE, _REPLICA_ROW) for site in page.sites}
-        for name, data in page.columns.items():
-            columns = np.frombuffer(data, _REPLICA_ROW[name]).reshape(len(pages), FILES_PER_PAGE)
-            for rows, column in zip(pages.values(), columns, strict=True):
-                rows[name] = column
+        if page.rows:
+            rows = self._replica_pages[page_index] = _unshuffle_bytes(page.rows, _REPLICA_ROW).reshape(
+                -1, FILES_PER_PAGE
+            )
+            rows["site_number"] = np.take(list(map(self._get_site_number, page.sites)), rows["site_number"])
         if page.recall_times:
-            self._recall_time_pages[page_index] = np.frombuffer(page.recall_times, "<f8")
+            self._recall_time_pages[page_index] = _unshuffle_bytes(page.recall_times, np.dtype("<f8"))
 
     def iterate_changes_to(self, target: "FileTable") -> Iterator[Replica | ReplicaRemoval | RecallCompletion]:
         """Yield the changes that give this table the content of `target`. They may be applied between two steps."""
+        site_numbers = list(map(self._get_site_number, target._sites))
         for page_index in sorted({*self.list_page_indexes(), *target.list_page_indexes()}):
             first_id = page_index * FILES_PER_PAGE
-            old_pages, new_pages = (table._replica_pages.get(page_index, {}) for table in (self, target))
-            for site in sorted(old_pages.keys() | new_pages.keys()):
-                for index in np.flatnonzero(old_pages.get(site, _EMPTY_PAGE) != new_pages.get(site, _EMPTY_PAGE)):
-                    file_id = first_id + int(index)
-                    yield target.get_replica(file_id, site) or ReplicaRemoval(file_id, site)
-            if (recall_times := target._recall_time_pages.get(page_index)) is not None:
-                for index in np.flatnonzero(recall_times != self._recall_time_pages.get(page_index, 0.0)):
-                    yield RecallCompletion(first_id + int(index), recall_times.item(index))
+            pages = [table._replica_pages.get(page_index, _EMPTY_PAGE) for table in (self, target)]
+            old_page, new_page = (_resize_page(page, max(map(len, pages))) for page in pages)
+            new_page["site_number"] = np.take(site_numbers, new_page["site_number"])
+            if old_page.tobytes() != new_page.tobytes():
+                for row_index in np.flatnonzero((old_page != new_page).any(axis=0)).tolist():
+                    yield from _list_changes(*(table.list_replicas(first_id + row_index) for table in (self, target)))
+            old_times, new_times = (table._recall_time_pages.get(page_index, 0.0) for table in (self, target))
+            for row_index in np.flatnonzero(old_times != new_times).tolist():
+                yield RecallCompletion(first_id + row_index, target.get_recall_time(first_id + row_index) or 0.0)
+
+
+def _list_changes(old: list[Replica], new: list[Replica]) -> list[Replica | ReplicaRemoval]:
+    sites = {replica.site for replica in new}
+    removals = [ReplicaRemoval(replica.file_id, replica.site) for replica in old if replica.site not in sites]
+    return [*removals, *(replica for replica in new if replica not in old)]
