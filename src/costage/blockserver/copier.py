@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import ssl
+import time
 from collections.abc import AsyncIterator
 
 from costage.model.config import ServerConfig
@@ -23,15 +24,22 @@ MEMORY_BUDGET = 96 * BLOCK_SIZE
 _MEMORY_PER_COPY = 48 * BLOCK_SIZE
 # How long a fill waits for the last servers, before it leaves them to the background.
 _STRAGGLER_TIMEOUT = 0.1
+# Blocks that arrive faster than this server's rate queue in front of its read requests. So a copy requests what the
+# server receives in `_WINDOW_DURATION`, and the starts of copies are paced at a fraction of that rate.
+_WINDOW_DURATION = 0.1
+_MIN_WINDOW, _MAX_WINDOW = 2, 16
+_START_RATE_FRACTION = 0.6
+# Up to this size, a fill writes all blocks instead of asking every server which ones an earlier attempt stored.
+_MAX_BLIND_FILL_SIZE = 32 * BLOCK_SIZE
 
 
 class _BlockSource:
     """Answers the writer's calls from one stream while they ascend, and with single reads when they repeat."""
 
-    def __init__(self, reader: BlockReader, file: SourceFile, block_numbers: list[int]) -> None:
+    def __init__(self, reader: BlockReader, file: SourceFile, block_numbers: list[int], window: int) -> None:
         self._reader = reader
         self._file = file
-        self._stream = reader.iterate_blocks(file, block_numbers)
+        self._stream = reader.iterate_blocks(file, block_numbers, window=window)
         self._next_number = 0
         self._lock = asyncio.Lock()
 
@@ -59,12 +67,15 @@ class Copier:
             for request_class in RequestClass
         }
         self._stragglers = StragglerSet()
+        self._window = min(max(round(server.rate * _WINDOW_DURATION / BLOCK_SIZE), _MIN_WINDOW), _MAX_WINDOW)
+        self._start_rate = _START_RATE_FRACTION * server.rate
+        self._next_start_time = 0.0
         self._free_memory = MEMORY_BUDGET
         self._admission_lock = asyncio.Lock()
         self._memory_released = asyncio.Event()
 
     async def copy_file(self, request: CopyFile) -> CopyResult:
-        async with self._reserve_memory(min(request.size, _MEMORY_PER_COPY)):
+        async with self._admit_copy(min(request.size, _MEMORY_PER_COPY)):
             reader, layout = self._readers[request.request_class], request.destination.layout
             key = PieceKey(request.content_id, request.destination.generation)
             servers = {server.name: server for server in request.servers}
@@ -81,7 +92,7 @@ class Copier:
                 )
             }
             file = SourceFile(request.content_id, request.size, b"", request.sources, servers)
-            source = _BlockSource(reader, file, sorted(source_numbers))
+            source = _BlockSource(reader, file, sorted(source_numbers), self._window)
             writer = ReplicaWriter(
                 reader.pool, layout, servers, key, request.size, source.read_block, b"", record, numbers
             )
@@ -107,11 +118,13 @@ class Copier:
         return finished.is_set()
 
     @contextlib.asynccontextmanager
-    async def _reserve_memory(self, size: int) -> AsyncIterator[None]:
+    async def _admit_copy(self, size: int) -> AsyncIterator[None]:
         async with self._admission_lock:
             while self._free_memory < size:
                 self._memory_released.clear()
                 await self._memory_released.wait()
+            await asyncio.sleep(self._next_start_time - time.monotonic())
+            self._next_start_time = time.monotonic() + min(size, self._window * BLOCK_SIZE) / self._start_rate
             self._free_memory -= size
         try:
             yield
@@ -148,6 +161,8 @@ async def _find_missing_blocks(
     layout, content_id = request.destination.layout, request.content_id
     missing_blocks = layout.map_blocks(content_id, request.size)
     record = request.record
+    if request.destination not in request.sources and request.size <= _MAX_BLIND_FILL_SIZE:
+        return missing_blocks, record
 
     async def query_server(name: str) -> None:
         nonlocal record
