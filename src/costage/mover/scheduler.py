@@ -109,7 +109,7 @@ class DriveScheduler:
             failed_read_counts={
                 order.file.file_id: count for order in self._returned.values() if (count := self._count_failures(order))
             },
-            has_new_ledger=not self.epoch,
+            has_new_ledger=self._answered_at == -math.inf,
             queue_depth=self._queue_depth,
         )
 

@@ -53,13 +53,13 @@ class Mover:
         self._pool = pool
         self._send_report = send_report
         drive = open_drive(config.tape, mover.drive)
-        self._spool = Spool(Path(mover.data_directory, "spool"))
+        self._spool = Spool(Path(mover.data_directory, "spool"), mover.spool_capacity)
         self._ledger = Ledger(Path(mover.data_directory, "ledger.sqlite"))
         entries, spool_sizes = self._ledger.list_entries(), self._spool.list_sizes()
         # Only a power loss leaves a spool file without its entry.
         for content_id in spool_sizes.keys() - {entry.file.content_id for entry in entries}:
             self._spool.delete_file(content_id)
-        mover = replace(mover, spool_capacity=min(mover.spool_capacity, self._spool.disk_size * 9 // 10))
+        mover = replace(mover, spool_capacity=self._spool.capacity)
         self._scheduler = DriveScheduler(
             config, mover, self._ledger.get_epoch(), entries, spool_sizes, drive.queue_depth, drive.retry_delay
         )
@@ -163,7 +163,7 @@ class Mover:
             {name: server for name, server in cluster_map.servers.items() if server.state is ServerState.UP},
             PieceKey(file.content_id, destination.generation),
             file.size,
-            lambda number: asyncio.get_running_loop().run_in_executor(None, readers[0].read_block, number),
+            lambda number: readers[0].read_block(number),
         )
         await writer.seal(self._stragglers, on_finished=readers.clear)
 

@@ -1,14 +1,16 @@
 """The mover's local copies of recalled files. Methods block, and different files may be used concurrently.
 
-A data file is a prefix of the archive file, so its size is the offset at which an interrupted read resumes. Nothing
-here is trusted after a restart: the archive checksum is then computed again from the data file.
+A block's tags are written after its data, so the size of the tags file gives the offset at which an interrupted read
+resumes. Nothing here is trusted after a restart: the archive checksum is then computed again from the data file.
 """
 
+import asyncio
 import contextlib
 import errno
 import os
 import shutil
 import tempfile
+import threading
 import time
 import weakref
 from collections.abc import Callable
@@ -23,6 +25,10 @@ from costage.model.tags import TAGS_SIZE, TaggedBlock, tag_block, verify_block
 from costage.model.units import format_size
 from costage.tape.drive import TapeDrive, TapeFile, TapeReadError
 
+MAX_DISK_FRACTION = 0.9
+SPARE_FRACTION = 0.05
+MAX_SPARE_COUNT = 64
+"""Delivered data files are kept to be overwritten, which allocates no page cache (journal/staging-rate.md)."""
 SHORTAGE_TIMEOUT = 60.0
 """After a file did not fit on the disk, the spool is out of service until it would fit, but at most this long."""
 
@@ -64,14 +70,15 @@ class _Digester:
 
     def _write_tags(self, block: bytearray | memoryview) -> None:
         self._tags_file.write(tag_block(self._file.content_id, self._block_number, block).tags)
+        self._tags_file.flush()
         self._block_number += 1
         self._partial_block = bytearray()
 
     def finish_and_verify(self) -> None:
-        if self._partial_block:
-            self._write_tags(self._partial_block)
         if self.size != self._file.size:
             raise TapeReadError(f"expected {self._file.size} bytes, read {self.size}")
+        if self._partial_block:
+            self._write_tags(self._partial_block)
         if (checksum := self._hasher.get_checksum()) != self._file.checksum:
             raise TapeReadError(f"expected checksum {self._file.checksum}, computed {checksum}")
 
@@ -89,23 +96,36 @@ class SpoolReader:
         except FileNotFoundError as error:
             raise SpoolDamagedError(f"the spool file of {file.path} is missing: {error}") from None
 
-    def read_block(self, number: int) -> TaggedBlock:
+    async def read_block(self, number: int) -> TaggedBlock:
+        # The block is nearly always in the page cache, and a thread would cost more than the copy.
+        with contextlib.suppress(SpoolDamagedError):
+            return self._load_block(number, os.RWF_NOWAIT)
+        return await asyncio.to_thread(self._load_block, number, 0)
+
+    def _load_block(self, number: int, flags: int) -> TaggedBlock:
         data_descriptor, tags_descriptor = self._descriptors
+        data, tags = bytearray(min(BLOCK_SIZE, self._file.size - number * BLOCK_SIZE)), bytearray(TAGS_SIZE)
         try:
-            data = os.pread(data_descriptor, BLOCK_SIZE, number * BLOCK_SIZE)
-            block = TaggedBlock(number, data, os.pread(tags_descriptor, TAGS_SIZE, number * TAGS_SIZE))
+            os.preadv(data_descriptor, [data], number * BLOCK_SIZE, flags)
+            os.preadv(tags_descriptor, [tags], number * TAGS_SIZE, flags)
         except OSError as error:
             raise SpoolDamagedError(f"cannot read the spool file of {self._file.path}: {error}") from None
-        if not verify_block(self._file.content_id, block):
+        if not verify_block(self._file.content_id, block := TaggedBlock(number, data, bytes(tags))):
             raise SpoolDamagedError(f"block {number} of the spool file of {self._file.path} does not match its tag")
         return block
 
 
 class Spool:
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, max_size: int) -> None:
         self._directory = directory
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        self.disk_size = shutil.disk_usage(directory).total
+        self.capacity = min(max_size, int(shutil.disk_usage(directory).total * MAX_DISK_FRACTION))
+        for path in directory.glob("*.spare"):
+            path.unlink()
+        self._spare_lock = threading.Lock()
+        self._spare_sizes: dict[Path, int] = {}
+        self._readers: weakref.WeakKeyDictionary[SpoolReader, int] = weakref.WeakKeyDictionary()
+        """With the content id of each."""
         self._shortage_size, self._shortage_end = 0, 0.0
         self._previous_sizes: dict[int, int] = {}
         self._synced_sizes: dict[int, int] = {}
@@ -118,7 +138,8 @@ class Spool:
         sizes = {}
         for path in self._directory.glob("*.data"):
             with contextlib.suppress(FileNotFoundError):
-                sizes[int(path.stem, 16)] = path.stat().st_size
+                block_count = path.with_suffix(".tags").stat().st_size // TAGS_SIZE
+                sizes[int(path.stem, 16)] = min(block_count * BLOCK_SIZE, path.stat().st_size)
         return sizes
 
     def sync_waiting_files(self) -> None:
@@ -126,8 +147,9 @@ class Spool:
         sizes = self.list_sizes()
         waiting_sizes = sizes.items() & self._previous_sizes.items()
         for content_id, _ in waiting_sizes - self._synced_sizes.items():
-            with contextlib.suppress(FileNotFoundError), self._get_paths(content_id)[0].open("rb") as data_file:
-                os.fsync(data_file)
+            for path in self._get_paths(content_id):
+                with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
+                    os.fsync(file)
         self._previous_sizes, self._synced_sizes = sizes, dict(waiting_sizes)
 
     def _check_free_space(self, size: int) -> None:
@@ -146,30 +168,47 @@ class Spool:
     def recall_file(self, file: FileInfo, drive: TapeDrive, report_progress: Callable[[], None]) -> None:
         """Complete the spool file from `drive`, and raise `TapeReadError` unless it matches the archive's checksum."""
         data_path, tags_path = self._get_paths(file.content_id)
-        with data_path.open("a+b") as data_file, tags_path.open("wb") as tags_file:
+        if not (data_path.exists() and tags_path.exists()):
+            tags_path.write_bytes(b"")
+            self._create_data_file(data_path, file.size)
+        with data_path.open("r+b") as data_file, tags_path.open("r+b") as tags_file:
+            data_file.truncate(file.size)
             digester = _Digester(file, tags_file)
-            if (size := data_file.tell()) < file.size and size % BLOCK_SIZE:
-                # The transfer of this block was interrupted, so the drive does not count it as read.
-                data_file.truncate(size - size % BLOCK_SIZE)
-            data_file.seek(0)
-            while chunk := data_file.read(BLOCK_SIZE):
-                digester.update(chunk)
+            for _ in range(tags_path.stat().st_size // TAGS_SIZE):
+                digester.update(data_file.read(BLOCK_SIZE))
                 report_progress()
 
             def write_chunk(chunk: bytes) -> None:
                 report_progress()
-                digester.update(chunk)
                 data_file.write(chunk)
                 data_file.flush()
+                digester.update(chunk)
 
             if digester.size < file.size:
                 self._check_free_space(file.size - digester.size)
                 drive.read_file(convert_to_tape_file(file), digester.size, write_chunk)
             digester.finish_and_verify()
 
+    def _create_data_file(self, path: Path, size: int) -> None:
+        with self._spare_lock:
+            spare_path = min(self._spare_sizes, key=lambda each: abs(self._spare_sizes[each] - size), default=None)
+            if spare_path is None:
+                path.touch()
+            else:
+                del self._spare_sizes[spare_path]
+                spare_path.rename(path)
+
     def open_file(self, file: FileInfo) -> SpoolReader:
-        return SpoolReader(file, *self._get_paths(file.content_id))
+        reader = SpoolReader(file, *self._get_paths(file.content_id))
+        self._readers[reader] = file.content_id
+        return reader
 
     def delete_file(self, content_id: int) -> None:
-        for path in reversed(self._get_paths(content_id)):
-            path.unlink(missing_ok=True)
+        data_path, tags_path = self._get_paths(content_id)
+        with self._spare_lock, contextlib.suppress(OSError):
+            size, spare_path = data_path.stat().st_size, data_path.with_suffix(".spare")
+            has_room = sum(self._spare_sizes.values()) + size <= SPARE_FRACTION * self.capacity
+            if has_room and len(self._spare_sizes) < MAX_SPARE_COUNT and content_id not in self._readers.values():
+                self._spare_sizes[data_path.rename(spare_path)] = size
+        data_path.unlink(missing_ok=True)
+        tags_path.unlink(missing_ok=True)

@@ -46,6 +46,6 @@ class MoverReport(BrokerRequest[MoverOrders], frozen=True):
     failed_read_counts: dict[int, int] = msgspec.field(default_factory=dict)
     """By file id, for the returned orders."""
     has_new_ledger: bool = False
-    """The mover's disk is empty, so it may have lost spool files of the orders that it already has."""
+    """The mover has just loaded its ledger, which lacks reads for its orders if the disk is empty or old."""
     queue_depth: int = 0
     """If positive, the mover takes further cartridges until it has this many unread orders."""
