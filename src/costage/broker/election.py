@@ -20,7 +20,8 @@ STARTUP_PEER_TIMEOUT = 5.0
 _RANK_DELAY = 0.1
 _LOADING_CATALOG_DELAY = 2 * TAKEOVER_TIMEOUT
 """A broker that is still indexing segments leads only if no other does, as during a large import."""
-_PEER_POLL_INTERVAL = 0.5
+_PEER_POLL_INTERVAL = 1.5
+_PEER_RETRY_INTERVAL = 0.3
 _POLL_INTERVAL = 0.05
 _ETCD_LEADER_CHECK_INTERVAL = 3.0
 _MAX_ETCD_LAG = 100
@@ -40,7 +41,7 @@ class Election:
     async def monitor_peer(self, peer: ProcessConfig) -> None:
         while True:
             self._peer_statuses[peer] = await self._follower.peers.get_status(peer)
-            await asyncio.sleep(_PEER_POLL_INTERVAL)
+            await asyncio.sleep(_PEER_POLL_INTERVAL if self._peer_statuses[peer] else _PEER_RETRY_INTERVAL)
 
     def count_reachable_agents(self) -> int:
         return sum(self._peer_statuses.get(agent) is not None for agent in self._config.agents)

@@ -1,10 +1,13 @@
 """The broker process: a standby that follows the log, and the active broker whenever it wins the election."""
 
 import asyncio
+import contextlib
 import logging
+import time
 from pathlib import Path
 from typing import Any
 
+from costage.broker.core_runner import CoreRunner
 from costage.broker.election import Election
 from costage.broker.registrar import commit_segments, stage_segment
 from costage.broker.term import Term
@@ -16,9 +19,10 @@ from costage.protocol.rpc_server import RpcServer
 from costage.protocol.store_api import CommitSegments, StageSegment
 from costage.store.etcd import EtcdClient, connect_etcd
 from costage.store.follower import StateFollower
-from costage.store.log_writer import LogWriter
+from costage.store.log_writer import TAKEOVER_TIMEOUT, LogWriter
 
 _FAILURE_DELAY = 1.0
+_LEADER_SILENCE = 1.0
 
 _logger = logging.getLogger(__name__)
 
@@ -35,14 +39,26 @@ class BrokerService:
     async def handle_request(self, identity: Identity, request: Any) -> Any:
         if handler := self._follower.handlers.get(type(request)):
             return await handler(identity, request)
-        if self._term is None or (runner := self._term.runner) is None:
-            raise NotLeaderError(f"{self._broker.name} is a standby")
+        runner = self._get_runner() or await self._wait_for_takeover()
         match request:
             case StageSegment():
                 return await stage_segment(runner, identity, request)
             case CommitSegments():
                 return await commit_segments(runner, identity, request)
         return await runner.handle_request(identity, request)
+
+    def _get_runner(self) -> CoreRunner | None:
+        return self._term.runner if self._term else None
+
+    async def _wait_for_takeover(self) -> CoreRunner:
+        """Hold a request while the leader is silent, so that its sender neither polls nor loses time."""
+        if time.monotonic() - self._follower.leader_seen_at > _LEADER_SILENCE or self._term:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(TAKEOVER_TIMEOUT):
+                    await self._follower.wait_until(lambda: self._get_runner() is not None)
+        if runner := self._get_runner():
+            return runner
+        raise NotLeaderError(f"{self._broker.name} is a standby")
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:

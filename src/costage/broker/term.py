@@ -86,6 +86,7 @@ class Term:
         construction = asyncio.ensure_future(asyncio.to_thread(build_core))
         try:
             self.runner = CoreRunner(await asyncio.shield(construction), follower, self._writer, self._get_time)
+            follower.handle_commit()
             _logger.info("active in epoch %d at delta %d", self._writer.epoch, state.sequence)
             async with asyncio.TaskGroup() as tasks:
                 archiver = tasks.create_task(run_archiver(self.runner))

@@ -1,6 +1,8 @@
 """The asyncio client of the control API, for services."""
 
 import asyncio
+import contextlib
+import itertools
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
@@ -16,6 +18,7 @@ CONNECT_TIMEOUT = 3.0
 HEDGE_DELAY = 0.5
 """How long the last known leader may stay silent before the other brokers get the request too."""
 RETRY_INTERVAL = 0.2
+MAX_RETRY_INTERVAL = 1.0
 
 
 class AsyncRpcClient:
@@ -55,6 +58,7 @@ class BrokerClient:
     def __init__(self, client: AsyncRpcClient, addresses: Sequence[str]) -> None:
         self._client = client
         self._addresses = addresses
+        self._election_events = {address: asyncio.Event() for address in addresses}
         self.leader_address: str | None = None
 
     async def call(
@@ -65,31 +69,39 @@ class BrokerClient:
         A slow leader's attempt stays open while the others are tried, so load causes no duplicate work.
         """
         failures: dict[str, UnavailableError] = {}
-        attempts: dict[asyncio.Task[ReplyT], str] = {}
 
-        async def call_until_answered(address: str) -> ReplyT:
-            while True:
+        async def call_until_answered(address: str, delay: float) -> ReplyT:
+            for attempt_count in itertools.count():
+                # Once any call has found a new leader, all others go there without their delay.
+                if delay:
+                    with contextlib.suppress(TimeoutError):
+                        async with asyncio.timeout(delay):
+                            await self._election_events[address].wait()
                 try:
                     return await self._client.call(address, request, token=token, timeout=timeout)
                 except UnavailableError as error:
                     failures[address] = error
-                await asyncio.sleep(RETRY_INTERVAL)
+                delay = min(RETRY_INTERVAL * (attempt_count + 1), MAX_RETRY_INTERVAL)
+            raise AssertionError("unreachable")
 
-        leader = self.leader_address
-        leader_timeout = min(HEDGE_DELAY, timeout / 2) + request.get_poll_timeout() if leader else 0.0
-        phases = [([leader], leader_timeout)] if leader else []
-        others = [address for address in self._addresses if address != leader]
-        phases.append((others, timeout + request.get_poll_timeout() - leader_timeout))
+        hedge_delay = min(HEDGE_DELAY, timeout / 2) + request.get_poll_timeout()
+        attempts = {
+            asyncio.create_task(call_until_answered(address, delay)): address
+            for address in self._addresses
+            for delay in [0.0 if self.leader_address in (None, address) else hedge_delay]
+        }
         try:
-            for addresses, phase_timeout in phases:
-                attempts |= {asyncio.create_task(call_until_answered(address)): address for address in addresses}
-                finished, _ = await asyncio.wait(attempts, timeout=phase_timeout, return_when=asyncio.FIRST_COMPLETED)
-                if finished:
-                    attempt = min(finished, key=lambda task: task.exception() is not None)
-                    # An error does not identify the leader: standbys reject invalid tokens too.
-                    reply = attempt.result()
-                    self.leader_address = attempts[attempt]
-                    return reply
+            total_timeout = timeout + request.get_poll_timeout()
+            finished, _ = await asyncio.wait(attempts, timeout=total_timeout, return_when=asyncio.FIRST_COMPLETED)
+            if finished:
+                attempt = min(finished, key=lambda task: task.exception() is not None)
+                # An error does not identify the leader: standbys reject invalid tokens too.
+                reply = attempt.result()
+                if self.leader_address != (address := attempts[attempt]):
+                    self.leader_address = address
+                    self._election_events[address].set()
+                    self._election_events[address].clear()
+                return reply
         finally:
             for attempt in attempts:
                 attempt.cancel()
