@@ -4,8 +4,10 @@ import os
 import tempfile
 import time
 from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 import psutil
@@ -82,21 +84,28 @@ def _reserve_load(site: str, load: Load) -> tuple[int, dict[str, str]]:
     return reservation.id, reservation.storage_options
 
 
-def run_load(testbed: Testbed, site: str, load: Load, faults: FaultPlan = (), *, reserve: bool = True) -> Outcome:
-    job_id, options = testbed.run_function(site, _reserve_load, site, load) if reserve else (None, {})
+def measure_workers(testbed: Testbed, run: Callable[[float], list[Trace]], faults: FaultPlan) -> Outcome:
+    """Call `run` with the workers' start time, and inject `faults` meanwhile."""
+    os.sync()
     initial_traffic = testbed.get_server_traffic()
-    psutil.cpu_percent()
     start_time = time.time() + START_DELAY
-    call = testbed.start_function(site, run_workers, load, options, start_time)
-    for delay, inject_fault in faults:
-        time.sleep(max(0.0, start_time + delay - time.time()))
-        inject_fault()
-    traces = call.wait_for_result(load.duration + 120)
+    with ThreadPoolExecutor(1) as pool:
+        traces = pool.submit(run, start_time)
+        psutil.cpu_percent()
+        for delay, inject_fault in faults:
+            time.sleep(max(0.0, start_time + delay - time.time()))
+            inject_fault()
     cpu_fraction = psutil.cpu_percent() / 100
     sent_bytes = {
         name: traffic.sent_byte_count - initial_traffic[name].sent_byte_count
         for name, traffic in testbed.get_server_traffic().items()
     }
+    return Outcome(traces.result(), sent_bytes, cpu_fraction)
+
+
+def run_load(testbed: Testbed, site: str, load: Load, faults: FaultPlan = (), *, reserve: bool = True) -> Outcome:
+    job_id, options = testbed.run_function(site, _reserve_load, site, load) if reserve else (None, {})
+    outcome = measure_workers(testbed, partial(testbed.run_function, site, run_workers, load, options), faults)
     if reserve:
         testbed.run_function(site, lambda: costage.Client().get_job(job_id).cancel())
-    return Outcome(traces, sent_bytes, cpu_fraction)
+    return outcome

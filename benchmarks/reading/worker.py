@@ -1,5 +1,6 @@
 """Paced workers that check every byte and record their own waits."""
 
+import importlib
 import multiprocessing
 import os
 import random
@@ -12,7 +13,7 @@ from contextlib import closing
 from dataclasses import dataclass, field
 from functools import partial
 
-import costage.client.reading
+import costage
 from benchmarks.goodput.worker import SPARSE_EXTENT_SIZES, InputFile, Pattern, Ranges
 from costage.testbed.tape_content import matches_content
 from costage.transfer.planner import ReadPlanner, ReadPolicy
@@ -107,7 +108,7 @@ def run_worker(load: Load, open_file: Callable[[str], InputFile], start_time: fl
     return trace
 
 
-def _list_share(load: Load, worker_index: int) -> list[str]:
+def list_share(load: Load, worker_index: int) -> list[str]:
     """Return files for about `load.duration`. At any time the workers read different files, if there are enough."""
     paths = sorted(load.sizes)
     file_count = max(1, round(load.rate * load.duration / load.sizes[paths[0]]))
@@ -116,7 +117,7 @@ def _list_share(load: Load, worker_index: int) -> list[str]:
 
 def _run_process(load: Load, options: dict[str, str], start_time: float, first_index: int) -> list[Trace]:
     ReadPlanner.policy = load.policy
-    shares = [_list_share(load, first_index + index) for index in range(load.thread_count)]
+    shares = [list_share(load, first_index + index) for index in range(load.thread_count)]
     with tempfile.NamedTemporaryFile("w") as file_list, ThreadPoolExecutor(load.thread_count) as pool:
         print(*shares[0], sep="\n", file=file_list, flush=True)
         os.environ.update(COSTAGE_FILE_LIST=file_list.name, COSTAGE_WORKER_THREADS=str(load.thread_count))
@@ -125,6 +126,7 @@ def _run_process(load: Load, options: dict[str, str], start_time: float, first_i
 
 def run_workers(load: Load, options: dict[str, str], start_time: float) -> list[Trace]:
     """`options` are the arguments of each worker's `Client`."""
+    importlib.import_module("costage.client.reading")  # An import is start-up time, not a wait for data.
     first_indexes = range(0, load.worker_count, load.thread_count)
     with multiprocessing.get_context("fork").Pool(len(first_indexes)) as pool:
         results = pool.map(partial(_run_process, load, options, start_time), first_indexes, chunksize=1)
