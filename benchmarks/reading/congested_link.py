@@ -34,7 +34,7 @@ def main() -> None:
     )
     recovery_times = []
     with start_cluster(Topology(sites, links)) as testbed:
-        sizes = stage_dataset(testbed, ["near", "far"], file_count=8, file_size=150 * 10**6)
+        sizes = stage_dataset(testbed, ["near", "far"], file_count=8, file_size=75 * 10**6)
         for pattern, request_size in (("sequential", 2**20), ("random", 2**22), ("sparse", 2**22)):
             load = Load(sizes, 4, 25e6, DURATION, pattern, request_size)
             congest_link = partial(testbed.faults.degrade_link, "compute", "near", rate=0.05 * LINK_RATE)

@@ -1,6 +1,7 @@
 """Paced workers that check every byte and record their own waits."""
 
 import importlib
+import itertools
 import multiprocessing
 import os
 import random
@@ -119,9 +120,12 @@ def _run_process(load: Load, options: dict[str, str], start_time: float, first_i
     ReadPlanner.policy = load.policy
     shares = [list_share(load, first_index + index) for index in range(load.thread_count)]
     with tempfile.NamedTemporaryFile("w") as file_list, ThreadPoolExecutor(load.thread_count) as pool:
-        print(*shares[0], sep="\n", file=file_list, flush=True)
+        print(*dict.fromkeys(itertools.chain(*shares)), sep="\n", file=file_list, flush=True)
         os.environ.update(COSTAGE_FILE_LIST=file_list.name, COSTAGE_WORKER_THREADS=str(load.thread_count))
-        return list(pool.map(partial(run_worker, load, costage.Client(**options).open, start_time), shares))
+        client = costage.Client(**options)
+        # As for the peer, locations are resolved before the run. This requests no data.
+        client.open(shares[0][0]).close()
+        return list(pool.map(partial(run_worker, load, client.open, start_time), shares))
 
 
 def run_workers(load: Load, options: dict[str, str], start_time: float) -> list[Trace]:

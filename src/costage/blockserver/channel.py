@@ -92,9 +92,9 @@ class Channel:
             return 0
         memory_info = self.socket.getsockopt(socket.SOL_SOCKET, _SO_MEMINFO, _MEMORY_INFO.size)
         queued_size: int = _MEMORY_INFO.unpack(memory_info)[0]
-        if not queued_size:
-            return 0
-        # TCP passes only a few packets at a time to the interface's queue.
+        if not queued_size or self.is_encrypted:
+            return queued_size
+        # Inside a site the unsent bytes also wait for the interface: TCP passes only a few packets at a time to it.
         return queued_size + int.from_bytes(fcntl.ioctl(self._descriptor, _SIOCOUTQNSD, bytes(4)), sys.byteorder)
 
     def close(self) -> None:

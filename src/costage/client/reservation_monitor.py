@@ -19,6 +19,7 @@ from costage.protocol.worker_api import ReportNotice, ReportReadFailure, Reserva
 MIN_ROUND_TRIP = 0.005
 """The plan's round trip inside a site. It covers the request handling in the client and the server."""
 _WATCH_TIME = 10.0
+_FIRST_WATCH_DELAY = 0.7
 _WATCH_RETRY_DELAY = 1.0
 _MAX_WATCH_RETRY_DELAY = 60.0
 
@@ -126,7 +127,8 @@ class ReservationMonitor:
             _logger.warning("costage: the rate of job %s is reduced: %s", self._session.job_id, notice.reason)
 
     def _watch_reservation(self) -> None:
-        retry_delay = 0.0
+        # A launched worker knows its reservation, so its first read need not compete with this call.
+        retry_delay = _FIRST_WATCH_DELAY if self.rate else 0.0
         while not self._is_closed.wait(retry_delay):
             try:
                 request = WatchReservation(self.version, _WATCH_TIME, self._reader_id, self._read_size)

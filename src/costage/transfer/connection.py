@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import socket
 import ssl
 from collections.abc import Callable, Sequence
 from typing import Any, Protocol, cast
@@ -36,6 +37,8 @@ SILENCE_TIMEOUT = 6.0
 """A connection with pending requests fails after this long without a byte. A live server sends keepalives."""
 
 _HEADER_BUFFER_SIZE = 16384
+_LOW_WATER_MARGIN = 1 << 15
+"""Covers the incomplete TLS record that has left the socket, but is not decrypted yet."""
 # Receives the data of cancelled requests. Nothing reads it, so all connections share it.
 _DISCARD_BUFFER = memoryview(bytearray(1 << 18))
 
@@ -102,6 +105,7 @@ class BlockConnection(asyncio.BufferedProtocol):
         self._header_length = 0
         self._receiving: PendingRequest | None = None
         self._remaining_length = 0
+        self._low_water_mark = 1
         self._silent_time = 0.0
         self._silence_timer: asyncio.TimerHandle | None = None
         self._connect_task = self._loop.create_task(self._connect())
@@ -221,9 +225,17 @@ class BlockConnection(asyncio.BufferedProtocol):
             self._parse_replies()
             return
         self._remaining_length -= nbytes
+        self._set_low_water_mark(self._remaining_length - (_LOW_WATER_MARGIN if self._tls_context else 0))
         if not self._remaining_length and (request := self._receiving) is not None:
             self._receiving = None
             self._complete_request(request)
+
+    def _set_low_water_mark(self, byte_count: int) -> None:
+        """Wake up once for the rest of a reply, and not for each of its packets."""
+        byte_count = max(byte_count, 1)
+        if byte_count != self._low_water_mark and self._transport is not None and not self._transport.is_closing():
+            self._low_water_mark = byte_count
+            self._transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, byte_count)
 
     def _parse_replies(self) -> None:
         """Consume the header buffer. Data that arrived with a header is copied; the rest is received in place."""
@@ -318,6 +330,7 @@ class BlockConnection(asyncio.BufferedProtocol):
     def _check_silence(self) -> None:
         # Counting timer runs instead of reading the clock keeps a pause of this process from causing a timeout.
         self._silence_timer = None
+        self._set_low_water_mark(1)
         if not self._pending:
             return
         self._silent_time += KEEPALIVE_INTERVAL

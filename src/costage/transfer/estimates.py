@@ -10,6 +10,8 @@ _SLOW_RATE_FRACTION = 0.5
 _DELAY_SMOOTHING = 0.3
 _SITE_SAMPLE_COUNT = 5
 _HANDSHAKE_ROUND_TRIPS = 2
+_MAX_LINK_DELAY = 0.03
+"""The queueing that read-ahead may cause on a link, which unlike a server cannot send urgent reads first."""
 _MIN_RETRY_DELAY = 0.05
 _MAX_RETRY_DELAY = 1.0
 _SERVER_PROBE_INTERVAL = 0.25
@@ -26,6 +28,9 @@ class SiteEstimate:
     round_trip: float
     delay: float = 0.0
     probed_at: float = -math.inf
+    pending_bytes: int = 0
+    read_ahead_limit: float = 0.0
+    """The `pending_bytes` up to which a remote site gets requests that are not due yet."""
     samples: dict["ServerEstimate", float] = field(default_factory=dict)
     """The latest delay of each of the servers that were heard of last."""
 
@@ -36,6 +41,16 @@ class SiteEstimate:
         samples[server] = delay
         if len(samples) > 1:
             self.delay = sorted(samples.values())[(len(samples) - 1) // 2]
+
+    @property
+    def has_spare_capacity(self) -> bool:
+        return not self.round_trip or self.pending_bytes <= self.read_ahead_limit
+
+    def adjust_read_ahead_limit(self, received_size: int) -> None:
+        if self.delay > _MAX_LINK_DELAY:
+            self.read_ahead_limit = max(0.0, self.read_ahead_limit - received_size / 4)
+        elif self.pending_bytes >= self.read_ahead_limit:
+            self.read_ahead_limit += received_size / 2
 
     def is_probe_due(self, now: float) -> bool:
         """Only a whole read shows congestion on a link, so all parts that are planned together are probed together."""
@@ -83,7 +98,11 @@ class ServerEstimate:
         if not self.pending_bytes:
             self.record_connection_start(now)
             self.progress_at = max(now, self.connected_at)
+        self.add_pending_bytes(byte_count)
+
+    def add_pending_bytes(self, byte_count: int) -> None:
         self.pending_bytes += byte_count
+        self.site.pending_bytes += byte_count
 
     def record_reply(self, now: float) -> None:
         self.progress_at = now

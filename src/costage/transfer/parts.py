@@ -44,7 +44,11 @@ class Read:
     in_flight_limit: float = math.inf
     """Keeps read-ahead from sharing a saturated link with the part that is needed next."""
     deferred_parts: dict["Part", None] = field(default_factory=dict)
-    """The requested parts that wait for `in_flight_limit`, as an ordered set."""
+    """The requested parts that wait for `in_flight_limit` or a busy link, as an ordered set."""
+
+    @property
+    def has_startable_part(self) -> bool:
+        return bool(self.deferred_parts) and self.requested_count - len(self.deferred_parts) < self.in_flight_limit
 
     def expects_part(self, block_number: int, runs: PageRuns) -> bool:
         part = self.parts.get((block_number, runs))

@@ -24,6 +24,8 @@ HEDGE_CREDIT_PER_PART = 0.04
 """Bounds the extra parts that hedges read, as a fraction of the requested parts."""
 _HEDGE_LEAD_TIME = 0.6
 """Read-ahead is hedged no earlier than this before it is needed, since servers postpone it on purpose."""
+_LINK_LEAD_TIME = 0.25
+"""Read-ahead that is needed this soon is sent also over a busy link."""
 _FAILOVER_DELAY = 0.5
 _FAILOVER_FACTOR = 8
 """A route with this much time left, and this many times another's, counts as failed: replacing it needs no credit."""
@@ -59,6 +61,7 @@ class ReadPlanner:
         self.next_tick_at = math.inf
         self._pending: dict[Part, None] = {}
         """The requested parts without data, as an ordered set."""
+        self._deferring_reads: dict[Read, None] = {}
         self._commands = Commands()
         self._open_fetches: dict[tuple[Read, str, int], Fetch] = {}
         """The page fetches in `_commands`, which can take more parts."""
@@ -84,12 +87,13 @@ class ReadPlanner:
                 read.requested_count += 1
                 self._pending[part] = None
                 self._hedge_credit = min(self._hedge_credit + HEDGE_CREDIT_PER_PART, HEDGE_BURST)
-                read.deferred_parts[part] = None
-            if needed_at <= now:
-                read.deferred_parts.pop(part, None)
+                if read.window and needed_at > now:
+                    read.deferred_parts[part] = self._deferring_reads[read] = None
+            elif needed_at <= now:
+                self._end_deferral(part)
         for part in parts:
             self._plan_part(now, part)
-        self._start_deferred_parts(now, read)
+        self._start_deferred_parts(now)
 
     def set_window(self, read: Read, window: range) -> None:
         """Set `read.window`, and release the parts of all other blocks."""
@@ -119,6 +123,7 @@ class ReadPlanner:
                 self._record_corruption(now, fetch.file, fetch.server.name, fetch.generation, part.block_number)
                 corrupt_parts.append(part)
         self._replan_parts(now, corrupt_parts)
+        self._start_deferred_parts(now)
 
     def handle_failure(self, now: float, fetch: Fetch, error: CostageError) -> None:
         parts = self._detach_fetch(fetch)
@@ -130,6 +135,7 @@ class ReadPlanner:
         else:
             fetch.estimate.record_failure(now, error)
         self._replan_parts(now, parts)
+        self._start_deferred_parts(now)
 
     def handle_tick(self, now: float) -> None:
         parts = [part for part in self._pending if part.review_at <= now]
@@ -141,6 +147,7 @@ class ReadPlanner:
                         fetch.estimate.site.record_delay(fetch.estimate, delay)
         for part in parts:
             self._plan_part(now, part)
+        self._start_deferred_parts(now)
         self.next_tick_at = min((part.review_at for part in self._pending), default=math.inf)
 
     def relocate_file(self, now: float, file: SourceFile, update: SourceFile) -> None:
@@ -182,11 +189,24 @@ class ReadPlanner:
         else:
             self._schedule_review(part, now + max(_MIN_REVIEW_INTERVAL, duration / 4, slack / 3))
 
-    def _start_deferred_parts(self, now: float, read: Read) -> None:
-        while read.deferred_parts and read.requested_count - len(read.deferred_parts) < read.in_flight_limit:
-            part = next(iter(read.deferred_parts))
-            del read.deferred_parts[part]
-            self._plan_part(now, part)
+    def _start_deferred_parts(self, now: float) -> None:
+        """Start read-ahead in order of need, as far as each read's limit and the links allow."""
+        reads = [read for read in self._deferring_reads if read.has_startable_part]
+        while reads:
+            part = min([next(iter(read.deferred_parts)) for read in reads], key=lambda part: part.needed_at)
+            site = self.routes.find_preferred_site(part.read.file)
+            if site is None or site.has_spare_capacity or part.needed_at - now < _LINK_LEAD_TIME + site.round_trip:
+                self._end_deferral(part)
+                self._plan_part(now, part)
+                if not part.read.has_startable_part:
+                    reads.remove(part.read)
+            else:
+                reads = [read for read in reads if self.routes.find_preferred_site(read.file) is not site]
+
+    def _end_deferral(self, part: Part) -> None:
+        part.read.deferred_parts.pop(part, None)
+        if not part.read.deferred_parts:
+            self._deferring_reads.pop(part.read, None)
 
     def _find_timely_step(self, now: float, part: Part) -> Step | None:
         """Return the direct read from the preferred replica, if it is fast enough to make a comparison pointless."""
@@ -316,10 +336,11 @@ class ReadPlanner:
             estimate.delay = delay
         else:
             estimate.record_delay(delay)
+            estimate.site.adjust_read_ahead_limit(fetch.length)
 
     def _detach_fetch(self, fetch: Fetch) -> list[Part]:
         parts, fetch.parts = fetch.parts, []
-        fetch.estimate.pending_bytes -= fetch.length
+        fetch.estimate.add_pending_bytes(-fetch.length)
         for part in parts:
             part.fetches.remove(fetch)
         return parts
@@ -353,7 +374,6 @@ class ReadPlanner:
         self._withdraw_part(part)
         for dependent in list(part.dependents):
             self._finish_reconstruction(now, dependent)
-        self._start_deferred_parts(now, part.read)
 
     def _finish_reconstruction(self, now: float, part: Part) -> None:
         for key, operands in part.reconstructions.items():
@@ -375,7 +395,7 @@ class ReadPlanner:
         part.read.requested_count -= part.is_requested
         part.is_requested = False
         self._pending.pop(part, None)
-        part.read.deferred_parts.pop(part, None)
+        self._end_deferral(part)
         while part.reconstructions:
             self._release_operands(part, part.reconstructions.popitem()[1])
         self._release_part(part)

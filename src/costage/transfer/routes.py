@@ -8,7 +8,7 @@ from costage.model.layout import Layout
 from costage.transfer.connection import ServerEndpoint
 from costage.transfer.estimates import ServerEstimate, SiteEstimate
 from costage.transfer.parts import PageRuns, Part, clip_runs, get_part_length
-from costage.transfer.sources import ReplicaDescription
+from costage.transfer.sources import ReplicaDescription, SourceFile
 
 STEERING_MARGIN = 0.015
 STEERING_FACTOR = 1.5
@@ -67,6 +67,9 @@ class RouteFinder:
             estimate = self.estimates[server.name] = ServerEstimate(site)
         return estimate
 
+    def find_preferred_site(self, file: SourceFile) -> SiteEstimate | None:
+        return self._sites.get(file.replicas[0].layout.site) if file.replicas else None
+
     def list_routes(self, now: float, part: Part) -> list[Route]:
         """Return the direct route and the reconstruction of each replica. The first is the preferred route."""
         routes = []
@@ -87,7 +90,11 @@ class RouteFinder:
         elif steps[0].block_number < 0:
             # The parity of a stripe with one data block is a copy, which half of the clients prefer.
             cost += _TIE_BREAKING_COST * (-1) ** (self._seed + part.block_number)
-        if part.read.window and self.estimates[steps[-1].server_name].is_slow:
+        estimate = self.estimates[steps[-1].server_name]
+        if len(steps) > 1 and estimate.site.round_trip:
+            # The connections on a busy link differ in delay by chance, and all operands would cross that link.
+            cost += duration
+        if part.read.window and estimate.is_slow:
             cost *= _SLOW_SERVER_FACTOR
         for step in list_extra_steps(part, steps):
             estimate = self.estimates[step.server_name]
