@@ -3,7 +3,6 @@
 The hosts' clocks must agree. They pass their results through costage, as outputs.
 """
 
-import math
 import statistics
 import uuid
 from pathlib import Path
@@ -20,6 +19,7 @@ from costage.testbed import ArchiveFile
 
 DATASET = "/data/aggregate"
 USER = "demo"
+_UNLIMITED_RATE = 1e10
 
 _directory_argument = click.argument("directory", type=click.Path(path_type=Path))
 commands = click.Group(help=__doc__)
@@ -68,7 +68,7 @@ def read_dataset(
     configure_client(directory, site, USER)
     client = costage.Client()
     sizes = {entry.path: entry.size for entry in client.list_directory(DATASET)}
-    load = Load(sizes, worker_count, parse_rate(rate) if rate else math.inf, duration)
+    load = Load(sizes, worker_count, parse_rate(rate) if rate else _UNLIMITED_RATE, duration)
     if rate:
         with client.reserve(DATASET, site=site, workers=worker_count, rate=rate, time="1h") as reservation:
             traces = run_workers(load, reservation.storage_options, start_time)

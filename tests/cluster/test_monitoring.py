@@ -1,0 +1,142 @@
+"""The metrics and the status page, as Prometheus and a browser see them."""
+
+import os
+import shutil
+import ssl
+import subprocess
+import sys
+import urllib.error
+import urllib.request
+
+import pytest
+from prometheus_client.parser import text_string_to_metric_families
+from tests.programs import INTERFACE_TOPOLOGY, require_programs
+
+import costage
+from costage.model.identity import Identity
+from costage.protocol import tls
+from costage.testbed import ArchiveFile, wait_until
+
+FILE_SIZE = 8 * 2**20
+MARKUP_CARTRIDGE = "<img src=x>"
+READER = """
+import os, time, costage
+with costage.open(open(os.environ["COSTAGE_FILE_LIST"]).readline().strip()) as file:
+    while True:
+        file.seek(0)
+        file.read(100_000)
+        time.sleep(0.1)
+"""
+
+
+@pytest.fixture(scope="module")
+def topology():
+    return INTERFACE_TOPOLOGY
+
+
+@pytest.fixture(scope="module", autouse=True)
+def submit_jobs(testbed):
+    testbed.archive_files(
+        ArchiveFile(f"/data/run/{index:02d}", FILE_SIZE // 24, MARKUP_CARTRIDGE) for index in range(24)
+    )
+
+    def submit():
+        client, options = costage.Client(), {"site": "east", "rate": "1MB/s", "time": "10m"}
+        job = client.submit("/data/run", [sys.executable, "-c", READER], name="reader", workers=2, **options)
+        wait_until(lambda: job.get_status().state == "running")
+        client.submit("/data/run", ["true"], name="large", workers=24, **options)
+
+    testbed.run_function("east", submit)
+
+
+def fetch_url(testbed, path, token):
+    url, ca_path = (
+        f"https://{testbed.config.agents[2].address}{path}",
+        testbed.directory / "security" / tls.CA_CERTIFICATE_FILE,
+    )
+
+    def fetch():
+        request = urllib.request.Request(url, headers={"Authorization": f"Bearer {token}"})
+        try:
+            with urllib.request.urlopen(request, context=ssl.create_default_context(cafile=ca_path)) as response:
+                return response.status, response.read().decode()
+        except urllib.error.HTTPError as error:
+            return error.code, error.read().decode()
+
+    return testbed.run_function("west", fetch)
+
+
+def scrape_metrics(testbed):
+    status, text = fetch_url(testbed, "/metrics", testbed.issue_token(Identity("prometheus", ("compute.read",))))
+    assert status == 200, text
+    samples = (sample for family in text_string_to_metric_families(text) for sample in family.samples)
+    return text, {(sample.name, *sorted(sample.labels.values())): sample.value for sample in samples}
+
+
+@pytest.mark.parametrize("path", ["/metrics", "/status"])
+def test_request_needs_a_token_that_can_read_jobs(testbed, path):
+    assert fetch_url(testbed, path, "")[0] == 401
+    assert fetch_url(testbed, path, testbed.issue_token(Identity("demo", ("storage.read:/",))))[0] == 403
+
+
+@require_programs("promtool")
+def test_metrics_pass_promtool(testbed):
+    result = subprocess.run(
+        ["promtool", "check", "metrics"], input=scrape_metrics(testbed)[0], text=True, capture_output=True
+    )
+    assert result.returncode == 0, result.stdout + result.stderr
+
+
+def test_metrics_describe_the_cluster(testbed):
+    _, metrics = scrape_metrics(testbed)
+    assert metrics["costage_jobs", "running"] == 1
+    assert metrics["costage_jobs", "queued"] + metrics["costage_jobs", "admitted"] == 1
+    assert metrics["costage_used_slots", "east"] == 2
+    assert metrics["costage_recalls_total",] == 24
+    assert metrics["costage_cache_used_bytes", "east", "pinned"] > FILE_SIZE
+    assert metrics["costage_cache_used_bytes", "pinned", "west"] == 0
+
+
+@require_programs("chromium", "chromedriver")
+def test_browser_shows_the_status_page(testbed):
+    url = f"https://other:{testbed.issue_token(Identity('other'))}@{testbed.config.agents[2].address}/status"
+    testbed.faults.kill_process("server-archive-1")
+
+    def read_page():
+        from selenium import webdriver
+
+        options = webdriver.ChromeOptions()
+        options.binary_location, options.accept_insecure_certs = shutil.which("chromium"), True
+        for argument in ["--headless", "--disable-background-networking", "--disable-component-update"]:
+            options.add_argument(argument)
+        if os.geteuid() == 0:
+            options.add_argument("--no-sandbox")
+        with webdriver.Chrome(options, webdriver.ChromeService(shutil.which("chromedriver"))) as browser:
+
+            def load_complete_page():
+                browser.get(url)
+                return all(browser.find_elements("css selector", each) for each in ("polyline", "#servers td"))
+
+            wait_until(load_complete_page, timeout=60, interval=1)
+            texts = {each.get_attribute("id"): each.text for each in browser.find_elements("tag name", "section")}
+            bars = [bar.rect for bar in browser.find_elements("class name", "booking")]
+            return texts, bars, len(browser.find_elements("tag name", "img"))
+
+    texts, (running_bar, waiting_bar), image_count = testbed.run_function("west", read_page)
+    assert running_bar["width"] > 20
+    assert waiting_bar["x"] > running_bar["x"]
+    assert "large" in texts["queue"] and "24 slots" in texts["queue"]
+    assert "reader" in texts["rates"] and "2 MB/s reserved" in texts["rates"]
+    assert "2 of 24" in texts["sites"]
+    assert "archive → east" in texts["links"]
+    assert "server-archive-1" in texts["servers"]
+    assert MARKUP_CARTRIDGE in texts["drives"] and image_count == 0
+
+
+def test_metrics_outlast_the_brokers(testbed):
+    for process in [*testbed.list_processes("broker"), testbed.get_process("agent-archive")]:
+        testbed.faults.kill_process(process.name)
+    _, metrics = scrape_metrics(testbed)
+    assert metrics["costage_broker_up",] == metrics["costage_agent_up", "archive"] == 0
+    assert metrics["costage_agent_up", "east"] == 1
+    assert "no broker answers" in fetch_url(testbed, "/status", testbed.issue_token(Identity("demo")))[1]
