@@ -6,7 +6,8 @@ combination of fault kinds (`test_cluster_scenarios.py`), and not a seed.
 | Bug | Found by | Fix |
 | --- | --- | --- |
 | Draining two servers moved two cells of one row at once. Parity rebuilds only one, so outputs and cached files became `DAMAGED` although every block was on a disk. | `false damage`, 11 of the first 1,000 seeds | Cells move one server at a time, after the agent reports no pending repair. |
-| A block on a server whose cell had moved was never read again. One more missing block in the stripe made the replica `DAMAGED`. | Reading the code | Before it reports damage, the agent asks every server of the site, and repairs from where the blocks are. |
+| A destroyed site's replica, sealed but not yet lost, counted as one of an output's two. The broker released the replica on draining servers, called the drain safe, and one copy was left. | `unsafe deletion`, 1 of 5,000 | A replica is released only while both others are reachable. |
+| A block on a server whose cell had moved was never read again. One more missing block in the stripe made the replica `DAMAGED`. | Reading the code | Before it reports damage, the agent asks every server of the site, waits for a silent one that has lost cells, and repairs from where the blocks are. |
 | A drain was called safe while a recall or an upload was writing to the draining servers. The replica was then sealed without its blocks. | `false seal`, 1 of 3,000 | A drain waits for such replicas, and for the inspection that follows their seal. |
 | The agent retried deleting a surplus piece on a lost server for ever. Its repair count never reached zero, so no later drain at that site could finish. | `wrong repair count`, 1 of 1,000 | The piece is left to the audit at the server's return. |
 | A server that took over a lost one's cells could be too full for their blocks, and nothing was evicted for it. | `unrepaired piece`, 2 of 3,000 | The broker evicts from overcommitted servers. |

@@ -326,3 +326,15 @@ def test_output_limit_counts_parity():
     cluster.call(cluster.reserve_upload(size=4 * 10**8))
     with pytest.raises(QuotaExceededError, match="output_fraction"):
         cluster.reserve_upload("second", f"{PATH}2", size=6 * 10**8)
+
+
+def test_unreachable_replica_does_not_release_a_draining_one(cluster):
+    output = cluster.call(cluster.reserve_upload())
+    request = SetDraining(("east-0", "east-1"), True)
+    cluster.stop_site("archive")
+    cluster.call(request, SERVICE)
+    cluster.advance_time(5)
+    generation = cluster.state.files.get_replica(output.file_id, "west").generation
+    cluster.call(AgentReport("west", 0, sealed=(ReplicaKey(output.file_id, generation),)), SERVICE)
+    cluster.advance_time(6)
+    assert cluster.call(request, SERVICE) == ["1 outputs would be unreadable at east"]

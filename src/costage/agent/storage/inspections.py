@@ -78,6 +78,8 @@ class Inspector:
         self._handle_verdict = handle_verdict
         self._queue: OrderedDict[int, None] = OrderedDict()
         self._search_ids: set[int] = set()
+        self.former_holders: set[str] = set()
+        """The servers that have lost cells to others, and so may hold the only copy of a block."""
         self._delayed: list[tuple[float, int]] = []
         self._batch: _Batch | None = None
         self._awaiting_answer: defaultdict[str, dict[int, None]] = defaultdict(dict)
@@ -215,8 +217,8 @@ class Inspector:
         if _is_readable_without(layout, [number for number in lost + unknown if number not in found]):
             holders = {number: found[number] for number in lost + unknown if number in found}
             return _relocate_cells(layout, replica.content_id, holders)
-        draining = self._draining_servers.intersection(self._poller.servers) - self._lost_servers
-        if silent_names := sorted(draining.difference(batch.held_blocks)):
+        candidates = (self.former_holders | self._draining_servers).intersection(self._poller.servers)
+        if silent_names := sorted(candidates.difference(batch.held_blocks, self._lost_servers)):
             self._awaiting_answer[silent_names[0]][replica.file_id] = None
         elif replica.state is ReplicaState.SEALED and not _is_readable_without(layout, list(set(lost) - found.keys())):
             self.damaged[ReplicaKey(replica.file_id, replica.generation)] = None

@@ -142,6 +142,8 @@ class StorageReconciler:
                 self._copies.handle_server_change()
             case Layout() if isinstance(old, Layout):
                 self._copies.handle_server_change()
+                for old_row, row in zip(old.rows, record.rows, strict=False):
+                    self._inspector.former_holders.update(set(old_row).difference(row))
                 for file_id in self._index.layout_file_ids.get(record.layout_id, ()):
                     self._inspector.request_inspection(file_id)
                 for name in sorted(set(old.servers).intersection(self._poller.servers) - set(record.servers)):

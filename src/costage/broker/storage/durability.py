@@ -96,7 +96,11 @@ class OutputRepairer:
         sealed = [replica for replica in lasting if replica.state is ReplicaState.SEALED]
         sealed.sort(key=lambda replica: (not replica.is_durable, not context.servers.is_replica_reachable(replica)))
         required = sealed[:OUTPUT_SITE_COUNT]
-        is_safe = len(required) == OUTPUT_SITE_COUNT
+        # An unreachable replica may be destroyed, so it releases no other one.
+        is_safe = len(required) == OUTPUT_SITE_COUNT and (
+            all(map(context.servers.is_replica_reachable, required))
+            or all(replica in required for replica in replicas if replica.is_durable)
+        )
         for replica in lasting:
             is_progressing = context.is_site_reachable(now, replica.site) and context.servers.is_replica_reachable(
                 replica
