@@ -3,8 +3,16 @@
 The hosts' clocks must agree. They pass their results through costage, as outputs.
 """
 
+import itertools
+import math
+import multiprocessing
+import os
+import random
 import statistics
+import tempfile
+import time
 import uuid
+from collections.abc import Iterator
 from pathlib import Path
 
 import click
@@ -13,13 +21,13 @@ import msgspec
 import costage
 from benchmarks.goodput.report import MAX_WAIT_FRACTION
 from benchmarks.hosts.deployment import archive_files, configure_client
-from benchmarks.reading.worker import Load, Trace, run_workers
 from costage.model.units import format_rate, parse_rate, parse_size
 from costage.testbed import ArchiveFile
+from costage.testbed.tape_content import matches_content
 
 DATASET = "/data/aggregate"
 USER = "demo"
-_UNLIMITED_RATE = 1e10
+REQUEST_SIZE = 2**20
 
 _directory_argument = click.argument("directory", type=click.Path(path_type=Path))
 commands = click.Group(help=__doc__)
@@ -32,9 +40,40 @@ class WorkerResult(msgspec.Struct):
     """After the first request."""
 
 
-def _summarize_trace(trace: Trace) -> WorkerResult:
-    longest_wait = max((duration for _, duration in trace.waits[1:]), default=0.0)
-    return WorkerResult(trace.byte_count / trace.duration, trace.wait_fraction, longest_wait)
+def _read_endlessly(client: costage.Client, paths: list[str]) -> Iterator[int]:
+    """Yield the length of each sequential request."""
+    for path in itertools.cycle(paths):
+        with client.open(path) as file:
+            while data := file.read(REQUEST_SIZE):
+                if not matches_content(path, file.tell() - len(data), data):
+                    raise AssertionError(f"{path}: wrong bytes before offset {file.tell()}")
+                yield len(data)
+
+
+def run_worker(options: dict[str, str], start_time: float, duration: float, rate: float) -> WorkerResult:
+    """Process each request for `bytes / rate` seconds, and issue the next one meanwhile."""
+    client = costage.Client(**options)
+    paths = [entry.path for entry in client.list_directory(DATASET)]
+    random.Random().shuffle(paths)
+    busy_until, byte_count, waits = start_time, 0, []
+    with tempfile.NamedTemporaryFile("w") as file_list:
+        print(*paths, sep="\n", file=file_list, flush=True)
+        os.environ["COSTAGE_FILE_LIST"] = file_list.name
+        client.open(paths[0]).close()  # Imports the read path before the clock starts, and requests no data.
+        time.sleep(start_time - time.time())
+        for length in _read_endlessly(client, paths):
+            waits.append(max(time.time() - busy_until, 0))
+            time.sleep(max(busy_until - time.time(), 0))
+            busy_until += waits[-1] + length / rate
+            byte_count += length
+            if busy_until >= start_time + duration:
+                break
+    return WorkerResult(byte_count / (busy_until - start_time), sum(waits) / (busy_until - start_time), max(waits[1:]))
+
+
+def _run_workers(count: int, *arguments: object) -> list[WorkerResult]:
+    with multiprocessing.get_context("fork").Pool(count) as pool:
+        return pool.starmap(run_worker, [arguments] * count, chunksize=1)
 
 
 @commands.command("stage")
@@ -43,8 +82,8 @@ def _summarize_trace(trace: Trace) -> WorkerResult:
 @click.option("--file-size", default="256MiB", show_default=True)
 def stage_dataset(directory: Path, file_count: int, file_size: str) -> None:
     """On the movers' host: write the dataset to tape, and stage it at every site that has servers."""
-    paths = [f"{DATASET}/{index:05d}.dat" for index in range(file_count)]
-    archive_files(directory, (ArchiveFile(path, parse_size(file_size), f"T{hash(path) % 4}") for path in paths))
+    size = parse_size(file_size)
+    archive_files(directory, (ArchiveFile(f"{DATASET}/{index}", size, f"T{index % 4}") for index in range(file_count)))
     config = configure_client(directory, "", USER)
     jobs = [costage.Client().stage(DATASET, site=site) for site in {server.site for server in config.servers}]
     for job in jobs:
@@ -67,15 +106,13 @@ def read_dataset(
     """Run this host's workers, one process each."""
     configure_client(directory, site, USER)
     client = costage.Client()
-    sizes = {entry.path: entry.size for entry in client.list_directory(DATASET)}
-    load = Load(sizes, worker_count, parse_rate(rate) if rate else _UNLIMITED_RATE, duration)
     if rate:
         with client.reserve(DATASET, site=site, workers=worker_count, rate=rate, time="1h") as reservation:
-            traces = run_workers(load, reservation.storage_options, start_time)
+            results = _run_workers(worker_count, reservation.storage_options, start_time, duration, parse_rate(rate))
     else:
-        traces = run_workers(load, {}, start_time)
+        results = _run_workers(worker_count, {}, start_time, duration, math.inf)
     with client.open(f"/outputs/{USER}/{run_name}/{site}-{uuid.uuid4()}", "xb") as file:
-        file.write(msgspec.json.encode([_summarize_trace(trace) for trace in traces]))
+        file.write(msgspec.json.encode(results))
 
 
 @commands.command("report")
