@@ -27,8 +27,8 @@ from costage.store.peers import connect_peers
 from costage.transfer.admin import ServerAdmin
 from costage.transfer.pool import ConnectionPool
 
-INVENTORY_RATE = 1000
-"""The pieces that one server lists in a second."""
+INVENTORY_RATE = 100
+"""The pieces that one server lists in a second: each costs a seek of a hard disk."""
 COPY_RATE = 400e6
 
 

@@ -51,7 +51,7 @@ def add_servers(state: ClusterState, scale: Scale, hosts: list[str]) -> None:
     for site, host in zip(SITES, hosts, strict=True):
         names = [f"emulated-{site}-{index}" for index in range(scale.site_server_count)]
         for index, name in enumerate(names):
-            state.apply(Server(name, site, f"{host}:{_FIRST_PORT + index}", capacity, rate, disk_id=name))
+            state.apply(Server(name, site, f"{host}:{_FIRST_PORT + index}", capacity, rate, name, inventory_id=name))
         group_count = -(-len(names) // MAX_SERVER_COUNT)
         for parity in (True, False):
             for index in range(group_count):

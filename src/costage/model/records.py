@@ -59,6 +59,8 @@ class Server(Record, frozen=True):
     state: ServerState = ServerState.UP
     is_draining: bool = False
     write_error: str = ""
+    inventory_id: str = ""
+    """The latest inventory that an agent reconciled; empty once the server was lost."""
 
 
 class ReplicaState(enum.IntEnum):

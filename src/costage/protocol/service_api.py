@@ -27,6 +27,7 @@ class ServerHeartbeat(msgspec.Struct, frozen=True):
     piece_count: int = 0
     write_error: str = ""
     """Why the server cannot store pieces, such as ENOSPC."""
+    inventory_id: str = ""
 
 
 class ReplicaKey(msgspec.Struct, frozen=True, array_like=True, order=True, gc=False):

@@ -113,7 +113,10 @@ class StorageReconciler:
             tuple(itertools.islice(facts, MAX_FACTS_PER_REPORT))
             for facts in (self._inspector.sealed, self._inspector.damaged, self._deleter.deleted)
         )
-        unaudited_count = sum(bool(server.status) > server.is_reconciled for server in self._poller.servers.values())
+        unaudited_count = sum(
+            bool(server.status) > (server.is_reconciled and self._auditor.is_audited(server))
+            for server in self._poller.servers.values()
+        )
         suspect_count = self._inspector.count_pending() + self._inspector.count_deferred() + unaudited_count
         return AgentReport(
             self._site,
@@ -185,7 +188,7 @@ class StorageReconciler:
             if name in self._servers.lost:
                 self._auditor.invalidate_audit(name)
             return
-        server.is_reconciled &= self._auditor.is_audited(server)
+        server.is_reconciled &= self._has_known_inventory(server)
         self._auditor.handle_status(now, server)
         self._links.handle_status(now, name, server.status)
         for key in server.status.damaged_pieces:
@@ -197,7 +200,13 @@ class StorageReconciler:
         if not self._inspector.count_pending():
             for name, server in self._poller.servers.items():
                 if not server.is_reconciled and not self._deleter.has_pending_deletions(name):
-                    server.is_reconciled = self._auditor.is_audited(server)
+                    server.is_reconciled = self._has_known_inventory(server)
+
+    def _has_known_inventory(self, server: SiteServer) -> bool:
+        """A restarted agent takes hours to audit a large site again; meanwhile its predecessor's audits count."""
+        record = self._state.servers.get(server.endpoint.name)
+        is_recorded = bool(record and server.status and record.inventory_id == server.status.inventory_id)
+        return is_recorded or self._auditor.is_audited(server)
 
     def _handle_verdict(self, replica: Replica, verdict: Verdict) -> None:
         file_id = replica.file_id

@@ -84,6 +84,7 @@ class ServerPoller:
                 server.is_reconciled,
                 status.piece_count,
                 status.write_error or "",
+                status.inventory_id,
             )
             for name, server in self.servers.items()
             if (status := server.status)

@@ -74,6 +74,7 @@ class ServerMonitor:
             ServerState.UP if heartbeat.is_reconciled or stayed_up else ServerState.UNREACHABLE,
             is_draining=old is not None and old.is_draining,
             write_error=heartbeat.write_error,
+            inventory_id=heartbeat.inventory_id if heartbeat.is_reconciled else old.inventory_id if old else "",
         )
         if new != old:
             self._context.apply(new)
@@ -93,4 +94,4 @@ class ServerMonitor:
             if server.state is ServerState.UP:
                 context.apply(replace(server, state=ServerState.UNREACHABLE))
             elif server.state is ServerState.UNREACHABLE and failing_time >= context.config.server_lost_timeout:
-                context.apply(replace(server, state=ServerState.LOST))
+                context.apply(replace(server, state=ServerState.LOST, inventory_id=""))
