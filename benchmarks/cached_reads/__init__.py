@@ -1,0 +1,1 @@
+"""Cached reads from costage, from XCache and from a raw socket, on loopback."""
