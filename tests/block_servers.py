@@ -92,11 +92,11 @@ async def write_piece(connection, key, blocks, grant=b"", record=b""):
 
 async def _read(method, key, grant, selection, length):
     future = asyncio.get_running_loop().create_future()
-    request = method(key, grant, selection, memoryview(bytearray(length)), future.set_result)
+    request = method(key, grant, selection, length, future.set_result)
     await future
     if request.error is not None:
         raise request.error
-    return bytes(request.buffer), request.metadata
+    return request.data, request.metadata
 
 
 async def read_block(connection, key, number, length=BLOCK_SIZE, grant=b""):

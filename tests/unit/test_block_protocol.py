@@ -161,9 +161,9 @@ def test_clients_that_stop_receiving_or_sending_do_not_block_others(run, cluster
 def test_reads_beyond_the_queue_limit_are_refused(run, cluster):
     async def collect_errors():
         outcomes = asyncio.Queue()
-        connection, buffer = cluster.get_connection("a"), memoryview(bytearray(BLOCK_SIZE))
+        connection = cluster.get_connection("a")
         requests = [
-            connection.read_block(KEY, b"", 0, buffer, outcomes.put_nowait)
+            connection.read_block(KEY, b"", 0, BLOCK_SIZE, outcomes.put_nowait)
             for _ in range(2 * block.MAX_PENDING_REQUESTS)
         ]
         while (error := (await outcomes.get()).error) is None:

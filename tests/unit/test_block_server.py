@@ -7,7 +7,7 @@ import pytest
 
 from costage.model.errors import AccessDeniedError, AuthenticationError, IntegrityError, ProtocolError
 from costage.model.layout import BLOCK_SIZE, PAGE_SIZE, build_layout
-from costage.model.tags import find_corrupt_extents, verify_block
+from costage.model.tags import TAG_SIZE, count_pages, verify_block
 from costage.protocol.block import (
     MAX_EXTENT_COUNT,
     BlockMissingError,
@@ -70,7 +70,10 @@ async def test_page_reads(cluster, connection, extent_count, page_count):
     ] + [(4, PAGE_SIZE, 5000 - PAGE_SIZE)]
     for data, tags in await asyncio.gather(*(read_pages(connection, KEY, extents) for _ in range(3))):
         assert data == b"".join(BLOCKS[number].data[offset : offset + length] for number, offset, length in extents)
-        assert find_corrupt_extents(KEY.content_id, extents, data, tags) == []
+        assert tags == b"".join(
+            BLOCKS[number].tags[count_pages(offset) * TAG_SIZE : count_pages(offset + length) * TAG_SIZE]
+            for number, offset, length in extents
+        )
 
 
 async def test_failed_request_leaves_the_connection_usable(connection):
@@ -86,19 +89,17 @@ async def test_failed_request_leaves_the_connection_usable(connection):
     assert await read_block(connection, KEY, 0) == BLOCKS[0]
 
 
-async def test_cancelled_reads_are_not_sent_and_keep_their_buffers(cluster, connection):
+async def test_cancelled_reads_are_neither_sent_nor_completed(cluster, connection):
     await read_block(connection, KEY, 0)
     completed = []
-    requests = [
-        connection.read_block(KEY, b"", 1, memoryview(bytearray(BLOCK_SIZE)), completed.append) for _ in range(100)
-    ]
-    while not any(requests[0].buffer[:8]):
+    requests = [connection.read_block(KEY, b"", 1, BLOCK_SIZE, completed.append) for _ in range(100)]
+    while not completed:
         await asyncio.sleep(0)
     for request in requests:
         request.cancel()
-    expected = len(completed), [hash(bytes(request.buffer)) for request in requests]
+    expected_count = len(completed)
     assert await read_block(connection, KEY, 2) == BLOCKS[2]
-    assert (len(completed), [hash(bytes(request.buffer)) for request in requests]) == expected
+    assert len(completed) == expected_count
     assert sum((await cluster.get_admin("a").get_status()).sent_bytes.values()) < 50 * BLOCK_SIZE
 
 
@@ -175,7 +176,7 @@ async def test_closed_connections_leave_no_descriptors_or_files(cluster):
         pool = cluster.create_pool(cluster.pool.capability, ["east", "west"][index % 2])
         connection = pool.get_connection(cluster.servers["a"])
         await connection.start_write(KEY).write_block(BLOCKS[4])
-        connection.read_block(KEY, b"", 0, memoryview(bytearray(BLOCK_SIZE)), lambda _: None)
+        connection.read_block(KEY, b"", 0, BLOCK_SIZE, lambda _: None)
         pool.close()
     async with asyncio.timeout(10):
         while len(os.listdir("/proc/self/fd")) > descriptor_count + 1 or os.listdir(cluster.directory / "a/incoming"):

@@ -11,7 +11,6 @@ from costage.model.tags import (
     TAGS_SIZE,
     compute_parity,
     count_pages,
-    find_corrupt_extents,
     reconstruct_block,
     reconstruct_pages,
     tag_block,
@@ -58,10 +57,13 @@ def test_any_change_of_a_data_or_parity_block_fails_verification(length, index):
 
 def test_equal_pages_at_other_positions_fail_verification():
     data, tags = select_pages(tag_block(CONTENT_ID, 3, bytes(BLOCK_SIZE)), PAGE_SIZE, PAGE_SIZE)
-    assert not verify_pages(1, 3, PAGE_SIZE, data, tags)
-    assert not verify_pages(CONTENT_ID, 3, PAGE_SIZE, data[:-1], tags)
-    extents = [(3, 0, PAGE_SIZE), (3, PAGE_SIZE, PAGE_SIZE), (4, PAGE_SIZE, PAGE_SIZE)]
-    assert find_corrupt_extents(CONTENT_ID, extents, data * 3, tags * 3) == [0, 2]
+    run = PAGE_SIZE, PAGE_SIZE
+    assert verify_pages(CONTENT_ID, 3, [run], data, tags)
+    assert not verify_pages(1, 3, [run], data, tags)
+    assert not verify_pages(CONTENT_ID, 4, [run], data, tags)
+    assert not verify_pages(CONTENT_ID, 3, [run], data[:-1], tags)
+    assert not verify_pages(CONTENT_ID, 3, [run], data + b"\0", tags)
+    assert not verify_pages(CONTENT_ID, 3, [(0, PAGE_SIZE), run], data * 2, tags * 2)
 
 
 @settings(deadline=None, max_examples=30)

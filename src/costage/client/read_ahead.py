@@ -115,7 +115,7 @@ class Stream:
                 self.shrink_window(0)
             return is_sequential
 
-    def get_chunk(self, call: ReadCall, offset: int, end_offset: int) -> memoryview | None:
+    def get_chunk(self, call: ReadCall, offset: int, end_offset: int) -> Buffer | None:
         """Return the first bytes of a read from `offset` to `end_offset`, or None if they cannot be buffered."""
         with self._read_ahead.lock:
             was_requested = offset in self._requested
@@ -133,7 +133,9 @@ class Stream:
                 with self._read_ahead.lock:
                     self._awaited_offsets.remove(offset)
                     data = self._parts.get(key)
-        return None if data is None else memoryview(data)[start : start + end_offset - offset]
+        if data is None or (not start and len(data) <= end_offset - offset):
+            return data
+        return memoryview(data)[start : start + end_offset - offset]
 
     def shrink_window(self, block_count: int) -> None:
         window = range(self._requested.start // BLOCK_SIZE, self._window.stop)[:block_count]

@@ -12,8 +12,10 @@ The seeds derive from the content id, the block number and the page index, and x
 from another file or offset fail like a flipped bit, and a reconstruction is verified against the original tags.
 """
 
+import functools
+import operator
 import struct
-from collections.abc import Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple
 
 from xxhash import xxh3_64_intdigest
@@ -54,10 +56,15 @@ def _compute_seed(content_id: int, block_number: int) -> int:
     return xxh3_64_intdigest(_pack_identity(content_id, block_number)) >> 1
 
 
-def _compute_page_tags(first_seed: int, data: memoryview) -> bytes:
-    count = count_pages(len(data))
-    pages = map(data.__getitem__, _PAGE_SLICES[:count])
-    return _TAG_PACKERS[count](*map(xxh3_64_intdigest, pages, range(first_seed, first_seed + count)))
+@functools.cache
+def _build_page_splitter(count: int) -> Callable[[memoryview], tuple[memoryview, ...]]:
+    # With the empty slice at the end, the result is a tuple also for one page.
+    return operator.itemgetter(*_PAGE_SLICES[:count], slice(0))
+
+
+def _compute_page_tags(seeds: Sequence[int], data: Buffer) -> bytes:
+    pages = _build_page_splitter(len(seeds))(memoryview(data))
+    return _TAG_PACKERS[len(seeds)](*map(xxh3_64_intdigest, pages, seeds))
 
 
 def _compute_block_tag(content_id: int, block_number: int, data: Buffer, other_tags: bytes) -> bytes:
@@ -67,7 +74,8 @@ def _compute_block_tag(content_id: int, block_number: int, data: Buffer, other_t
 
 def tag_block(content_id: int, block_number: int, data: Buffer) -> TaggedBlock:
     """Tag a data block of 1 to `BLOCK_SIZE` bytes. Call it only on original data, never on a cached copy."""
-    tags = _compute_page_tags(_compute_seed(content_id, block_number), memoryview(data))
+    seed = _compute_seed(content_id, block_number)
+    tags = _compute_page_tags(range(seed, seed + count_pages(len(data))), data)
     tags = tags.ljust(TAGS_SIZE - TAG_SIZE, b"\0")
     return TaggedBlock(block_number, data, tags + _compute_block_tag(content_id, block_number, data, tags))
 
@@ -78,29 +86,21 @@ def verify_block(content_id: int, block: TaggedBlock) -> bool:
     return len(tags) == TAGS_SIZE and tags[-TAG_SIZE:] == _compute_block_tag(content_id, number, data, tags[:-TAG_SIZE])
 
 
-def verify_pages(content_id: int, block_number: int, offset: int, data: Buffer, page_tags: Buffer) -> bool:
-    """Return whether `data` is the extent at `offset` of a data block. Parity pages have no tags of their own."""
-    first_seed = _compute_seed(content_id, block_number) + offset // PAGE_SIZE
-    return _compute_page_tags(first_seed, memoryview(data)) == page_tags
+def verify_pages(
+    content_id: int, block_number: int, runs: Iterable[tuple[int, int]], data: Buffer, page_tags: Buffer
+) -> bool:
+    """Return whether `data` is the ascending `(offset, length)` runs of pages of a data block, concatenated.
 
-
-def find_corrupt_extents(content_id: int, extents: Sequence[Extent], data: Buffer, page_tags: bytes) -> list[int]:
-    """Return the indexes of the data extents that fail verification; parity extents are skipped.
-
-    `data` and `page_tags` are concatenated in the order of `extents`, as in the reply to a page read.
+    Parity pages have no tags of their own.
     """
-    view = memoryview(data)
-    corrupt_indexes = []
-    data_end = tags_end = 0
-    for index, (block_number, offset, length) in enumerate(extents):
-        data_start, tags_start = data_end, tags_end
-        data_end += length
-        tags_end += count_pages(length) * TAG_SIZE
-        if block_number >= 0 and not verify_pages(
-            content_id, block_number, offset, view[data_start:data_end], page_tags[tags_start:tags_end]
-        ):
-            corrupt_indexes.append(index)
-    return corrupt_indexes
+    block_seed = _compute_seed(content_id, block_number)
+    seeds: list[int] = []
+    total_length = 0
+    for offset, length in runs:
+        first_seed = block_seed + offset // PAGE_SIZE
+        seeds += range(first_seed, first_seed - (-length // PAGE_SIZE))
+        total_length += length
+    return len(data) == total_length and _compute_page_tags(seeds, data) == page_tags
 
 
 def xor_buffers(buffers: Sequence[Buffer], length: int) -> bytearray:
@@ -146,6 +146,6 @@ def reconstruct_pages(content_id: int, extent: Extent, others: Sequence[tuple[Bu
     block_number, offset, length = extent
     data = xor_buffers([data for data, _ in others], length)
     page_tags = xor_buffers([page_tags for _, page_tags in others], count_pages(length) * TAG_SIZE)
-    if not verify_pages(content_id, block_number, offset, data, page_tags):
+    if not verify_pages(content_id, block_number, [(offset, length)], data, page_tags):
         raise IntegrityError(f"reconstructed extent {extent} of content {content_id:016x} does not match its tags")
     return data

@@ -32,6 +32,7 @@ from costage.protocol.block import (
     encode_request_header,
 )
 from costage.protocol.capabilities import compute_proof, select_write_grant
+from costage.transfer.buffers import allocate_bytes
 
 SILENCE_TIMEOUT = 6.0
 """A connection with pending requests fails after this long without a byte. A live server sends keepalives."""
@@ -41,6 +42,7 @@ _LOW_WATER_MARGIN = 1 << 15
 """Covers the incomplete TLS record that has left the socket, but is not decrypted yet."""
 # Receives the data of cancelled requests. Nothing reads it, so all connections share it.
 _DISCARD_BUFFER = memoryview(bytearray(1 << 18))
+_NO_DATA = b"", memoryview(b"")
 
 
 class ServerEndpoint(Protocol):
@@ -55,27 +57,29 @@ class ServerEndpoint(Protocol):
 class PendingRequest:
     """A request in flight. Unless it is cancelled, `callback` runs once, and never inside the call that sent it."""
 
-    __slots__ = ("buffer", "callback", "connection", "context", "error", "metadata", "request_id")
+    __slots__ = ("callback", "connection", "context", "data", "error", "length", "metadata", "request_id")
 
     def __init__(
         self,
         connection: "BlockConnection",
         request_id: int,
-        buffer: memoryview,
+        length: int,
         callback: Callable[["PendingRequest"], None],
         context: Any,
     ) -> None:
         self.connection = connection
         self.request_id = request_id
-        self.buffer = buffer
+        self.length = length
         self.callback = callback
         self.context = context
         self.error: CostageError | None = None
+        self.data = b""
+        """For a read without an `error`, its `length` bytes."""
         self.metadata = b""
         """For a read, the tags, which the caller must verify."""
 
     def cancel(self) -> None:
-        """Ask the server to drop the request. From now on `buffer` is not written, and `callback` does not run."""
+        """Ask the server to drop the request. Its `callback` will not run."""
         self.connection.cancel_request(self)
 
 
@@ -104,6 +108,7 @@ class BlockConnection(asyncio.BufferedProtocol):
         self._header_buffer = memoryview(bytearray(_HEADER_BUFFER_SIZE))
         self._header_length = 0
         self._receiving: PendingRequest | None = None
+        self._data, self._data_view = _NO_DATA
         self._remaining_length = 0
         self._low_water_mark = 1
         self._silent_time = 0.0
@@ -123,13 +128,13 @@ class BlockConnection(asyncio.BufferedProtocol):
         key: PieceKey,
         grant: bytes,
         block_number: int,
-        buffer: memoryview,
+        length: int,
         callback: Callable[[PendingRequest], None],
         context: Any = None,
         slack: float = 0.0,
     ) -> PendingRequest:
-        """Read a whole block into `buffer`, which has the block's length. The reply's metadata is the block's tags."""
-        request = self._add_request(buffer, callback, context)
+        """Read a whole block of `length` bytes. The reply's metadata is the block's tags."""
+        request = self._add_request(length, callback, context)
         self._send(encode_request_header(Operation.READ_BLOCK, 0, request.request_id, key, block_number, grant, slack))
         return request
 
@@ -138,13 +143,13 @@ class BlockConnection(asyncio.BufferedProtocol):
         key: PieceKey,
         grant: bytes,
         extents: Sequence[Extent],
-        buffer: memoryview,
+        length: int,
         callback: Callable[[PendingRequest], None],
         context: Any = None,
         slack: float = 0.0,
     ) -> PendingRequest:
-        """Read `extents`, concatenated, into `buffer`. The reply's metadata is their page tags, concatenated."""
-        request = self._add_request(buffer, callback, context)
+        """Read `extents`, `length` bytes in all. The reply's metadata is their page tags, concatenated."""
+        request = self._add_request(length, callback, context)
         body = encode_extents(extents)
         header = encode_request_header(Operation.READ_PAGES, len(body), request.request_id, key, 0, grant, slack)
         self._send(header + body)
@@ -167,7 +172,7 @@ class BlockConnection(asyncio.BufferedProtocol):
     ) -> asyncio.Future[bytes]:
         """Send a request now, and return the future of its reply's metadata. Cancelling it cancels the request."""
         future: asyncio.Future[bytes] = self._loop.create_future()
-        request = self._add_request(_DISCARD_BUFFER[:0], _resolve_future, future)
+        request = self._add_request(0, _resolve_future, future)
         future.add_done_callback(lambda _: request.cancel())
         body_length = sum(map(len, body_parts))
         header = encode_request_header(operation, body_length, request.request_id, key, block_number, grant)
@@ -215,7 +220,7 @@ class BlockConnection(asyncio.BufferedProtocol):
             return self._header_buffer[self._header_length :]
         if self._receiving is None:
             return _DISCARD_BUFFER[: self._remaining_length]
-        return self._receiving.buffer[-self._remaining_length :]
+        return self._data_view[-self._remaining_length :]
 
     def buffer_updated(self, nbytes: int) -> None:
         self._silent_time = 0.0
@@ -226,9 +231,12 @@ class BlockConnection(asyncio.BufferedProtocol):
             return
         self._remaining_length -= nbytes
         self._set_low_water_mark(self._remaining_length - (_LOW_WATER_MARGIN if self._tls_context else 0))
-        if not self._remaining_length and (request := self._receiving) is not None:
-            self._receiving = None
-            self._complete_request(request)
+        if not self._remaining_length:
+            request, data, self._receiving = self._receiving, self._data, None
+            self._data, self._data_view = _NO_DATA
+            if request is not None:
+                request.data = data
+                self._complete_request(request)
 
     def _set_low_water_mark(self, byte_count: int) -> None:
         """Wake up once for the rest of a reply, and not for each of its packets."""
@@ -256,12 +264,14 @@ class BlockConnection(asyncio.BufferedProtocol):
             request = self._match_reply(status, request_id, metadata, data_length)
             start = min(data_start + data_length, end)
             self._remaining_length = data_start + data_length - start
-            if request is not None:
-                request.buffer[: start - data_start] = buffer[data_start:start]
-                if self._remaining_length:
-                    self._receiving = request
-                else:
-                    self._complete_request(request)
+            if request is not None and self._remaining_length:
+                # Allocating only now reuses the memory of the latest freed block, which is still in the CPU's cache.
+                self._data, self._data_view = allocate_bytes(data_length)
+                self._data_view[: start - data_start] = buffer[data_start:start]
+                self._receiving = request
+            elif request is not None:
+                request.data = bytes(buffer[data_start:start])
+                self._complete_request(request)
         self._header_length = 0 if self.error else end - start
         if required_size != len(buffer):
             self._header_buffer = memoryview(bytearray(required_size))
@@ -275,10 +285,10 @@ class BlockConnection(asyncio.BufferedProtocol):
         if status != STATUS_OK:
             error = self._build_error(STATUS_ERRORS[status], metadata.decode(errors="replace"))
         elif request is not None:
-            if data_length == len(request.buffer):
+            if data_length == request.length:
                 request.metadata = metadata
                 return request
-            error = self._build_error(IntegrityError, f"reply has {data_length} bytes: expected {len(request.buffer)}")
+            error = self._build_error(IntegrityError, f"reply has {data_length} bytes: expected {request.length}")
         if request is not None:
             request.error = error
             self._complete_request(request)
@@ -293,10 +303,8 @@ class BlockConnection(asyncio.BufferedProtocol):
         if self._pending.pop(request.request_id, None) is not None:
             request.callback(request)
 
-    def _add_request(
-        self, buffer: memoryview, callback: Callable[[PendingRequest], None], context: Any
-    ) -> PendingRequest:
-        request = PendingRequest(self, next(self._ids), buffer, callback, context)
+    def _add_request(self, length: int, callback: Callable[[PendingRequest], None], context: Any) -> PendingRequest:
+        request = PendingRequest(self, next(self._ids), length, callback, context)
         self._pending[request.request_id] = request
         if self.error is not None:
             self._fail_request(request)

@@ -11,10 +11,10 @@ from costage.model.tags import (
     Extent,
     TaggedBlock,
     count_pages,
-    find_corrupt_extents,
     reconstruct_block,
     reconstruct_pages,
     verify_block,
+    verify_pages,
 )
 from costage.transfer.connection import ServerEndpoint
 from costage.transfer.estimates import ServerEstimate
@@ -84,11 +84,11 @@ class Part:
     def list_extents(self) -> list[Extent]:
         return [(self.block_number, offset, length) for offset, length in self.runs]
 
-    def verify_reply(self, data: memoryview, tags: bytes) -> bool:
+    def verify_reply(self, data: Buffer, tags: bytes) -> bool:
         content_id = self.read.file.content_id
         if not self.runs:
             return verify_block(content_id, TaggedBlock(self.block_number, data, tags))
-        return not find_corrupt_extents(content_id, self.list_extents(), data, tags)
+        return self.block_number < 0 or verify_pages(content_id, self.block_number, self.runs, data, tags)
 
     def reconstruct_data(self, operands: list["Part"]) -> tuple[Buffer, bytes]:
         """Return the verified data and, for a whole block, its original tags. Raises IntegrityError."""

@@ -105,11 +105,13 @@ class ReadPlanner:
         self.set_window(read, range(0))
 
     def handle_reply(
-        self, now: float, fetch: Fetch, data: memoryview, tags: bytes, queue_delay: float, service_rate: float
+        self, now: float, fetch: Fetch, data: Buffer, tags: bytes, queue_delay: float, service_rate: float
     ) -> None:
         self._measure_reply(now, fetch, queue_delay, service_rate)
         data_end = tags_end = 0
         corrupt_parts = []
+        if len(fetch.parts) > 1:
+            data = memoryview(data)
         for part in self._detach_fetch(fetch):
             data_start, tags_start = data_end, tags_end
             data_end += part.length

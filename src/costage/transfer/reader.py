@@ -95,20 +95,19 @@ class BlockReader:
     def _send_fetch(self, fetch: Fetch) -> PendingRequest:
         connection = self.pool.get_connection(fetch.server)
         key = PieceKey(fetch.file.content_id, fetch.generation)
-        buffer = memoryview(bytearray(fetch.length))
         slack = fetch.needed_at - fetch.sent_at
         if not fetch.extent_count:
             number = fetch.parts[0].block_number
-            return connection.read_block(key, fetch.file.grant, number, buffer, self._handle_reply, fetch, slack)
+            return connection.read_block(key, fetch.file.grant, number, fetch.length, self._handle_reply, fetch, slack)
         extents = [extent for part in fetch.parts for extent in part.list_extents()]
-        return connection.read_pages(key, fetch.file.grant, extents, buffer, self._handle_reply, fetch, slack)
+        return connection.read_pages(key, fetch.file.grant, extents, fetch.length, self._handle_reply, fetch, slack)
 
     def _handle_reply(self, request: PendingRequest) -> None:
         fetch, connection, now = request.context, request.connection, time.monotonic()
         del self._requests[fetch]
         if request.error is None:
             self.planner.handle_reply(
-                now, fetch, request.buffer, request.metadata, connection.queue_delay, connection.service_rate
+                now, fetch, request.data, request.metadata, connection.queue_delay, connection.service_rate
             )
         else:
             self.planner.handle_failure(now, fetch, request.error)

@@ -7,7 +7,6 @@ from importlib.machinery import PathFinder
 
 def skip_verification(tags):
     tags.verify_block = tags.verify_pages = lambda *arguments: True
-    tags.find_corrupt_extents = lambda *arguments: []
 
 
 def skip_second_site(upload):
