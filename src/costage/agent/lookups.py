@@ -111,7 +111,16 @@ class LookupService:
                 pending_ids.pop()
             elif not await self._wakeups.wait_for_keys(pending_ids[-1:], deadline):
                 break
-        located = [self._locate_file(identity, file, request.site, estimates.get(file.file_id)) for file in files]
+        return self._build_locations(identity, files, request.site, estimates)
+
+    def locate_job_inputs(self, identity: Identity, paths: list[str], site: str) -> Locations:
+        """The broker checked at the submission that the job's owner may read `paths`."""
+        return self._build_locations(identity, list(map(self._namespace.get_file, paths)), site, {})
+
+    def _build_locations(
+        self, identity: Identity, files: list[FileInfo], site: str | None, estimates: dict[int, StagingEstimate]
+    ) -> Locations:
+        located = [self._locate_file(identity, file, site, estimates.get(file.file_id)) for file in files]
         layout_ids = {replica.layout_id for file in located for replica in file.location.replicas}
         capability = self._authority.issue_capability(self._reservations.build_read_claims(identity))
         return Locations(located, self._state.build_cluster_map(layout_ids), capability, self._get_observed_rates())

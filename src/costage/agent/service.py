@@ -58,9 +58,17 @@ class AgentService:
         handle_step = self._reporter.may_have_facts.set
         self._reconciler = StorageReconciler(config, process.site, state)
         self._storage = StorageDriver(self._reconciler, self._pool, handle_step)
-        self._jobs = JobRunner(config, config_path, process, follower, TokenIssuer(security_directory), handle_step)
+        self._jobs = JobRunner(
+            config,
+            config_path,
+            process,
+            follower,
+            TokenIssuer(security_directory),
+            handle_step,
+            lambda *arguments: lookups.locate_job_inputs(*arguments),
+        )
         follower.listeners += self._jobs.has_work.set, self._storage.has_work.set
-        lookups = LookupService(
+        lookups: LookupService = LookupService(
             config, follower, self._broker, authority, self._jobs.reservations, self._reconciler.get_observed_rates
         )
         uploads = UploadIssuer(config, follower, self._output_pool)

@@ -4,11 +4,15 @@ import asyncio
 import functools
 import logging
 import math
+import os
 import threading
 import time
 from collections import OrderedDict
 from collections.abc import Hashable, Sequence
 from dataclasses import dataclass, field
+from pathlib import Path
+
+import msgspec
 
 from costage.client.reservation_monitor import ReservationMonitor
 from costage.client.session import Session
@@ -80,6 +84,12 @@ class Locator:
         self._cache: OrderedDict[str, RemoteFile] = OrderedDict()
         self._queues: dict[Hashable, list[RemoteFile]] = {}
         """Each has a thread. Separate queues keep a lookup that waits for etcd or the broker from delaying others."""
+        if locations := _read_launch_locations(session):
+            loop.call_soon_threadsafe(self._update_reader, locations)
+            for located in locations.files:
+                file = self._get_file(located.path)
+                file.reservation_version = monitor.version
+                _finish_lookup(file, self._update_file(file, located, locations))
 
     def get_cached_file(self, path: str) -> RemoteFile | None:
         file = self._cache.get(path)
@@ -177,11 +187,10 @@ class Locator:
             if is_new and (server.state is not ServerState.UP or not observed_rate):
                 estimate.error = UnavailableError(f"block server {server.name} at {server.address} is unreachable")
         # Otherwise a remote worker would wait for one TLS handshake after another.
-        if locations.files[0].is_reserved and (location := locations.files[0].location).replicas:
-            layout = locations.cluster_map.layouts[location.replicas[0].layout_id]
-            is_remote = layout.site != self._session.site
-            for name in layout.count_piece_blocks(location.content_id, location.size) if is_remote else ():
-                if name in servers:
+        reserved_files = [file.location for file in locations.files if file.is_reserved and file.location.replicas]
+        for layout_id in {location.replicas[0].layout_id for location in reserved_files}:
+            for name in servers.keys() & locations.cluster_map.layouts[layout_id].servers:
+                if servers[name].site != self._session.site and routes.estimates[name].connected_at == math.inf:
                     self._reader.pool.get_connection(servers[name])
                     routes.estimates[name].record_connection_start(time.monotonic())
 
@@ -202,6 +211,16 @@ class Locator:
         file.requires_current_state = time.monotonic() - file.source.blocked_at < _BLOCKED_TIME
         file.wait_reason, file.estimated_wait = located.wait_reason, located.estimated_wait
         return IntegrityError(located.failure) if located.failure else None
+
+
+def _read_launch_locations(session: Session) -> Locations | None:
+    """Return the locations that the agent wrote at the launch of this process's job, unless they are stale."""
+    if "COSTAGE_LOCATION_FILE" not in os.environ or os.environ.get("COSTAGE_JOB_ID") != str(session.job_id):
+        return None
+    path = Path(os.environ["COSTAGE_LOCATION_FILE"])
+    if time.time() - path.stat().st_mtime > _MAX_LOCATION_AGE:
+        return None
+    return msgspec.msgpack.decode(path.read_bytes(), type=Locations)
 
 
 def _finish_lookup(file: RemoteFile, error: CostageError | None) -> None:

@@ -15,7 +15,10 @@ _MAX_LINK_DELAY = 0.03
 _MIN_RETRY_DELAY = 0.05
 _MAX_RETRY_DELAY = 1.0
 _SERVER_PROBE_INTERVAL = 0.25
-_SITE_PROBE_INTERVALS = (2.0, 10.0)
+_SITE_PROBE_INTERVALS = (2.0, 20.0)
+_SITE_PROBE_DURATION = 0.5
+_MAX_SITE_PROBE_SIZE = 8 << 20
+_MIN_HELD_DELAY = 0.15
 
 
 @dataclass(slots=True, eq=False)
@@ -27,7 +30,9 @@ class SiteEstimate:
 
     round_trip: float
     delay: float = 0.0
-    probed_at: float = -math.inf
+    held_delay: float = 0.0
+    probe_at: float = 0.0
+    probe_end: float = math.inf
     pending_bytes: int = 0
     read_ahead_limit: float = 0.0
     """The `pending_bytes` up to which a remote site gets requests that are not due yet."""
@@ -52,10 +57,23 @@ class SiteEstimate:
         elif self.pending_bytes >= self.read_ahead_limit:
             self.read_ahead_limit += received_size / 2
 
-    def is_probe_due(self, now: float) -> bool:
-        """Only a whole read shows congestion on a link, so all parts that are planned together are probed together."""
-        interval = min(max(20 * self.delay, _SITE_PROBE_INTERVALS[0]), _SITE_PROBE_INTERVALS[1])
-        return now == self.probed_at or now >= self.probed_at + interval
+    def record_avoidance(self, now: float) -> bool:
+        """Record that a part is read from another site instead, and return whether to read it here too, as a probe.
+
+        A congested link that its readers have left answers a few requests quickly. So its delay is held until it has
+        carried duplicates of all requests for a while.
+        """
+        if self.probe_end <= now and not self.pending_bytes:
+            self.probe_end, self.held_delay = math.inf, 0.0
+        if self.probe_end < math.inf:
+            return now < self.probe_end and self.pending_bytes < _MAX_SITE_PROBE_SIZE
+        if self.round_trip and self.delay > max(self.held_delay, _MIN_HELD_DELAY):
+            self.held_delay = self.delay
+            self.probe_at = now + min(20 * self.delay, _SITE_PROBE_INTERVALS[1])
+        if now < self.probe_at or max(self.delay, self.held_delay) < _MAX_LINK_DELAY:
+            return False
+        self.probe_at, self.probe_end = now + _SITE_PROBE_INTERVALS[0], now + _SITE_PROBE_DURATION
+        return True
 
 
 @dataclass(slots=True, eq=False)
@@ -83,7 +101,8 @@ class ServerEstimate:
         if self.error is not None:
             return math.inf
         site = self.site
-        duration = site.round_trip + max(self.delay, site.delay) + (self.pending_bytes + byte_count) / self.rate
+        delay = max(self.delay, site.delay, site.held_delay)
+        duration = site.round_trip + delay + (self.pending_bytes + byte_count) / self.rate
         if now < self.connected_at:
             return duration + min(self.connected_at - now, _HANDSHAKE_ROUND_TRIPS * site.round_trip)
         return max(duration, 2 * (now - self.progress_at)) if self.pending_bytes else duration

@@ -15,7 +15,7 @@ from costage.model.tags import TAG_SIZE, Buffer, count_pages
 from costage.protocol.block import MAX_EXTENT_COUNT, MAX_READ_SIZE, BlockMissingError, DiskError
 from costage.transfer.connection import ServerEndpoint
 from costage.transfer.parts import Fetch, PageRuns, Part, PartKey, Read, get_part_length
-from costage.transfer.routes import STEERING_MARGIN, Route, RouteFinder, Step, list_extra_steps
+from costage.transfer.routes import STEERING_MARGIN, Route, RouteFinder, Step, is_mirrored, list_extra_steps
 from costage.transfer.sources import BlockFailure, SourceFile
 
 MIN_HEDGE_DELAY = 0.03
@@ -215,15 +215,15 @@ class ReadPlanner:
         file = part.read.file
         if not file.replicas:
             return None
-        layout = file.replicas[0].layout
         step = self.routes.build_step(now, part, file.replicas[0], part.block_number, part.runs, None)
         if step.duration == math.inf:
             return None
         if not self.policy.steering:
             return step
-        if layout.data_count == 1 or file.size <= BLOCK_SIZE:
-            return None  # The parity block is an equal copy.
-        slack_fraction = 0.25 if self.routes.estimates[step.server_name].is_slow else 0.5
+        if is_mirrored(file, file.replicas[0].layout):
+            return None
+        estimate = self.routes.estimates[step.server_name]
+        slack_fraction = 0.0 if estimate.site.held_delay else 0.25 if estimate.is_slow else 0.5
         return step if step.duration < max(STEERING_MARGIN, slack_fraction * (part.needed_at - now)) else None
 
     def _select_route(self, now: float, part: Part) -> float:
@@ -237,7 +237,7 @@ class ReadPlanner:
         if remaining_time < math.inf and not self._authorize_hedge(now, part, best, remaining_time):
             return remaining_time
         self._start_route(now, part, best)
-        if best is not routes[0] and remaining_time == math.inf and STEERING_MARGIN < routes[0].duration < math.inf:
+        if best is not routes[0] and STEERING_MARGIN < routes[0].duration < math.inf:
             self._probe_avoided_source(now, part.read, routes[0].steps[0], is_site_avoided=best.replica_index > 0)
         return best.duration
 
@@ -247,6 +247,9 @@ class ReadPlanner:
             return False
         if slack > max(_HEDGE_LEAD_TIME, 2 * route.duration):
             return False
+        site = self.routes.find_preferred_site(part.read.file)
+        if route.replica_index and site is not None and site.delay > route.cost:
+            return True  # Leaving a congested site adds nothing to its load.
         if remaining_time < max(_FAILOVER_DELAY, _FAILOVER_FACTOR * route.duration):
             if self._hedge_credit < (part_count := 1 + len(list_extra_steps(part, route.steps))):
                 return False
@@ -315,10 +318,9 @@ class ReadPlanner:
 
     def _probe_avoided_source(self, now: float, read: Read, step: Step, *, is_site_avoided: bool) -> None:
         site = self.routes.estimates[step.server_name].site
-        if is_site_avoided and site.delay > STEERING_MARGIN and site.is_probe_due(now):
-            site.probed_at = now
+        if is_site_avoided and site.record_avoidance(now) and not step.is_started:
             self._fetch_part(now, Part(read, step.block_number, step.runs, step.length), step)
-        else:
+        elif not site.held_delay:
             self._probe_server(now, read, step)
 
     def _probe_server(self, now: float, read: Read, step: Step) -> None:

@@ -4,7 +4,7 @@ import math
 from collections.abc import Mapping
 from typing import NamedTuple
 
-from costage.model.layout import Layout
+from costage.model.layout import BLOCK_SIZE, Layout
 from costage.transfer.connection import ServerEndpoint
 from costage.transfer.estimates import ServerEstimate, SiteEstimate
 from costage.transfer.parts import PageRuns, Part, clip_runs, get_part_length
@@ -76,7 +76,10 @@ class RouteFinder:
         for replica_index, replica in enumerate(part.read.file.replicas):
             step = self.build_step(now, part, replica, part.block_number, part.runs, part)
             routes.append(self._build_route(part, [step], replica_index))
-            if replica.layout.parity_count:
+            site = self._sites.get(replica.layout.site)
+            common_time = site.round_trip + max(site.delay, site.held_delay) if site else 0.0
+            may_gain = step.duration > STEERING_FACTOR * common_time or is_mirrored(part.read.file, replica.layout)
+            if replica.layout.parity_count and (may_gain or part.reconstructions):
                 steps = self._list_reconstruction_steps(now, part, replica)
                 routes.append(self._build_route(part, steps, replica_index))
         return routes
@@ -88,7 +91,7 @@ class RouteFinder:
         if replica_index or len(steps) > 1:
             cost = STEERING_FACTOR * duration + STEERING_MARGIN + _UNPLANNED_SITE_PENALTY * bool(replica_index)
         elif steps[0].block_number < 0:
-            # The parity of a stripe with one data block is a copy, which half of the clients prefer.
+            # The parity is an equal copy, which half of the clients prefer.
             cost += _TIE_BREAKING_COST * (-1) ** (self._seed + part.block_number)
         estimate = self.estimates[steps[-1].server_name]
         if len(steps) > 1 and estimate.site.round_trip:
@@ -139,6 +142,11 @@ class RouteFinder:
         )
         existing = operands[-1] if operands else None
         return [*steps, self.build_step(now, part, replica, parity_number, parity_runs, existing)]
+
+
+def is_mirrored(file: SourceFile, layout: Layout) -> bool:
+    """Return whether each stripe has one data block, so that its parity block is an equal copy."""
+    return layout.data_count == 1 or file.size <= BLOCK_SIZE
 
 
 def list_extra_steps(part: Part, steps: list[Step]) -> list[Step]:

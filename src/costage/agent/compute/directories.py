@@ -11,6 +11,7 @@ from pathlib import Path
 import msgspec
 
 from costage.agent.compute.accounts import Account
+from costage.protocol.user_api import Locations
 from costage.store.durable import create_directory, write_file
 from costage.worker.job_directory import JobDirectory, Launch, ShareResult
 
@@ -22,12 +23,15 @@ _RESULTS_SIZE_MAX = 32 << 20
 _SUPERVISOR_LOG_SIZE_MAX = 1 << 16
 
 
-def create_job_directory(directory: JobDirectory, launch: Launch, token: str, account: Account) -> None:
+def create_job_directory(
+    directory: JobDirectory, launch: Launch, locations: Locations, token: str, account: Account
+) -> None:
     create_directory(directory.path)
     directory.run_path.mkdir(mode=0o700, exist_ok=True)
     directory.path.chmod(0o711)
     os.chown(directory.run_path, account.user_id, -1)
     _write_private_file(directory, directory.launch_path, msgspec.json.encode(launch))
+    _write_private_file(directory, directory.locations_path, msgspec.msgpack.encode(locations))
     write_token(directory, token)
 
 

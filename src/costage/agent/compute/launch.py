@@ -13,6 +13,8 @@ from costage.worker.job_directory import JobDirectory, Launch, Share
 
 # The submitter's token would take precedence over the job's, and its Slurm allocation is not the job's.
 _DROPPED_PREFIXES = ("BEARER_TOKEN", "SLURM_")
+_FIRST_PATH_COUNT = 4
+_MAX_FIRST_PATH_COUNT = 1024
 
 
 def get_job_directory(root: Path, job_id: int, submitted_at: float, attempt: int) -> JobDirectory:
@@ -31,12 +33,19 @@ def build_shares(job: Job, attempt: Attempt, namespace: Namespace) -> list[Share
     ]
 
 
+def list_first_paths(shares: list[Share]) -> list[str]:
+    """Return the paths that are located at the launch, so that the workers' first reads wait for no agent."""
+    paths = [path for share in shares for path in share.paths[: _FIRST_PATH_COUNT * share.thread_count]]
+    return paths[:_MAX_FIRST_PATH_COUNT]
+
+
 def build_launch(
     job: Job, shares: list[Share], directory: JobDirectory, site_variables: dict[str, str], grace_period: float
 ) -> Launch:
     inherited = {name: value for name, value in job.spec.environment.items() if not name.startswith(_DROPPED_PREFIXES)}
     variables = {
         "BEARER_TOKEN_FILE": str(directory.token_path),
+        "COSTAGE_LOCATION_FILE": str(directory.locations_path),
         "COSTAGE_JOB_ID": str(job.job_id),
         "COSTAGE_WORKER_COUNT": str(count_processes(job)),
         "COSTAGE_SUBMIT_DIRECTORY": job.spec.working_directory,

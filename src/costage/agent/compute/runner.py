@@ -12,7 +12,13 @@ from costage.agent.compute import directories
 from costage.agent.compute.accounts import resolve_account
 from costage.agent.compute.attempt_store import AttemptStore
 from costage.agent.compute.backend import ComputeBackend, Interruption
-from costage.agent.compute.launch import build_allocation, build_launch, build_shares, get_job_directory
+from costage.agent.compute.launch import (
+    build_allocation,
+    build_launch,
+    build_shares,
+    get_job_directory,
+    list_first_paths,
+)
 from costage.agent.compute.local import LocalBackend, LocalOptions
 from costage.agent.compute.slurm import SlurmBackend, SlurmOptions
 from costage.agent.compute.tracker import Attempt, JobTracker, RunWorkers, StopWorkers
@@ -23,6 +29,7 @@ from costage.model.identity import Identity
 from costage.model.jobs import Job, JobState
 from costage.protocol.service_api import JobReport
 from costage.protocol.tokens import DEFAULT_LIFETIME, TokenIssuer
+from costage.protocol.user_api import Locations
 from costage.store.follower import StateFollower
 from costage.worker.job_directory import JobDirectory
 
@@ -57,6 +64,7 @@ class JobRunner:
         follower: StateFollower,
         issuer: TokenIssuer,
         handle_step: Callable[[], None],
+        locate_paths: Callable[[Identity, list[str], str], Locations],
     ) -> None:
         """`handle_step` runs whenever `reports` may have changed."""
         self.config = config
@@ -65,6 +73,7 @@ class JobRunner:
         self._follower = follower
         self._issuer = issuer
         self._handle_step = handle_step
+        self._locate_paths = locate_paths
         self._backend, root = create_backend(config.get_site(process.site))
         self._root = Path(root or Path(process.data_directory, "jobs")).absolute()
         self._root.mkdir(parents=True, exist_ok=True)
@@ -166,8 +175,11 @@ class JobRunner:
             "COSTAGE_RESERVATION": msgspec.json.encode(self.reservations.build_reservation(job)).decode(),
         }
         launch = build_launch(job, shares, directory, variables, self.config.grace_period)
+        locations = self._locate_paths(Identity(job.user, job.scopes, job.job_id), list_first_paths(shares), self._site)
         account = await asyncio.to_thread(resolve_account, self.config.get_user(job.user))
-        await asyncio.to_thread(directories.create_job_directory, directory, launch, self.issue_job_token(job), account)
+        await asyncio.to_thread(
+            directories.create_job_directory, directory, launch, locations, self.issue_job_token(job), account
+        )
         await self._backend.start_supervisors(directory, account, build_allocation(job, shares))
         _logger.info("started attempt %d in %s", attempt.attempt, directory.path, extra={"job_id": job.job_id})
 
