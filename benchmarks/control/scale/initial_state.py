@@ -64,15 +64,16 @@ class ReplicaSeeder:
         self._state, servers = state, ServerIndex(state)
         self._layout_ids = {site: [each.layout_id for each in servers.list_active_layouts(site)] for site in SITES}
 
-    def add_replica(self, file_id: int, site: str, size: int, content_id: int, is_durable: bool = False) -> None:
+    def build_replica(self, file_id: int, site: str, size: int, content_id: int, is_durable: bool = False) -> Replica:
         state, layout_ids = self._state, self._layout_ids[site]
         layout_id = layout_ids[(content_id >> 32) % len(layout_ids)]
         fields = state.next_generation, layout_id, size, content_id, is_durable
-        state.files.put_replica(Replica(file_id, site, ReplicaState.SEALED, *fields))
         state.next_generation += 1
+        return Replica(file_id, site, ReplicaState.SEALED, *fields)
 
     def add_cached_file(self, file_id: int, size: int, content_id: int) -> None:
-        self.add_replica(file_id, get_cache_site(file_id // FILES_PER_DATASET), size, content_id)
+        site = get_cache_site(file_id // FILES_PER_DATASET)
+        self._state.files.put_replica(self.build_replica(file_id, site, size, content_id))
         age = file_id // FILES_PER_DATASET * 7919 % 720 * 3600 + file_id % FILES_PER_DATASET * 4.3
         self._state.files.set_recall_time(file_id, time.time() - age)
 
@@ -84,7 +85,9 @@ class ReplicaSeeder:
                 site_index, job_size = generator.randrange(len(SITES)), generator.lognormvariate(15, 1.5)
             size, content_id = int(job_size * (0.8 + 0.4 * generator.random())), generator.getrandbits(63)
             for site in (SITES[site_index], SITES[site_index - 1]):
-                self.add_replica(self._state.next_file_id, site, size, content_id, is_durable=True)
+                self._state.files.put_replica(
+                    self.build_replica(self._state.next_file_id, site, size, content_id, True)
+                )
             self._state.next_file_id += 1
 
 
