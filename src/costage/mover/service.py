@@ -35,7 +35,7 @@ REPORT_INTERVAL_PER_ORDER = 0.001
 """Each reply lists all orders, so a mover with many reports less often, which bounds its load on the broker."""
 REPORT_TIMEOUT = 3.0
 LEDGER_SYNC_INTERVAL = 0.1
-SPOOL_SYNC_INTERVAL = 1.0
+SPOOL_SYNC_INTERVAL = 5.0
 MAINTENANCE_INTERVAL = 10.0
 
 _logger = logging.getLogger(__name__)
