@@ -1,5 +1,8 @@
 """The makespan that the workload alone forces, whatever the system. Faults do not lower the bound."""
 
+import math
+from collections import Counter
+
 import msgspec
 
 from benchmarks.goodput.workload import File, Job, Workload
@@ -40,3 +43,37 @@ def compute_bound(workload: Workload) -> Bound:
             times[f"links to {site.name}"] = sum(file.size for file in list_distinct_files(workload, jobs)) / link_rate
     times["last arrival"] = max(job.arrival_time + workload.compute_run_time(job) for job in workload.jobs)
     return Bound(sum(map(workload.get_requested_size, workload.jobs)), times)
+
+
+def _estimate_earliest_start(workload: Workload, job: Job) -> float:
+    """Return when the job could start if all drives had served it alone from the beginning of the run."""
+    tape, sizes = workload.topology.tape, Counter[str]()
+    for file in workload.list_files(job):
+        sizes[file.cartridge] += file.size
+    return max(job.arrival_time, tape.mount_time + max(sizes.values()) / tape.rate)
+
+
+def compute_tight_bound(workload: Workload) -> Bound:
+    """Return a bound for systems that stage a job before it starts and retain each recall for the window.
+
+    It explains a part of the gap to `compute_bound`. No target refers to it.
+    """
+    topology, bound = workload.topology, compute_bound(workload)
+    shortest_run_time = min(map(workload.compute_run_time, workload.jobs))
+    outages = [fault for fault in workload.faults if fault.kind == "drive_failure"]
+    outage_time = sum(max(min(fault.end_time, bound.times["tape"]) - fault.start_time, 0) for fault in outages)
+    times = {"tape, then one job": bound.times["tape"] + outage_time / topology.tape.drives + shortest_run_time}
+    capacity = sum(server.count * server.capacity for site in topology.sites for server in site.servers) or math.inf
+    window_count, last_size = divmod(sum(file.size for file in list_distinct_files(workload, workload.jobs)), capacity)
+    last_time = last_size / (topology.tape.drives * topology.tape.rate) + shortest_run_time
+    times["retention"] = window_count * topology.recall_window + last_time
+    for site in topology.sites:
+        jobs = [job for job in workload.jobs if job.site == site.name]
+        spans = [(_estimate_earliest_start(workload, job), workload.compute_run_time(job), job) for job in jobs]
+        slot_time = serial_time = end_time = 0.0
+        for start_time, run_time, job in sorted(spans, key=lambda span: -span[0]):
+            slot_time += run_time * job.worker_count / site.slots
+            serial_time += run_time * (2 * job.worker_count > site.slots)
+            end_time = max(end_time, start_time + max(slot_time, serial_time))
+        times[f"staging and packing at {site.name}"] = end_time
+    return Bound(bound.requested_size, bound.times | times)

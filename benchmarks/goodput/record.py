@@ -23,6 +23,9 @@ class JobResult(msgspec.Struct):
     admit_time: float | None = None
     are_outputs_saved: bool = False
     workers: list[WorkerResult] = []
+    launch_time: float | None = None
+    remote_fraction: float = 0.0
+    """With `launch_time`, as the broker reports them. They explain a run, and enter no figure."""
 
 
 class Sample(msgspec.Struct, frozen=True):

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 
 import msgspec
 
-from benchmarks.goodput.bound import Bound, compute_bound
+from benchmarks.goodput.bound import Bound, compute_bound, compute_tight_bound
 from benchmarks.goodput.record import JobResult, RunRecord
 from costage.model.units import format_size
 from costage.testbed.tape_log import TapeSummary, summarize_tape_log
@@ -17,6 +17,7 @@ MAX_WAIT_FRACTION = 0.05
 class Report(msgspec.Struct, frozen=True):
     system: str
     bound: Bound
+    tight_bound: Bound
     makespan: float
     goodput: float
     """On-rate goodput, in bytes per second."""
@@ -95,6 +96,7 @@ def build_report(record: RunRecord) -> Report:
     return Report(
         system=record.system,
         bound=compute_bound(workload),
+        tight_bound=compute_tight_bound(workload),
         makespan=makespan,
         goodput=sum(map(workload.get_requested_size, on_rate_jobs)) / makespan,
         job_count=len(record.jobs),
@@ -130,6 +132,7 @@ def format_report(report: Report) -> str:
         "system": report.system,
         "requested": f"{format_size(bound.requested_size)} by {report.job_count} jobs",
         "least makespan": ", ".join(f"{resource} {time:.1f} s" for resource, time in largest_times),
+        "with staging and packing": f"{report.tight_bound.makespan:.1f} s ({report.tight_bound.resource})",
         "makespan": f"{report.makespan:.1f} s",
         "jobs completed": str(report.state_counts.get("completed", 0)),
         "jobs on-rate": f"{report.on_rate_count} ({report.on_rate_count / report.job_count:.0%})",

@@ -40,6 +40,7 @@ class Run:
     def prepare_command(self, job: Job, **options: object) -> list[str]:
         """Write the job's `JobFile`, with `options`, and return the command of its processes."""
         sizes = {file.path: file.size for file in self.workload.list_files(job)}
+        options = {"request_size": self.workload.parameters.request_size} | options
         job_file = msgspec.structs.replace(worker.JobFile(job.pattern, job.rate, sizes), **options)
         self.get_job_path(job).write_bytes(msgspec.json.encode(job_file))
         return [sys.executable, "-m", worker.__name__, str(self.get_job_path(job))]
@@ -77,6 +78,9 @@ def run_job(run: Run, job: Job, result: JobResult) -> None:
         result.first_estimated_start = result.first_estimated_start or status.estimated_start
         if status.state != "queued" and result.admit_time is None:
             result.admit_time, result.admitted_estimated_start = time.time(), status.estimated_start
+        if status.state == "running":
+            result.launch_time = status.started_at
+            result.remote_fraction = 1 - status.source_sizes.get(job.site, 0) / status.total_size
         result.state, result.reason = status.state.value, status.reason
 
 

@@ -25,7 +25,6 @@ Ranges = list[tuple[int, int]]
 OUTPUT_NAME = "result.json"
 REQUEST_SIZE = 2**18
 SPARSE_EXTENT_SIZES = (1000, 30000)
-SPARSE_EXTENT_COUNT = 16
 SPARSE_PASS_COUNT = 4
 
 
@@ -45,6 +44,7 @@ class JobFile(msgspec.Struct, frozen=True):
     open_function: str = "costage:open"
     preloaded_modules: tuple[str, ...] = ("costage.client.reading",)
     """Imported before the clock starts, because an import is start-up time, not a wait for data."""
+    request_size: int = REQUEST_SIZE
 
 
 class WorkerResult(msgspec.Struct):
@@ -63,14 +63,14 @@ class WorkerResult(msgspec.Struct):
         return self.wait_time / self.duration if self.duration else 0.0
 
 
-def iterate_requests(pattern: Pattern, path: str, size: int) -> Iterator[Ranges]:
+def iterate_requests(pattern: Pattern, path: str, size: int, request_size: int = REQUEST_SIZE) -> Iterator[Ranges]:
     """Yield the (offset, length) ranges of each request. Every pattern reads each byte of the file once."""
     generator = random.Random(path)
     if pattern != "sparse":
-        offsets = list(range(0, size, REQUEST_SIZE))
+        offsets = list(range(0, size, request_size))
         if pattern == "random":
             generator.shuffle(offsets)
-        yield from ([(offset, min(REQUEST_SIZE, size - offset))] for offset in offsets)
+        yield from ([(offset, min(request_size, size - offset))] for offset in offsets)
         return
     # Each pass reads a random part of the extents in ascending order, like an analysis of some branches of a tree.
     passes: list[Ranges] = [[] for _ in range(SPARSE_PASS_COUNT)]
@@ -80,7 +80,8 @@ def iterate_requests(pattern: Pattern, path: str, size: int) -> Iterator[Ranges]
         generator.choice(passes).append((offset, length))
         offset += length
     extents = [extent for extents in passes for extent in extents]
-    yield from (extents[index : index + SPARSE_EXTENT_COUNT] for index in range(0, len(extents), SPARSE_EXTENT_COUNT))
+    count = max(2 * request_size // sum(SPARSE_EXTENT_SIZES), 1)
+    yield from (extents[index : index + count] for index in range(0, len(extents), count))
 
 
 def _read_requests(
@@ -88,7 +89,7 @@ def _read_requests(
 ) -> Iterator[tuple[str, Ranges, Sequence[bytes]]]:
     for path in paths:
         with closing(open_file(path)) as file:
-            for ranges in iterate_requests(job.pattern, path, job.sizes[path]):
+            for ranges in iterate_requests(job.pattern, path, job.sizes[path], job.request_size):
                 if job.pattern == "sparse":
                     yield path, ranges, file.read_ranges(ranges)
                 else:

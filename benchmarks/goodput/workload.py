@@ -23,7 +23,7 @@ _SHARED_FRACTION = 0.25
 
 
 class Parameters(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """As for the first user, tape is the scarcest resource. A worker's rate is a fiftieth of the real one."""
+    """As for the first user, tape is the scarcest resource. Rates are scaled by 1/125 to fit 8 cores."""
 
     seed: int = 1
     zipf_exponent: float = 1.0
@@ -32,22 +32,23 @@ class Parameters(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     user_count: int = 24
     arrival_period: float = 30.0
     worker_counts: tuple[int, int] = (20, 60)
-    worker_rate: float = 1e6
+    worker_rate: float = 0.4e6
+    request_size: int = 2**17
     run_time: float = 10.0
     """The mean time for which a worker processes data."""
     dataset_count: int = 60
-    median_file_size: float = 3.5e6
-    cartridge_size: float = 600e6
-    cache_fraction: float = 0.5
-    """The raw capacity of all block servers, as a fraction of the archive."""
+    median_file_size: float = 2e6
+    cartridge_size: float = 240e6
+    cache_fraction: float = 0.6
+    """The raw capacity as a fraction of the archive. Parity takes a third of it, since files have only two blocks."""
     slots: tuple[int, ...] = (140, 120, 100, 80)
     server_counts: tuple[int, ...] = (11, 10, 9, 8)
     archive_server_count: int = 4
-    server_rate: float = 30e6
-    archive_link_rate: float = 80e6
-    link_rate: float = 60e6
+    server_rate: float = 12e6
+    archive_link_rate: float = 32e6
+    link_rate: float = 24e6
     drive_count: int = 6
-    drive_rate: float = 20e6
+    drive_rate: float = 8e6
     mount_time: float = 2.5
     seek_time: float = 0.3
     nominal_duration: float = 120.0
@@ -62,7 +63,7 @@ SCALES = {
         arrival_period=5.0,
         worker_counts=(8, 24),
         dataset_count=12,
-        cartridge_size=250e6,
+        cartridge_size=100e6,
         cache_fraction=1.0,
         slots=(56, 44),
         server_counts=(6, 5),

@@ -11,13 +11,14 @@ from typing import Any
 from benchmarks.goodput.report import Report, build_report, get_percentile
 from benchmarks.goodput.workload import Parameters, generate_workload
 from benchmarks.scheduling.runner import simulate_workload
+from benchmarks.scheduling.tables import print_row
 from costage.broker.scheduler.policy import Policy
 
 TOPOLOGIES: dict[str, dict[str, Any]] = {
     "tape": {},
     "slots": {"slots": (80, 70, 60, 60), "drive_count": 10},
-    "link": {"archive_link_rate": 25e6, "link_rate": 8e6, "drive_count": 10},
-    "cache": {"cache_fraction": 0.25, "drive_count": 10},
+    "link": {"archive_link_rate": 10e6, "link_rate": 3.2e6, "drive_count": 10},
+    "cache": {"cache_fraction": 0.3, "drive_count": 10},
 }
 """The main benchmark's parameters, changed so that the named resource is the scarcest."""
 
@@ -25,6 +26,7 @@ TOPOLOGIES: dict[str, dict[str, Any]] = {
 def run_case(topology: str, variant: str, seed: int, settings: dict[str, Any]) -> Report:
     values = parse_settings(variant)
     policy_values = {field.name: values.pop(field.name) for field in dataclasses.fields(Policy) if field.name in values}
+    settings = settings | {name: values.pop(name) for name in Parameters.__struct_fields__ if name in values}
     workload = generate_workload(Parameters(seed=seed, **TOPOLOGIES[topology] | settings))
     return build_report(simulate_workload(workload, Policy(**policy_values), **values))
 
@@ -46,6 +48,7 @@ def summarize_reports(reports: list[Report]) -> dict[str, str]:
             for percent in (50, 95, 100)
         },
         "estimate error": f"{median(error for report in reports for error in report.first_estimate_errors):.1f} s",
+        "of the tight bound": f"{mean(report.goodput / report.tight_bound.goodput for report in reports):.1%}",
         "worst": f"{min(report.bound_fraction for report in reports):.1%}",
         "of the bound": f"{mean(report.bound_fraction for report in reports):.1%}",
     }
@@ -54,7 +57,10 @@ def summarize_reports(reports: list[Report]) -> dict[str, str]:
 def main() -> None:
     parser = argparse.ArgumentParser("python -m benchmarks.scheduling", description=__doc__)
     parser.add_argument(
-        "variants", nargs="*", default=["default"], help="each is NAME=JSON,...: fields of Policy or of ClusterConfig"
+        "variants",
+        nargs="*",
+        default=["default"],
+        help="each is NAME=JSON,...: fields of Policy, Parameters or ClusterConfig",
     )
     parser.add_argument("--topologies", type=lambda text: text.split(","), default=list(TOPOLOGIES))
     parser.add_argument("--seeds", type=int, default=8, help="the number of seeds")
@@ -70,10 +76,7 @@ def main() -> None:
         }
         for index, ((topology, variant), futures) in enumerate(cases.items()):
             reports = [future.result() for future in futures]
-            row = {"topology": topology, "variant": variant} | summarize_reports(reports)
-            if not index:
-                print("|", " | ".join(row), "|\n|" + " --- |" * len(row))
-            print("|", " | ".join(row.values()), "|", flush=True)
+            print_row({"topology": topology, "variant": variant} | summarize_reports(reports), has_header=not index)
             for seed, report in zip(seeds, reports, strict=True):
                 if report.violations:
                     print(f"violation with seed {seed}: {report.violations[0]}")

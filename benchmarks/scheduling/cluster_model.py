@@ -11,7 +11,7 @@ from benchmarks.goodput.workload import File
 from benchmarks.scheduling.hardware import DriveModel, JobRun, LinkKey, NetworkModel, SiteModel
 from costage.broker.core import BrokerCore
 from costage.broker.scheduler.policy import Policy
-from costage.model.config import TapeConfig
+from costage.model.config import ClusterConfig, TapeConfig
 from costage.model.identity import Identity
 from costage.model.jobs import JobKind, JobSpec, JobState
 from costage.model.records import FileInfo
@@ -30,12 +30,14 @@ START_TIME = 1_800_000_000.0
 TIME_STEP = 0.1
 
 
+def build_model_config(topology: Topology, **config_values: Any) -> ClusterConfig:
+    tape = TapeConfig("model", {}, topology.tape.rate, topology.tape.mount_time, topology.tape.seek_time)
+    return replace(build_config(DirectoryLayout("model"), topology, tape, "model"), **config_values)
+
+
 class ClusterModel:
-    def __init__(
-        self, topology: Topology, files: Iterable[File], policy: Policy | None = None, **config_values: Any
-    ) -> None:
-        tape = TapeConfig("model", {}, topology.tape.rate, topology.tape.mount_time, topology.tape.seek_time)
-        self.config = replace(build_config(DirectoryLayout("model"), topology, tape, "model"), **config_values)
+    def __init__(self, config: ClusterConfig, files: Iterable[File], policy: Policy | None = None) -> None:
+        self.config, tape = config, config.tape
         self._policy = policy or Policy()
         self._catalog = Catalog()
         generator = random.Random(0)

@@ -26,7 +26,7 @@ class NetworkModel:
     """Remote reads take their rate first; transfers get the rest of each link in order of arrival."""
 
     def __init__(self, config: ClusterConfig) -> None:
-        self.rates = {(site.name, site.name): float("inf") for site in config.sites}
+        self.rates = {(site.name, other.name): 1e18 for site in config.sites for other in config.sites}
         self.rates |= {sites: link.rate for link in config.links for sites in (link.sites, link.sites[::-1])}
         self.congestion: dict[LinkKey, float] = {}
         """The remaining fraction of a link's rate."""

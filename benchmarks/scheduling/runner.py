@@ -6,7 +6,7 @@ from typing import Any
 from benchmarks.goodput.record import JobResult, RunRecord, Sample
 from benchmarks.goodput.worker import WorkerResult
 from benchmarks.goodput.workload import Fault, Job, Workload
-from benchmarks.scheduling.cluster_model import ClusterModel
+from benchmarks.scheduling.cluster_model import ClusterModel, build_model_config
 from costage.broker.scheduler.policy import Policy
 from costage.model.jobs import JobSpec, JobState
 from costage.protocol.job_api import GetJob
@@ -67,7 +67,7 @@ def _update_result(model: ClusterModel, result: JobResult) -> None:
 
 
 def simulate_workload(workload: Workload, policy: Policy | None = None, **config_values: Any) -> RunRecord:
-    model = ClusterModel(workload.topology, workload.files, policy, **config_values)
+    model = ClusterModel(build_model_config(workload.topology, **config_values), workload.files, policy)
     start_time, arrivals = model.now, deque(workload.jobs)
     events = [
         (time, time == fault.start_time, fault)

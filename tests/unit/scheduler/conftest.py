@@ -5,7 +5,7 @@ from collections import Counter
 import pytest
 
 from benchmarks.goodput.workload import File
-from benchmarks.scheduling.cluster_model import ClusterModel
+from benchmarks.scheduling.cluster_model import ClusterModel, build_model_config
 from costage.model.jobs import JobSpec
 from costage.model.records import ReplicaState
 from costage.protocol.job_api import GetJob
@@ -73,7 +73,7 @@ def create_model():
             for name, file_count in file_counts.items()
             for index in range(file_count)
         ]
-        models.append(CheckedModel(Topology(**{"sites": SITES} | topology_fields), files))
+        models.append(CheckedModel(build_model_config(Topology(**{"sites": SITES} | topology_fields)), files))
         return models[-1]
 
     yield create

@@ -25,12 +25,12 @@ def test_cached_job_starts_in_the_first_tick(model):
 
 
 def test_queued_job_has_a_reason_with_numbers_and_an_estimate(model):
-    running = model.wait_for_state(model.submit("/data/a", worker_count=15, runtime=20, time_limit=30), "running")
+    running = model.wait_for_state(model.submit("/data/a", worker_count=15, runtime=20, time_limit=90), "running")
     job_id = model.submit("/data/a")
     model.advance(2)
     view = model.get_job(job_id)
     assert (view.state, view.reason_code, view.reason) == ("queued", "slots", "needs 10 slots at east; 5 of 20 free")
-    assert view.estimated_start == running.started_at + 30
+    assert view.estimated_start == running.started_at + 90
 
 
 def test_cached_job_backfills_the_slots_of_a_staging_job(model):
@@ -62,6 +62,14 @@ def test_stream_of_small_jobs_does_not_starve_a_large_one(model, dataset, user):
     view = model.get_job(large_id)
     assert view.state == "completed"
     assert view.started_at - view.submitted_at < 30
+
+
+def test_job_that_waits_for_an_admitted_one_does_not_keep_it_waiting(model):
+    model.run_job("/data/a", user="heavy")
+    cold_id = model.submit("/data/cold", worker_count=20, time_limit=1800, user="heavy")
+    estimated_start = model.wait_for_state(cold_id, "admitted").estimated_start
+    model.submit("/data/a", time_limit=1800)
+    assert model.wait_for_state(cold_id, "running").started_at < estimated_start + 1
 
 
 def test_greedy_user_delays_another_user_by_at_most_one_job(model):

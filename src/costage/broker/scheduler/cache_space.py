@@ -33,6 +33,8 @@ class CacheSpace:
         self._index = index
         self.order = order
         self._candidates: dict[str, Candidates] = {}
+        self.version = 0
+        """Changes whenever the candidates for eviction are invalidated."""
 
     def list_layouts(self, site: str, has_parity: bool = True) -> list[Layout]:
         """Return the layouts for new replicas: the writable ones, or all if none is writable at present."""
@@ -95,6 +97,7 @@ class CacheSpace:
 
     def invalidate_candidates(self) -> None:
         self._candidates.clear()
+        self.version += 1
 
     def list_evictable_files(self, now: float, site: str, urgency: float = 0) -> Integers:
         """Return the evictable replicas in order. The last replicas of jobs of `urgency` or more are excluded."""

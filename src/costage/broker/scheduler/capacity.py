@@ -36,13 +36,14 @@ class CapacityForecast:
         self._observations: dict[str | Resource, tuple[float, float]] = {}
         """The smoothed rate and the time of the latest observation, by server name or link."""
         self._ceilings: dict[Resource, float] = {}
+        self._layout_rates: dict[int, tuple[dict[str, float], float]] = {}
         self.version = 0
         """Changes with the servers and layouts."""
         context.state.observers.append(self._observe_change)
 
     def _observe_change(self, old: Change | None, new: Change | None) -> None:
         if isinstance(new or old, Server | Layout):
-            self._ceilings = {}
+            self._ceilings, self._layout_rates = {}, {}
             self.version += 1
 
     def handle_agent_report(self, now: float, report: AgentReport) -> None:
@@ -86,7 +87,10 @@ class CapacityForecast:
             name: 0.0 if name in unavailable else self._get_observed_rate(now, name, servers[name].rate)
             for name in layout.servers
         }
-        return compute_steered_rate(layout, rates)
+        known_rates, total_rate = self._layout_rates.get(layout.layout_id, ({}, 0.0))
+        if rates != known_rates:
+            _, total_rate = self._layout_rates[layout.layout_id] = rates, compute_steered_rate(layout, rates)
+        return total_rate
 
     def forecast_capacities(self, now: float) -> dict[Resource, float]:
         capacities = dict(self.get_ceilings())

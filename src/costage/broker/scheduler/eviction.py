@@ -1,14 +1,20 @@
 """Which replicas may be evicted, and in which order."""
 
 import enum
-from collections.abc import Iterable
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
 
+from costage.broker.scheduler.job_input import JobInput
 from costage.broker.scheduler.replica_index import Booleans, ReplicaIndex, SiteMasks
 from costage.broker.scheduler.tape_queue import TapeQueue
 from costage.broker.storage.space import Integers
+
+SCAN_CHUNK_LENGTH = 1 << 16
+_MIN_POOL_LENGTH = 2048
+_POOL_JOB_COUNT = 4
+"""A site's pool has the space for this many of the largest waiting job."""
 
 
 class Tier(enum.IntEnum):
@@ -34,25 +40,33 @@ class EvictionOrder:
     def __init__(self, index: ReplicaIndex, tape: TapeQueue) -> None:
         self._tape = tape
         self._index = index
-        self._queued_sites: SiteMasks = np.zeros(0, index.mask_type)
-        self._shared_sites: SiteMasks = np.zeros(0, index.mask_type)
-        self._urgencies = np.zeros(0, np.int32)
-        self.set_queue([])
+        self._queued_sites: SiteMasks = np.zeros(1, index.mask_type)
+        self._shared_sites: SiteMasks = np.zeros(1, index.mask_type)
+        self._urgencies = np.zeros(1, np.int32)
+        self._pools: dict[str, Integers] = dict.fromkeys(index.site_bits, np.zeros(0, np.int64))
+        """By site, the best candidates that the scan has found. Unused while one chunk covers all files."""
+        self._pool_size = 0
+        self.has_look_ahead = True
+        self._scan_position = 0
 
-    def set_queue(self, queue: Iterable[tuple[Integers, int]]) -> None:
-        """Record the file ids and the site mask of each queued job, from the last job to the first."""
+    def iterate_queue_update(self, queue: Sequence[tuple[JobInput, int]]) -> Iterator[None]:
+        """Record each waiting job, from first to last, with the mask of its sites. Yields after each job."""
         # The last element stays 0, and stands for all files that are registered later.
         length = len(self._index.sizes) + 1
-        self._queued_sites, self._shared_sites = np.zeros((2, length), self._index.mask_type)
-        self._urgencies = np.zeros(length, np.int32)
-        for urgency, (file_ids, site_mask) in enumerate(queue, start=1):
-            self._shared_sites[file_ids] |= self._queued_sites[file_ids] & site_mask
-            self._queued_sites[file_ids] |= site_mask
-            self._urgencies[file_ids] = urgency
+        queued_sites, shared_sites = np.zeros((2, length), self._index.mask_type)
+        urgencies = np.zeros(length, np.int32)
+        for urgency, (job_input, site_mask) in enumerate(reversed(queue), start=1):
+            file_ids = job_input.file_ids
+            shared_sites[file_ids] |= queued_sites[file_ids] & site_mask
+            queued_sites[file_ids] |= site_mask
+            urgencies[file_ids] = urgency
+            yield
+        self._queued_sites, self._shared_sites, self._urgencies = queued_sites, shared_sites, urgencies
+        self._pool_size = _POOL_JOB_COUNT * max((job_input.job.total_size for job_input, _ in queue), default=0)
 
     def get_urgencies(self, file_ids: Integers) -> Integers:
         """Return the position, counted from the queue's end, of the first job that needs each file; 0 for none."""
-        return self._urgencies.take(file_ids, mode="clip").astype(np.int64)
+        return self._urgencies.take(file_ids, mode="clip").astype(np.int64) * self.has_look_ahead
 
     def find_shared_files(self, file_ids: Integers, site: str) -> Booleans:
         """Return which files two or more queued jobs would read at `site`."""
@@ -68,10 +82,10 @@ class EvictionOrder:
         sealed, incomplete, pinned = index.sealed[file_ids], index.incomplete[file_ids], index.pinned[file_ids]
         durable = index.durable[file_ids]
         is_surplus = self.find_surplus_replicas(file_ids, site)
-        is_queued_here = self._queued_sites.take(file_ids, mode="clip") & bit
+        is_queued_here = self._queued_sites.take(file_ids, mode="clip") & bit * self.has_look_ahead
         # A last replica is also the source of every other replica that is being filled or is about to be.
         is_required = (index.retention_ends[file_ids] > now) | (
-            pinned | incomplete | durable | index.pending[file_ids] > 0
+            pinned | incomplete & index.get_live_mask() | durable | index.pending[file_ids] > 0
         )
         is_required |= not self._tape.get_drives(now)
         is_abandoned = (incomplete & bit > 0) & (sealed | pinned | durable == 0) & ~index.is_recalling[file_ids]
@@ -89,14 +103,37 @@ class EvictionOrder:
             tiers[condition] = tier.value
         return tiers
 
-    def list_replicas(self, site: str) -> Integers:
-        """Return the ids of the files that take space at `site` and are not being deleted."""
-        return np.flatnonzero((self._index.sealed | self._index.incomplete) & self._index.site_bits[site] > 0)
+    def list_replicas(self, site: str, start: int = 0, end: int | None = None) -> Integers:
+        """Return the ids in [start, end) of the files that take space at `site` and are not being deleted."""
+        index = self._index
+        return start + np.flatnonzero(
+            (index.sealed[start:end] | index.incomplete[start:end]) & index.site_bits[site] > 0
+        )
 
-    def list_candidates(self, now: float, site: str) -> Candidates:
-        file_ids = self.list_replicas(site)
+    def _sort_candidates(self, now: float, file_ids: Integers, site: str) -> Candidates:
         tiers = self.classify_replicas(now, file_ids, site)
         file_ids, tiers = file_ids[tiers < Tier.PROTECTED], tiers[tiers < Tier.PROTECTED]
         # The files of a dataset share their use time and have adjacent ids, so whole datasets leave together.
         order = np.lexsort((self._index.use_times[file_ids], self.get_urgencies(file_ids), tiers))
         return Candidates(file_ids[order], tiers[order])
+
+    def list_candidates(self, now: float, site: str) -> Candidates:
+        is_small = len(self._index.sizes) <= SCAN_CHUNK_LENGTH
+        return self._sort_candidates(now, self.list_replicas(site) if is_small else self._pools[site], site)
+
+    def fill_pool(self, site: str) -> None:
+        """Make every replica a candidate, until the next `scan_chunk`."""
+        self._pools[site] = self.list_replicas(site)
+
+    def scan_chunk(self, now: float) -> None:
+        """Merge the next chunk of files into the pools, so that no tick sorts millions of replicas."""
+        if len(self._index.sizes) <= SCAN_CHUNK_LENGTH:
+            return
+        start, end = self._scan_position, self._scan_position + SCAN_CHUNK_LENGTH
+        self._scan_position = end if end < len(self._index.sizes) else 0
+        for site, pool in self._pools.items():
+            if len(chunk := self.list_replicas(site, start, end)):
+                file_ids = np.concatenate([pool[pool < start], chunk, pool[pool >= end]])
+                file_ids = self._sort_candidates(now, file_ids, site).file_ids
+                length = int(self._index.sizes[file_ids].cumsum().searchsorted(self._pool_size))
+                self._pools[site] = file_ids[: max(length, _MIN_POOL_LENGTH)]

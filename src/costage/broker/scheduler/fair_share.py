@@ -33,10 +33,10 @@ class FairShare:
     def _predict_work(self, job: Job) -> float:
         if job.spec.kind is JobKind.STAGE:
             return job.total_size / job.rate
-        return job.worker_count * self._resources.runtimes.predict_runtime(job)
+        return job.worker_count * self._resources.runtimes.predict_runtime(self._resources.inputs.get_input(job.job_id))
 
     def order_jobs(self, now: float, cold_fractions: Mapping[int, float]) -> list[int]:
-        """Return the queued job ids, which are the keys of `cold_fractions`, from first to last.
+        """Return the waiting job ids, which are the keys of `cold_fractions`, from first to last.
 
         A job's rank is a virtual start time: when its user's share of the slots would have done that user's earlier
         work. Only the rank of each user's oldest job stands still as time passes, so every job becomes the first.
@@ -44,7 +44,8 @@ class FairShare:
         jobs = [self._state.jobs[job_id] for job_id in sorted(cold_fractions)]
         works: defaultdict[str, float] = defaultdict(float)
         for booking in self._resources.table.bookings.values():
-            works[booking.job.user] += self._predict_work(booking.job)
+            if booking.started_at is not None:
+                works[booking.job.user] += self._predict_work(booking.job)
         policies = self._state.user_policies
         shares = {
             user: policies[user].share if user in policies else 1.0 for user in [*works, *(job.user for job in jobs)]

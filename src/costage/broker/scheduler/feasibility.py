@@ -36,6 +36,10 @@ class FeasibilityCheck:
             ]
         return plans
 
+    def has_plans(self, job_input: JobInput) -> bool:
+        """Return whether `list_idle_plans` has its result at hand."""
+        return self._cached_version == self._resources.forecast.version and job_input.job.job_id in self._cached_plans
+
     def retain_plans(self, job_ids: list[int]) -> None:
         self._cached_plans = {job_id: self._cached_plans[job_id] for job_id in job_ids if job_id in self._cached_plans}
 

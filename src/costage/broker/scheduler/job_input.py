@@ -14,12 +14,16 @@ from costage.model.records import FileInfo
 from costage.model.shares import split_shares, split_workers
 from costage.model.state import Change
 
+_MAX_UNEVEN_FILE_COUNT = 10
+"""With more files than this for each worker, shares count as equal."""
+
 
 class JobInput:
     """One attempt of a job. All arrays are in path order."""
 
     def __init__(self, job: Job, files: Sequence[FileInfo], process_indexes: Sequence[int] | None = None) -> None:
         self.job = job
+        self.allows_prefetch = True
         self.file_ids = np.array([file.file_id for file in files], np.int64)
         self.sizes = np.array([file.size for file in files], np.int64)
         self.content_ids = np.array([file.content_id for file in files], np.int64)
@@ -27,7 +31,7 @@ class JobInput:
         self._cartridge_indexes = np.array(
             [cartridge_indexes.setdefault(get_cartridge(file), len(cartridge_indexes)) for file in files], np.int32
         )
-        self._cartridges = list(cartridge_indexes)
+        self.cartridges = list(cartridge_indexes)
         self._thread_counts = split_workers(job.worker_count, job.spec.process_count or job.worker_count)
         self._active_thread_counts = np.array(self._thread_counts)
         if process_indexes is not None:
@@ -42,6 +46,15 @@ class JobInput:
             indexes[share] = process_index
         return indexes
 
+    @cached_property
+    def read_time(self) -> float:
+        """The time in which the worker with the largest share reads it at the reserved rate."""
+        job, sizes = self.job, self.sizes.tolist()
+        if not job.worker_count <= len(sizes) <= _MAX_UNEVEN_FILE_COUNT * job.worker_count:
+            return job.total_size / (job.worker_count * job.rate)
+        shares = split_shares(sizes, [1] * job.worker_count)
+        return float(max(sum(sizes[index] for index in share) for share in shares)) / job.rate
+
     @property
     def _has_shares(self) -> bool:
         """False if the shares do not predict who reads a file, so that every worker may."""
@@ -49,7 +62,13 @@ class JobInput:
 
     def _count_threads(self, selection: Booleans) -> Integers:
         file_counts = np.bincount(self.process_indexes[selection], minlength=len(self._thread_counts))
-        return np.where(file_counts > 0, self._active_thread_counts, 0)
+        # Workers read whole files, unless there are more workers than files.
+        readers_per_file = 1 if len(self.sizes) >= self.job.worker_count else self.job.worker_count
+        thread_counts: Integers = np.minimum(file_counts * readers_per_file, self._active_thread_counts)
+        return thread_counts
+
+    def sum_cold_size(self, index: ReplicaIndex) -> int:
+        return int(self.sizes[index.find_cold_files(self.file_ids)].sum())
 
     def count_readers(self, selection: Booleans) -> int:
         """Return how many workers may read the selected files, which are at least one, at the same time."""
@@ -66,12 +85,24 @@ class JobInput:
         return selection & (self._count_threads(selection).cumsum() <= reader_limit)[self.process_indexes]
 
     def sum_by_cartridge(self, selection: Booleans) -> dict[str, CartridgeLoad]:
+        """Return the load of the selected files on each cartridge, the largest first."""
         indexes = self._cartridge_indexes[selection]
         file_counts, sizes = np.bincount(indexes), np.bincount(indexes, self.sizes[selection])
-        return {
-            self._cartridges[index]: CartridgeLoad(int(file_counts[index]), int(sizes[index]))
-            for index in np.flatnonzero(file_counts).tolist()
-        }
+        loads = zip(self.cartridges, map(CartridgeLoad, file_counts.tolist(), map(int, sizes.tolist())), strict=False)
+        return {name: load for name, load in sorted(loads, key=lambda item: -item[1].size) if load.file_count}
+
+    def select_cartridge(self, cartridge: str) -> Booleans:
+        return np.equal(self._cartridge_indexes, self.cartridges.index(cartridge))
+
+    def sum_read_times(self, selection: Booleans, keys: Integers, rate: float) -> dict[str, dict[int, float]]:
+        """Return by cartridge the read time of each group of selected files, where `keys` has each file's group."""
+        indexes = self._cartridge_indexes[selection]
+        groups, first_positions, members = np.unique(keys + indexes, return_index=True, return_inverse=True)
+        times = np.bincount(members, self.sizes[selection]) / rate
+        loads: dict[str, dict[int, float]] = {cartridge: {} for cartridge in self.sum_by_cartridge(selection)}
+        for key, index, time in zip(groups.tolist(), indexes[first_positions].tolist(), times.tolist(), strict=True):
+            loads[self.cartridges[index]][key] = time
+        return loads
 
 
 class JobInputs:
@@ -86,6 +117,9 @@ class JobInputs:
     def _observe_change(self, old: Change | None, new: Change | None) -> None:
         if isinstance(new, JobStatus) and (new.state.is_final or (isinstance(old, JobStatus) and old.state.is_final)):
             self.discard_input(new.job_id)
+
+    def __contains__(self, job_id: int) -> bool:
+        return job_id in self._inputs
 
     def discard_input(self, job_id: int) -> None:
         self._inputs.pop(job_id, None)

@@ -156,7 +156,7 @@ class JobLifecycle:
     def _record_end(self, now: float, booking: Booking, report: JobReport, runtime: float) -> None:
         state, reason = report.state, Reason(report.reason_code, report.reason)
         if state is JobState.COMPLETED and self._statuses[report.job_id].worker_indexes is None:
-            self._resources.runtimes.record_runtime(booking.job, runtime)
+            self._resources.runtimes.record_runtime(booking.job_input, runtime)
         # Frameworks skip files that they cannot read, so a revocation decides the state whatever the exit status.
         notice = self.get_revocation(report.job_id)
         if notice and booking.job.spec.on_revoke is not RevokePolicy.CONTINUE:

@@ -20,6 +20,8 @@ from costage.model.records import Replica
 
 _STAGING_LATENCY = 0.3
 """The commits and reports between a plan and its first transfer, and between its last transfer and the launch."""
+_REPLANNING_GAIN = 0.05
+"""An admitted job gets another plan only if that gains this fraction of its run time."""
 _MIN_FILL_FRACTION = 0.05
 """The fraction of a link that fills get even when reads have booked all of it."""
 
@@ -35,7 +37,7 @@ class Planner:
         self._counted_file_ids: list[Integers] = []
         self._tape_site = next((mover.site for mover in resources.context.config.movers), None)
 
-    def _find_held_replicas(self, now: float, job_input: JobInput) -> SiteMasks:
+    def find_held_replicas(self, now: float, job_input: JobInput) -> SiteMasks:
         """Return the sites where each file is readable, or on its way."""
         index, file_ids = self._index, job_input.file_ids
         writable_mask = index.build_mask(self._resources.list_writable_sites(now))
@@ -94,12 +96,15 @@ class Planner:
     def iterate_options(self, now: float, idle_plan: Booking, budgets: Mapping[str, float]) -> Iterator[Booking]:
         """Yield the plans at the site of `idle_plan` that fit `budgets`: one local, and one per remote source."""
         job_input, site = idle_plan.job_input, idle_plan.site
-        held = self._find_held_replicas(now, job_input)
+        held = self.find_held_replicas(now, job_input)
         capacities = self._resources.get_timeline(now).capacities
+        known_sources = set()
         for first_source in (None, *self._index.list_sites(held[held & self._index.site_bits[site] == 0])):
-            if booking := self._placer.place_files(
+            booking = self._placer.place_files(
                 job_input, site, held, budgets, capacities, has_parity=idle_plan.has_parity, first_source=first_source
-            ):
+            )
+            if booking and booking.sources.tobytes() not in known_sources:
+                known_sources.add(booking.sources.tobytes())
                 yield booking
 
     def rank_options(
@@ -108,22 +113,33 @@ class Planner:
         """Estimate the start of each option on `calendars`, and return the options from best to worst."""
         costs = {}
         for booking in options:
-            job = booking.job
-            runtime = self._resources.runtimes.predict_runtime(job)
+            runtime = self._resources.runtimes.predict_runtime(booking.job_input)
             self.estimate_staging(now, booking, tape, calendars)
-            booking.expected_start = calendars.find_start(booking.ready_at, runtime, booking.demand)
-            costs[booking] = booking.expected_start + runtime * self._compute_streaming_penalty(booking)
+            costs[booking] = booking.expected_start = calendars.find_start(booking.ready_at, runtime, booking.demand)
+            if len(options) > 1 and booking.expected_start < math.inf:
+                costs[booking] += runtime * self._compute_link_cost(booking)
+                costs[booking] += (booking.expected_start + runtime - now) * self._compute_space_cost(now, booking)
+                costs[booking] -= runtime * _REPLANNING_GAIN * (booking.admission_order < math.inf)
         return sorted(options, key=costs.__getitem__)
 
-    def _compute_streaming_penalty(self, booking: Booking) -> float:
+    def _compute_link_cost(self, booking: Booking) -> float:
         is_remote = booking.sources != self._index.site_bits[booking.site]
         if not is_remote.any():
             return 0.0
-        sizes = booking.job_input.sizes[is_remote]
-        # Another queued job would pull a shared file over the link again, which costs about one more run time.
+        sizes, policy = booking.job_input.sizes[is_remote], self._resources.policy
+        # Another queued job would pull a shared file over the link again.
         is_shared = self._resources.space.order.find_shared_files(booking.job_input.file_ids[is_remote], booking.site)
-        weighted_size = self._resources.policy.streaming_penalty * int(sizes.sum()) + int(sizes[is_shared].sum())
+        weighted_size = policy.link_price * int(sizes.sum()) + policy.shared_price * int(sizes[is_shared].sum())
         return weighted_size / max(booking.job.total_size, 1)
+
+    def _compute_space_cost(self, now: float, booking: Booking) -> float:
+        """Second replicas cost in proportion to the part of the available space that they take."""
+        job_input = booking.job_input
+        is_copied = self.find_new_files(booking, booking.site) & ~self._index.find_cold_files(job_input.file_ids)
+        if not (size := int(job_input.sizes[is_copied].sum())):
+            return 0.0
+        available_size = self._resources.estimate_budgets(now).get(booking.site, 0)
+        return self._resources.policy.space_price * size / max(available_size, size)
 
     def find_new_files(self, booking: Booking, site: str) -> Booleans:
         """Return which files need space at `site` that they do not have yet."""

@@ -8,16 +8,21 @@ from costage.broker.scheduler.lifecycle import JobLifecycle
 from costage.broker.scheduler.planner import Planner
 from costage.broker.scheduler.reasons import Assessment
 from costage.broker.scheduler.resources import Resources
+from costage.broker.scheduler.sequencing import Sequencer
 from costage.broker.scheduler.supervisor import Supervisor
 from costage.model.errors import JobRefusedError
 
-SLICE_WORK = 30.0
+SEARCH_INTERVAL = 2.0
+"""How often the plan search gets a new model of the cluster."""
+SLICE_WORK = 45.0
 """The work of one slice, in planned jobs. A sans-I/O core has no clock, so it counts work and not time."""
 
 
 class QueuePlanner:
     def __init__(self, resources: Resources, planner: Planner, lifecycle: JobLifecycle, supervisor: Supervisor) -> None:
-        self._parts = (resources, planner, lifecycle, supervisor)
+        self._sequencer = Sequencer(resources, lifecycle)
+        self._parts = (resources, planner, lifecycle, supervisor, self._sequencer)
+        self._next_search_time = 0.0
         self._active: tuple[PlanningRound, Iterator[float]] | None = None
         self.complete_round: PlanningRound | None = None
 
@@ -29,10 +34,13 @@ class QueuePlanner:
         """Continue the active round, or start one."""
         if self._active is None:
             planning_round = PlanningRound(now, *self._parts)
-            self._active = (planning_round, planning_round.iterate_steps())
+            self._active = (
+                planning_round,
+                planning_round.iterate_steps((self.complete_round or planning_round).decider.claims),
+            )
         # A step that raises ends its round.
         (planning_round, steps), self._active = self._active, None
-        planning_round.now, work = now, 0.0
+        planning_round.decider.now, work = now, 0.0
         for step_work in steps:
             work += step_work
             if work >= SLICE_WORK:
@@ -40,10 +48,18 @@ class QueuePlanner:
                 return
         self.complete_round = planning_round
 
+    def improve_order(self, now: float) -> None:
+        """Run a slice of the plan search."""
+        if now < self._next_search_time:
+            self._sequencer.run_slice()
+        else:
+            self._next_search_time = now + SEARCH_INTERVAL
+            self._sequencer.start_search(now)
+
     def preview_job(self, now: float, job_input: JobInput) -> Assessment:
         """Return the plan and the estimated start of a new job. Raises JobRefusedError if it can never run."""
-        planning_round = self.complete_round or PlanningRound(now, *self._parts)
-        planning_round.now = now
-        if reason := planning_round.find_refusal(job_input):
+        decider = (self.complete_round or PlanningRound(now, *self._parts)).decider
+        decider.now = now
+        if reason := decider.find_refusal(job_input):
             raise JobRefusedError(f"job refused, as it can never fit: it {reason.text}")
-        return planning_round.preview_job(job_input)
+        return decider.preview_job(job_input)

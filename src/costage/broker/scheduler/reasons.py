@@ -10,6 +10,11 @@ class Reason(NamedTuple):
     code: str
     text: str
 
+    @property
+    def is_start_shortage(self) -> bool:
+        """Whether the job waits for a resource that has a calendar."""
+        return self.code in ("slots", "bandwidth", "link")
+
 
 class Assessment(NamedTuple):
     """The latest planning result for an unfinished job. It changes too often to be committed."""

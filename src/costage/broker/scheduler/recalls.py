@@ -67,6 +67,7 @@ class RecallDispatcher:
                 tape.mounted_cartridges.pop(report.mover, None)
             else:
                 tape.mounted_cartridges[report.mover] = report.mounted_cartridge
+                tape.record_spooled_files(report.spooled_file_ids)
                 self._assign_recalls(now, report)
         return self._list_orders(report.mover)
 

@@ -16,6 +16,7 @@ SiteMasks = npt.NDArray[np.unsignedinteger[Any]]
 """One bit for each site, in the order of the configuration."""
 Booleans = npt.NDArray[np.bool_]
 Floats = npt.NDArray[np.float64]
+_MAX_COMPLETED_COUNT = 10_000
 
 
 class ReplicaIndex:
@@ -38,8 +39,13 @@ class ReplicaIndex:
         self.sizes: Integers = np.zeros(0, np.int64)
         self.retention_ends: Floats = np.zeros(0)
         self.use_times: Floats = np.zeros(0)
+        self.version = 0
+        """Changes with every change of the control state."""
+        self._live_mask: int | None = None
         self._impaired_sites: dict[str, bool] | None = None
         self._load_state()
+        self._retained_ids = [np.flatnonzero(self.retention_ends > context.started_at)]
+        self._completed_ids: list[int] = []
         context.state.observers.append(self._observe_change)
 
     def _load_state(self) -> None:
@@ -67,6 +73,7 @@ class ReplicaIndex:
                     setattr(self, name, extended)
 
     def _observe_change(self, old: Change | None, new: Change | None) -> None:
+        self.version += 1
         match new or old:
             case Replica(file_id=file_id, site=site) if site in self.site_bits:
                 self.extend_columns(file_id)
@@ -80,8 +87,11 @@ class ReplicaIndex:
                 self.extend_columns(file_id)
                 self.retention_ends[file_id] = completed_at + self._context.config.recall_window
                 self.use_times[file_id] = completed_at
+                self._completed_ids.append(file_id)
+                if len(self._completed_ids) > _MAX_COMPLETED_COUNT:
+                    self.list_retained_files(completed_at)
             case Server() | Layout():
-                self._impaired_sites = None
+                self._impaired_sites = self._live_mask = None
 
     def _toggle_replica(self, replica: Replica) -> None:
         file_id, bit = replica.file_id, self.site_bits[replica.site]
@@ -93,6 +103,12 @@ class ReplicaIndex:
         if replica.is_durable:
             self.durable[file_id] ^= bit
 
+    def list_retained_files(self, now: float) -> Integers:
+        """Return the ids of the files whose recall window is open, possibly with repetitions."""
+        file_ids = np.concatenate([*self._retained_ids, np.array(self._completed_ids, np.int64)])
+        self._retained_ids, self._completed_ids = [file_ids[self.retention_ends[file_ids] > now]], []
+        return self._retained_ids[0]
+
     def build_mask(self, sites: Iterable[str]) -> int:
         return sum(self.site_bits[site] for site in sites)
 
@@ -100,6 +116,14 @@ class ReplicaIndex:
         """Return the sites that are in any of `masks`."""
         union = int(np.bitwise_or.reduce(masks))
         return [site for site, bit in self.site_bits.items() if union & bit]
+
+    def get_live_mask(self) -> int:
+        """Return the sites with a server that is not lost. No replica at another site can be filled."""
+        if self._live_mask is None:
+            servers, lost = self._context.state.servers, self._context.servers.lost
+            sites = {server.site for name, server in servers.items() if name not in lost}
+            self._live_mask = self.build_mask(sites & self.site_bits.keys())
+        return self._live_mask
 
     def _get_impaired_sites(self) -> dict[str, bool]:
         """Return the sites where a sealed replica may be unreadable, each with whether all its servers are down."""

@@ -1,6 +1,7 @@
 """The derived views of the cluster that all parts of the scheduler share."""
 
 from collections import Counter
+from collections.abc import Mapping
 
 from costage.broker.context import BrokerContext
 from costage.broker.scheduler.bookings import Booking, BookingTable
@@ -19,6 +20,7 @@ from costage.broker.storage.space import OUTPUT_RESERVE
 
 _STOP_LATENCY = 3.0
 """The time for a stop to reach the agent and for its report to return, on top of the grace period."""
+_MIN_TAPE_LEAD = 2.5
 
 
 class Resources:
@@ -35,7 +37,13 @@ class Resources:
         self.forecast = CapacityForecast(context)
         self.runtimes = RuntimePredictor()
         self.stop_time = context.config.grace_period + _STOP_LATENCY
+        self._budgets: tuple[object, Mapping[str, float]] = (None, {})
         self._timeline: tuple[int, Timeline] | None = None
+
+    @property
+    def tape_lead(self) -> float:
+        """How long before a drive runs out of work its next recalls are requested."""
+        return max(self.policy.tape_lead_mounts * self.tape.positioning_time, _MIN_TAPE_LEAD)
 
     def get_timeline(self, now: float) -> Timeline:
         if self._timeline is None or (self._timeline[0], self._timeline[1].now) != (self.table.version, now):
@@ -62,8 +70,14 @@ class Resources:
                 sizes[layout.site] += size
         return sizes
 
-    def estimate_budgets(self, now: float, urgency: float = 0) -> dict[str, float]:
+    def estimate_budgets(self, now: float, urgency: float = 0) -> Mapping[str, float]:
         """Return the footprint that each writable site can add for a job of `urgency`, evictions included."""
+        key = (now, urgency, self.index.version, self.space.version)
+        if key != self._budgets[0]:
+            self._budgets = key, self._compute_budgets(now, urgency)
+        return self._budgets[1]
+
+    def _compute_budgets(self, now: float, urgency: float) -> Mapping[str, float]:
         output_sizes = self.sum_output_sizes()
         return {
             site: self.space.estimate_free_size(site)

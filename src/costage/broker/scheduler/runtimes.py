@@ -3,10 +3,13 @@
 import math
 from dataclasses import dataclass
 
-from costage.model.jobs import Job
+from costage.broker.scheduler.job_input import JobInput
 
 _SMOOTHING = 0.3
 _MIN_DURATION = 0.1
+_MAX_OVERESTIMATE = 5.0
+_INITIAL_RATIO = 1.15
+"""Until a job has finished, the prediction is this many read times, unless the limit exceeds `_MAX_OVERESTIMATE`."""
 
 
 @dataclass
@@ -17,8 +20,8 @@ class _Ratio:
     error: float
 
 
-def _list_reference_times(job: Job) -> tuple[float, float]:
-    return job.time_limit, max(job.total_size / (job.worker_count * job.rate), _MIN_DURATION)
+def _list_reference_times(job_input: JobInput) -> tuple[float, float]:
+    return job_input.job.time_limit, max(job_input.read_time, _MIN_DURATION)
 
 
 class RuntimePredictor:
@@ -28,17 +31,19 @@ class RuntimePredictor:
         self._ratios: dict[str | None, list[_Ratio]] = {}
         """By user; None covers all users."""
 
-    def record_runtime(self, job: Job, runtime: float) -> None:
-        logarithms = [math.log(max(runtime, _MIN_DURATION) / time) for time in _list_reference_times(job)]
-        for key in (job.user, None):
+    def record_runtime(self, job_input: JobInput, runtime: float) -> None:
+        logarithms = [math.log(max(runtime, _MIN_DURATION) / time) for time in _list_reference_times(job_input)]
+        for key in (job_input.job.user, None):
             ratios = self._ratios.setdefault(key, [_Ratio(logarithm, abs(logarithm)) for logarithm in logarithms])
             for ratio, logarithm in zip(ratios, logarithms, strict=True):
                 ratio.error += _SMOOTHING * (abs(logarithm - ratio.logarithm) - ratio.error)
                 ratio.logarithm += _SMOOTHING * (logarithm - ratio.logarithm)
 
-    def predict_runtime(self, job: Job) -> float:
+    def predict_runtime(self, job_input: JobInput) -> float:
+        job = job_input.job
         ratios = self._ratios.get(job.user) or self._ratios.get(None)
         if not ratios:
-            return job.time_limit
-        ratio, time = min(zip(ratios, _list_reference_times(job), strict=True), key=lambda pair: pair[0].error)
+            is_read_bound = job.time_limit <= _MAX_OVERESTIMATE * job_input.read_time
+            return min(_INITIAL_RATIO * job_input.read_time, job.time_limit) if is_read_bound else job.time_limit
+        ratio, time = min(zip(ratios, _list_reference_times(job_input), strict=True), key=lambda pair: pair[0].error)
         return min(time * math.exp(ratio.logarithm), job.time_limit)

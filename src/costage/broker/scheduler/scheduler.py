@@ -16,17 +16,18 @@ from costage.broker.scheduler.resources import Resources
 from costage.broker.scheduler.supervisor import Supervisor
 from costage.model.errors import UnavailableError
 from costage.model.identity import Identity
-from costage.model.jobs import JobPlan, JobStatus
-from costage.model.records import Replica, Server
+from costage.model.jobs import JobPlan, JobState, JobStatus
+from costage.model.records import Replica, ReplicaState, Server
 from costage.model.state import Change
 from costage.protocol.mover_api import MoverReport
 from costage.protocol.service_api import AgentReport
 from costage.protocol.stage_api import StageFiles
 
 PLANNING_INTERVAL = 1.0
-"""The longest time between two planning rounds. A change of any job starts one at once."""
+"""The longest time between two planning rounds. The arrival, staging or end of any job starts one at once."""
 SUPERVISION_INTERVAL = 0.05
 """The shortest time between two passes over the admitted jobs while only replicas and servers change."""
+_BOOKED_STATES = (JobState.ADMITTED, JobState.RUNNING)
 
 
 class Scheduler:
@@ -47,6 +48,7 @@ class Scheduler:
             request_type: self._wrap_handler(handler) for request_type, handler in handlers.items()
         }
         self._next_round_time = self._next_supervision_time = self._supervised_at = now
+        self._has_sealed_replica = False
         context.state.observers.append(self._observe_change)
 
     def _wrap_handler(self, handler: Callable[[float, Identity, Any], Any]) -> Callable[[float, Identity, Any], Any]:
@@ -58,7 +60,12 @@ class Scheduler:
 
     def _observe_change(self, old: Change | None, new: Change | None) -> None:
         if isinstance(new or old, JobStatus | JobPlan):
-            self._next_round_time = self._next_supervision_time = 0.0
+            # Admissions and launches come from a round, and free nothing for another one.
+            is_admission = isinstance(new, JobPlan) and old is None
+            if not (is_admission or (isinstance(new, JobStatus) and new.state in _BOOKED_STATES)):
+                self._next_round_time = 0.0
+        elif isinstance(new, Replica) and new.state is ReplicaState.SEALED:
+            self._has_sealed_replica = True
         elif isinstance(new, Replica | Server):
             self._next_supervision_time = min(self._next_supervision_time, self._supervised_at + SUPERVISION_INTERVAL)
 
@@ -74,7 +81,11 @@ class Scheduler:
         # Every step is level-triggered, so the next tick repeats one that a loading catalog interrupts.
         with contextlib.suppress(UnavailableError):
             self.resources.table.load_plans()
+            self.resources.space.order.scan_chunk(now)
             self.resources.stager.handle_tick(now)
+            if self._has_sealed_replica and self._supervisor.has_staging_ended():
+                self._next_round_time = self._next_supervision_time = now
+            self._has_sealed_replica = False
             if now >= self._next_supervision_time:
                 self._dispatcher.expire_records(now)
                 self.resources.quotas.remove_expired_charges(now)
@@ -85,5 +96,7 @@ class Scheduler:
                 if not self._queue.is_planning:
                     self._next_round_time = now + PLANNING_INTERVAL
                 self._queue.run_slice(now)
+            else:
+                self._queue.improve_order(now)
             if self._queue.complete_round:
-                self._best_effort.claims = self._queue.complete_round.claims
+                self._best_effort.claims = self._queue.complete_round.decider.claims

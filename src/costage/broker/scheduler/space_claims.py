@@ -18,19 +18,26 @@ class ReleaseCurve:
     def __init__(self, now: float, resources: Resources, site: str) -> None:
         index, order, bit = resources.index, resources.space.order, resources.index.site_bits[site]
         self._site = site
-        file_ids = order.list_replicas(site)
-        file_ids = file_ids[index.durable[file_ids] & bit == 0]
+        pins = {
+            booking: booking.job_input.file_ids[booking.sources == bit] for booking in resources.table.bookings.values()
+        }
+        recalled_ids = np.fromiter(resources.context.state.recalls, np.int64)
+        file_ids = np.concatenate([index.list_retained_files(now), recalled_ids, *pins.values()])
+        is_cached = (index.sealed[file_ids] | index.incomplete[file_ids]) & ~index.durable[file_ids] & bit > 0
+        file_ids = np.sort(file_ids[is_cached])
+        file_ids = file_ids[np.diff(file_ids, prepend=-1) > 0]
         retention_ends = np.where(order.find_surplus_replicas(file_ids, site), 0, index.retention_ends[file_ids])
         retention_ends[index.is_recalling[file_ids]] = now + resources.context.config.recall_window
         times = retention_ends.copy()
-        for booking in resources.table.bookings.values():
+        for booking, pinned_ids in pins.items():
             start = (
                 min(booking.expected_start, booking.start_deadline)
                 if booking.started_at is None
                 else booking.started_at
             )
-            end = max(start + resources.runtimes.predict_runtime(booking.job), now + 1)
-            positions = np.flatnonzero(np.isin(file_ids, booking.job_input.file_ids[booking.sources == bit]))
+            end = max(start + resources.runtimes.predict_runtime(booking.job_input), now + 1)
+            positions = file_ids.searchsorted(pinned_ids)
+            positions = positions[file_ids.searchsorted(pinned_ids, side="right") > positions]
             times[positions] = np.maximum(times[positions], end)
         footprints = resources.space.compute_footprints(site, index.sizes[file_ids])
         is_pinned = index.pinned[file_ids] & bit > 0
@@ -38,11 +45,13 @@ class ReleaseCurve:
         self._retained_size = int(footprints[~is_pinned & (times > now)].sum())
         positions = np.argsort(times)[np.count_nonzero(times <= now) :]
         self._times, self._released_sizes = times[positions], footprints[positions].cumsum()
-        is_source = (index.incomplete[file_ids] | index.pending[file_ids] | index.pinned[file_ids]).any()
-        self.is_settled = bool(resources.tape.get_drives(now)) and not (
-            len(positions) or self._pinned_size or is_source
-        )
+        self.is_settled = bool(resources.tape.get_drives(now)) and not (len(positions) or self._pinned_size)
         """Nothing at the site is pinned, retained or part of a transfer, so waiting frees no space."""
+        if self.is_settled:
+            file_ids = order.list_replicas(site)
+            has_source = (index.sealed[file_ids] > 0) | index.is_recalling[file_ids]
+            filling = (index.incomplete[file_ids] & index.get_live_mask()) * has_source
+            self.is_settled = not (filling | index.pending[file_ids] | index.pinned[file_ids]).any()
 
     def find_release(self, now: float, size: float) -> tuple[float, float]:
         """Return when `size` is released, at the latest with the last release, and the footprint released by then."""
@@ -74,8 +83,10 @@ class SpaceClaims:
         self._resources = resources
         self.claims: dict[str, SpaceClaim] = {}
 
-    def limit_budgets(self, budgets: Mapping[str, float]) -> dict[str, float]:
-        return {site: min(size, self.get_spare_size(site)) for site, size in budgets.items()}
+    def limit_budgets(self, budgets: Mapping[str, float], job_id: int) -> dict[str, float]:
+        """Return the part of `budgets` that the claims of other jobs leave to `job_id`."""
+        limits = {site: claim.spare_size for site, claim in self.claims.items() if claim.job_id != job_id}
+        return {site: min(size, limits.get(site, size)) for site, size in budgets.items()}
 
     def get_spare_size(self, site: str) -> float:
         return self.claims[site].spare_size if site in self.claims else math.inf
@@ -85,13 +96,18 @@ class SpaceClaims:
             self.claims[site].spare_size -= size
 
     def _sum_held_sizes(self, booking: Booking) -> dict[str, int]:
-        """Return by claimed site the bytes that `booking` would hold when the claim falls due."""
+        """Return by claimed site the bytes that `booking` would hold when the claim falls due, retention aside."""
         index, job_input = self._resources.index, booking.job_input
-        end = booking.expected_start + self._resources.runtimes.predict_runtime(booking.job) * bool(booking.demand)
+        end = booking.expected_start + self._resources.runtimes.predict_runtime(booking.job_input) * bool(
+            booking.demand
+        )
         retention_end = booking.ready_at + self._resources.context.config.recall_window
         sizes = {}
         for site, claim in self.claims.items():
             is_held = booking.sources == index.site_bits[site]
+            is_held &= (index.retention_ends[job_input.file_ids] <= claim.available_at) | (
+                index.sealed[job_input.file_ids] != index.site_bits[site]
+            )
             if end <= claim.available_at:
                 is_held &= (retention_end > claim.available_at) & index.find_cold_files(job_input.file_ids)
             if size := int(job_input.sizes[is_held].sum()):

@@ -44,6 +44,11 @@ class Supervisor:
         for booking in self._resources.get_timeline(now).waiting:
             self._advance_waiting_job(now, booking)
 
+    def has_staging_ended(self) -> bool:
+        """Return whether a job has become staged since the latest pass."""
+        staging = (item for item in self._bookings.values() if item.started_at is None and not item.is_staged)
+        return any(not self._planner.find_missing_files(booking).any() for booking in staging)
+
     def _enforce_launch(self, now: float, booking: Booking) -> None:
         """Revoke a job whose site fell silent before it confirmed the launch, once the start deadline has passed."""
         job, context = booking.job, self._context
@@ -180,11 +185,16 @@ class Supervisor:
         timeline, tape = self._resources.get_timeline(now), self._resources.tape.build_estimate(now)
         self._planner.clear_link_backlogs()
         for booking in timeline.waiting:
-            self._planner.estimate_staging(now, booking, tape, timeline.running)
+            self._planner.estimate_staging(now, booking, tape, timeline.expected)
             self._planner.add_link_backlogs(booking)
         self._resources.invalidate_timeline()
 
     def _advance_waiting_job(self, now: float, booking: Booking) -> None:
+        """Planning rounds start jobs in their order. A job whose deadline is near starts whatever that order is."""
+        if booking.is_staged:
+            self.overruns.revoke_for_start(now, booking, booking.booked_start)
+        if now < booking.start_deadline - 3 * self._resources.stop_time:
+            return
         reason = self.find_start_obstacle(now, booking)
         if reason is None:
             self._lifecycle.launch_job(now, booking)
@@ -192,11 +202,6 @@ class Supervisor:
             wait = format_duration(now - booking.job.submitted_at)
             text = f"missed its start deadline, {wait} after submission: {reason.text}"
             self._lifecycle.revoke_job(now, booking.job.job_id, Reason("start_deadline", text))
-        else:
-            assessment = self._planner.assess_booking(booking, reason, booking.expected_start)
-            self._lifecycle.assessments[booking.job.job_id] = assessment
-            if booking.is_staged:
-                self.overruns.revoke_for_start(now, booking, booking.booked_start)
 
     def describe_staging(self, now: float, booking: Booking) -> Reason:
         assessment = self._planner.assess_booking(booking, Reason("", ""), now)

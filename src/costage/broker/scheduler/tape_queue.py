@@ -1,6 +1,5 @@
 """Unfinished recalls by cartridge, and the estimate of when each cartridge is read."""
 
-import heapq
 import math
 from collections import Counter
 from collections.abc import Iterable, Mapping
@@ -33,6 +32,8 @@ class CartridgeQueue:
     size: int = 0
     file_counts: Counter[str | None] = field(default_factory=Counter)
     """By assigned mover; None counts the unassigned files."""
+    spooled_sizes: dict[int, int] = field(default_factory=dict)
+    """By file id, the files that need no further drive time: they only wait for the link."""
 
     def list_movers(self) -> list[str]:
         return [mover for mover, file_count in self.file_counts.items() if mover and file_count]
@@ -48,44 +49,51 @@ class TapeEstimate:
         self._config = config
         self._mounted = set(drives.values())
         self.end_times: dict[str, float] = {}
-        free_times = dict.fromkeys(drives, now)
+        self.free_times = [now] * len(drives) or [math.inf]
+        self.drive_indexes: dict[str, int] = {}
+        """By cartridge, its index into `free_times`."""
         unassigned = {}
         for queue in sorted(queues, key=lambda queue: queue.name not in self._mounted):
-            load = CartridgeLoad(len(queue.files), queue.size)
+            load = CartridgeLoad(len(queue.files), queue.size - sum(queue.spooled_sizes.values()))
+            if not load.size and queue.name not in self._mounted:
+                continue
             if mover := next((mover for mover in queue.list_movers() if mover in drives), None):
-                free_times[mover] += self._estimate_duration(queue.name, load)
-                self.end_times[queue.name] = free_times[mover]
+                index = self.drive_indexes[queue.name] = list(drives).index(mover)
+                self.free_times[index] += self._estimate_duration(queue.name, load)
+                self.end_times[queue.name] = self.free_times[index]
             else:
                 unassigned[queue.name] = load
-        self._free_times = sorted(free_times.values()) or [math.inf]
         self.add_loads(unassigned)
 
     @property
     def next_free_time(self) -> float:
         """When the first drive has no work left; infinity without a working drive."""
-        return self._free_times[0]
+        return min(self.free_times)
 
     def _estimate_duration(self, cartridge: str, load: CartridgeLoad) -> float:
         positioning_time = 0 if cartridge in self._mounted else self._config.mount_time + self._config.seek_time
         return positioning_time + load.size / self._config.drive_rate
 
-    def _schedule_loads(self, loads: Mapping[str, CartridgeLoad], free_times: list[float]) -> dict[str, float]:
-        end_times = {}
+    def _schedule_loads(self, loads: Mapping[str, CartridgeLoad], free_times: list[float]) -> list[tuple[int, float]]:
+        """Add `loads` to `free_times`, and return the drive index and the end time of each."""
+        ends = []
         for cartridge, load in loads.items():
             if cartridge in self.end_times:
-                end_times[cartridge] = self.end_times[cartridge] + load.size / self._config.drive_rate
+                index, duration = self.drive_indexes[cartridge], load.size / self._config.drive_rate
             else:
-                end_times[cartridge] = free_times[0] + self._estimate_duration(cartridge, load)
-                heapq.heapreplace(free_times, end_times[cartridge])
-        return end_times
+                index, duration = free_times.index(min(free_times)), self._estimate_duration(cartridge, load)
+            ends.append((index, self.end_times.get(cartridge, free_times[index]) + duration))
+            free_times[index] += duration
+        return ends
 
     def add_loads(self, loads: Mapping[str, CartridgeLoad]) -> None:
-        self.end_times.update(self._schedule_loads(loads, self._free_times))
+        for cartridge, end in zip(loads, self._schedule_loads(loads, self.free_times), strict=True):
+            self.drive_indexes[cartridge], self.end_times[cartridge] = end
 
     def estimate_end(self, queued_cartridges: Iterable[str], new_loads: Mapping[str, CartridgeLoad]) -> float:
         """Return when `queued_cartridges` and `new_loads` would all be read, or 0 if there are none."""
-        end_times = [self.end_times.get(cartridge, self.next_free_time) for cartridge in queued_cartridges]
-        return max([*end_times, *self._schedule_loads(new_loads, self._free_times.copy()).values()], default=0.0)
+        end_times = [self.end_times.get(cartridge, 0.0) for cartridge in queued_cartridges]
+        return max([0.0, *end_times, *(end for _, end in self._schedule_loads(new_loads, self.free_times.copy()))])
 
 
 class TapeQueue:
@@ -93,6 +101,7 @@ class TapeQueue:
 
     def __init__(self, context: BrokerContext) -> None:
         self._context = context
+        self.positioning_time = context.config.tape.mount_time + context.config.tape.seek_time
         self._queues: dict[str, CartridgeQueue] = {}
         self._queues_by_file: dict[int, CartridgeQueue] = {}
         # Observers must not fail, and the catalog may be loading: new recalls are looked up at the next use.
@@ -107,13 +116,20 @@ class TapeQueue:
             queue.file_counts[old.mover] -= 1
             if isinstance(new, Recall):
                 queue.file_counts[new.mover] += 1
+                queue.spooled_sizes.pop(old.file_id, None)
                 return
             queue.size -= queue.files.pop(old.file_id).size
+            queue.spooled_sizes.pop(old.file_id, None)
             del self._queues_by_file[old.file_id]
             if not queue.files:
                 del self._queues[queue.name]
         elif isinstance(new, Recall):
             self._new_recalls[new.file_id] = new
+
+    def record_spooled_files(self, file_ids: Iterable[int]) -> None:
+        for file_id in file_ids:
+            if queue := self._queues_by_file.get(file_id):
+                queue.spooled_sizes[file_id] = queue.files[file_id].size
 
     def list_queues(self) -> list[CartridgeQueue]:
         """Return the cartridges that have unfinished recalls, the most urgent first."""
@@ -126,7 +142,7 @@ class TapeQueue:
                 queue.files[file_id] = file
                 queue.size += file.size
                 queue.file_counts[recall.mover] += 1
-        return sorted(self._queues.values(), key=lambda queue: queue.requested_at)
+        return sorted(self._queues.values(), key=lambda queue: (queue.requested_at, -queue.size))
 
     def get_drives(self, now: float) -> dict[str, str | None]:
         """Return the mounted cartridge of each mover that is reachable and has a working drive."""

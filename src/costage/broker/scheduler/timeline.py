@@ -21,31 +21,28 @@ class Timeline:
         self._stop_time = stop_time
         self.running = CalendarSet(capacities)
         self.expected = CalendarSet(capacities)
+        self.expected_ends: dict[Booking, float] = {}
+        """Like `expected`, it has only the running jobs."""
         self.waiting: list[Booking] = []
         for booking in bookings:
             if booking.started_at is None:
                 self.waiting.append(booking)
             else:
-                self._add_running_job(booking, booking.started_at, runtimes.predict_runtime(booking.job))
+                self._add_running_job(booking, booking.started_at, runtimes.predict_runtime(booking.job_input))
         # Rescheduling in the order of the previous starts never moves a job later, unless capacity or staging slipped.
         self._start_order = sorted(self.waiting, key=lambda booking: max(booking.booked_start, booking.ready_at))
         self.guaranteed = self.running.copy()
         for booking in self._start_order:
             booking.booked_start = self.book_earliest(self.guaranteed, booking, booking.job.time_limit)
-        for booking in self.waiting:
-            booking.expected_start = self.book_earliest(self.expected, booking, runtimes.predict_runtime(booking.job))
 
     def _add_running_job(self, booking: Booking, started_at: float, runtime: float) -> None:
         end = started_at + booking.job.time_limit
-        if end <= self.now:
-            # An overrun ends on demand. Expecting a later end would keep the job that needs it from being admitted.
-            self.running.add_booking(self.now, self.now + self._stop_time, booking.demand)
-            self.expected.add_booking(self.now, self.now + _TIME_TOLERANCE, booking.demand)
-            return
-        self.running.add_booking(self.now, end, booking.demand)
-        # A job that has outlasted its prediction is expected to run a little longer, in proportion to its age.
-        expected_end = max(started_at + runtime, self.now + 0.1 * (self.now - started_at) + _TIME_TOLERANCE)
-        self.expected.add_booking(self.now, min(expected_end, end), booking.demand)
+        self.running.add_booking(self.now, end if end > self.now else self.now + self._stop_time, booking.demand)
+        # A job that has outlasted its prediction is expected to run a little longer, in proportion to its age. An
+        # overrun ends on demand: expecting a later end would keep the job that needs it from being admitted.
+        expected_end = min(max(started_at + runtime, self.now + 0.05 * (self.now - started_at)), end)
+        self.expected_ends[booking] = max(expected_end, self.now + _TIME_TOLERANCE)
+        self.expected.add_booking(self.now, self.expected_ends[booking], booking.demand)
 
     def book_earliest(self, calendars: CalendarSet, booking: Booking, duration: float) -> float:
         start = calendars.find_start(max(self.now, booking.ready_at), duration, booking.demand)
@@ -56,25 +53,25 @@ class Timeline:
     def find_delayed_booking(self, candidate: Booking, heads: Sequence[Booking] = ()) -> Booking | None:
         """Return a booking that forbids starting `candidate` now, if there is one.
 
-        `heads`, the first queued jobs, and each site's first staged job may not be delayed at all. Other admitted
-        jobs may be delayed for as long as they still meet their start deadlines.
+        `heads` may not be delayed at all. Other admitted jobs may be, as long as they meet their start deadlines.
         """
-        first_jobs: dict[str, Booking] = {}
-        for booking in self.waiting:
-            if booking.is_staged and booking.admission_order < candidate.admission_order:
-                first_jobs.setdefault(booking.site, booking)
         calendars = self.running.copy()
         calendars.add_booking(self.now, self.now + candidate.job.time_limit, candidate.demand)
+        for head in heads:
+            if not head.demand.keys().isdisjoint(candidate.demand):
+                baseline = self.running.copy()
+                latest_start = self.book_earliest(baseline, head, head.job.time_limit) + _TIME_TOLERANCE
+                is_delayed = self.book_earliest(calendars.copy(), head, head.job.time_limit) > latest_start
+                # A head that has to wait for the deadlines of admitted jobs must not keep those jobs waiting.
+                if is_delayed and not (candidate in self.waiting and self._find_late_booking(baseline, head)):
+                    return head
+        return self._find_late_booking(calendars, candidate)
+
+    def _find_late_booking(self, calendars: CalendarSet, booked: Booking) -> Booking | None:
+        """Add the admitted jobs but `booked` to `calendars`, and return the first that misses its deadline."""
         for booking in self._start_order:
-            if booking is not candidate:
-                latest_start = booking.booked_start
-                if first_jobs.get(booking.site) is not booking:
-                    latest_start = max(latest_start, booking.start_deadline - 2 * self._stop_time)
+            if booking.job is not booked.job:
+                latest_start = max(booking.booked_start, booking.start_deadline - 2 * self._stop_time)
                 if self.book_earliest(calendars, booking, booking.job.time_limit) > latest_start + _TIME_TOLERANCE:
                     return booking
-        baseline = self.guaranteed.copy() if heads else self.guaranteed
-        for head in heads:
-            latest_start = self.book_earliest(baseline, head, head.job.time_limit)
-            if self.book_earliest(calendars, head, head.job.time_limit) > latest_start + _TIME_TOLERANCE:
-                return head
         return None

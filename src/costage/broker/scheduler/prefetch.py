@@ -1,0 +1,94 @@
+"""Recalls files for jobs that are not admitted yet: to share a mount, or to use a drive that would be idle."""
+
+import math
+
+import numpy as np
+
+from costage.broker.scheduler.cache_space import Contents
+from costage.broker.scheduler.job_input import JobInput
+from costage.broker.scheduler.planner import Planner
+from costage.broker.scheduler.replica_index import Booleans
+from costage.broker.scheduler.resources import Resources
+from costage.broker.scheduler.sequencing import Sequencer
+from costage.broker.scheduler.space_claims import SpaceClaims
+from costage.model.jobs import JobKind
+
+_MAX_CACHE_FRACTION = 0.6
+
+
+class Prefetcher:
+    """Its replicas are not pinned. Eviction takes them only for a job that is earlier in the queue."""
+
+    def __init__(self, resources: Resources, planner: Planner, sequencer: Sequencer) -> None:
+        self._sequencer = sequencer
+        self._resources = resources
+        self._index = resources.index
+        self._planner = planner
+
+    def extend_mounts(self, now: float, inputs: list[JobInput], claims: SpaceClaims) -> None:
+        """Give each drive that is about to finish its cartridge the files that `inputs`, in order, need from it."""
+        resources = self._resources
+        tape, horizon = resources.tape.build_estimate(now), now + 1.5 * resources.tape_lead
+        rate = resources.context.config.tape.drive_rate
+        for cartridge in filter(None, resources.tape.get_drives(now).values()):
+            for job_input in inputs:
+                if tape.end_times.get(cartridge, math.inf) > horizon:
+                    break
+                if cartridge in job_input.cartridges:
+                    selection = job_input.select_cartridge(cartridge) & self._index.find_cold_files(job_input.file_ids)
+                    size = job_input.sizes[selection].sum()
+                    if (
+                        size
+                        and self._sequencer.should_share_mount(job_input.job.job_id, cartridge, size / rate)
+                        and self._recall_files(now, job_input, selection, claims)
+                    ):
+                        tape.add_loads(job_input.sum_by_cartridge(selection))
+
+    def use_idle_drive(self, now: float, job_input: JobInput, claims: SpaceClaims) -> None:
+        """Recall one cartridge of a job that has no plan yet, to any site that has the space."""
+        tape = self._resources.tape.build_estimate(now)
+        if self._resources.policy.uses_idle_drives and tape.next_free_time <= now + self._resources.tape_lead:
+            is_cold = self._index.find_cold_files(job_input.file_ids)
+            for cartridge in job_input.sum_by_cartridge(is_cold):
+                selection = is_cold & job_input.select_cartridge(cartridge)
+                if cartridge not in tape.end_times and self._recall_files(now, job_input, selection, claims):
+                    return
+
+    def _fits_easily(self, job_input: JobInput) -> bool:
+        """A job that needs most of a cache could be blocked for a recall window by its own misplaced replicas."""
+        space, output_sizes = self._resources.space, self._resources.context.space.output_sizes
+        return job_input.allows_prefetch and any(
+            all(
+                space.compute_footprints(site, job_input.sizes[plan.sources == self._index.site_bits[site]]).sum()
+                <= _MAX_CACHE_FRACTION * (space.estimate_capacity(site) - output_sizes[site])
+                for site in self._index.list_sites(plan.sources)
+            )
+            for plan in self._planner.feasibility.list_idle_plans(job_input)
+        )
+
+    def _recall_files(self, now: float, job_input: JobInput, selection: Booleans, claims: SpaceClaims) -> bool:
+        resources, space, job = self._resources, self._resources.space, job_input.job
+        # A damaged replica is restored in place when its job is admitted.
+        selection = selection & (self._index.incomplete[job_input.file_ids] == 0)
+        contents = Contents(job_input.content_ids[selection], job_input.sizes[selection])
+        size = int(contents.sizes.sum())
+        if not (size and self._fits_easily(job_input)) or resources.quotas.find_user_time(now, job.user, size) > now:
+            return False
+        budgets = claims.limit_budgets(resources.estimate_budgets(now), job.job_id)
+        held = self._planner.find_held_replicas(now, job_input)
+
+        def rank_site(site: str) -> tuple[bool, int, float]:
+            return site == job.site, int(np.count_nonzero(held & self._index.site_bits[site])), budgets[site]
+
+        for site in sorted(budgets, key=rank_site, reverse=True):
+            if budgets[site] >= size and (job.spec.kind is not JobKind.STAGE or site == job.site):
+                demand = space.compute_demand(site, contents) + resources.stager.compute_pending_demand(site)
+                if (victims := space.select_victims(now, site, demand, 0)) is not None:
+                    space.evict_replicas(victims)
+                    files = resources.context.namespace.get_files(job_input.file_ids[selection].tolist())
+                    resources.stager.request_replicas(now, site, files.values())
+                    space.invalidate_candidates()
+                    resources.quotas.charge_recall(now, job.user, size)
+                    claims.use_spare_size(site, size)
+                    return True
+        return False
