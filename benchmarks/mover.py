@@ -93,6 +93,7 @@ def main() -> None:
     parser.add_argument("--site", choices=SITES, default="east", help="east is 30 ms away, over TLS")
     parser.add_argument("--unshaped", action="store_true", help="leave out the testbed's forwarder and its CPU time")
     parser.add_argument("--straggler", type=float, metavar="FRACTION", help="slow one server a site to this speed")
+    parser.add_argument("--only-recall", action="store_true", help="leave out the fill and the output")
     options = parser.parse_args()
     servers = (Server(SERVER_COUNT, capacity=2 * options.size // SERVER_COUNT),)
     topology = Topology(
@@ -111,8 +112,10 @@ def main() -> None:
         for site in SITES if options.straggler else ():
             testbed.faults.slow_server(f"server-{site}-0", options.straggler)
         staging_lines = measure_staging(testbed, options.site, files)
-        print(measure_fill(testbed, next(site for site in SITES if site != options.site), files))
-        print(measure_output(testbed, options.site), *staging_lines, sep="\n")
+        if not options.only_recall:
+            print(measure_fill(testbed, next(site for site in SITES if site != options.site), files))
+            print(measure_output(testbed, options.site))
+        print(*staging_lines, sep="\n")
 
 
 if __name__ == "__main__":
