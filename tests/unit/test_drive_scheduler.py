@@ -132,7 +132,7 @@ def test_failed_and_changed_destinations_cause_no_second_read(shell):
 
 
 def test_blocked_site_does_not_delay_sends_to_another(shell):
-    orders = [create_order(f"A{position}") for position in range(30)] + [create_order("A30", destination=WEST)]
+    orders = [create_order(f"A{position}") for position in range(80)] + [create_order("A80", destination=WEST)]
     shell.exchange_report(orders)
     shell.run_drive()
     assert [send.destination for send in shell.list_commands(messages.SendFile)] == [EAST] * MAX_SENDS_PER_SITE + [WEST]

@@ -26,10 +26,8 @@ DRIVE_CHECK_INTERVAL = 1.0
 PREFETCH_INTERVAL = 0.5
 MOUNT_RETRY_INTERVAL = 0.2
 SEND_RETRY_INTERVAL = 0.5
-MAX_SENDS_PER_SITE = 16
-LARGE_FILE_SIZE = 8 * 2**20
-LARGE_FILE_WEIGHT = 4
-"""A large file counts as this many sends: it fills the writer's window, while small ones wait for round trips."""
+MAX_SENDS_PER_SITE = 64
+"""Most of them only wait for their fsync."""
 
 
 @dataclass
@@ -208,14 +206,14 @@ class DriveScheduler:
         loads: Counter[str] = Counter()
         for spool_file in self._spool.values():
             if spool_file.sending and spool_file.sending.destination:
-                loads[spool_file.sending.destination.site] += _get_send_weight(spool_file.sending)
+                loads[spool_file.sending.destination.site] += 1
         # Files that have not failed yet go first, so that retries cannot starve them.
         for content_id, spool_file in sorted(self._spool.items(), key=lambda item: item[1].send_time):
             order = self._orders.get(content_id)
             if order is None or spool_file.sending or not spool_file.is_verified or content_id in self._results:
                 continue
             if order.destination and spool_file.send_time <= now and loads[order.destination.site] < MAX_SENDS_PER_SITE:
-                loads[order.destination.site] += _get_send_weight(order)
+                loads[order.destination.site] += 1
                 spool_file.sending = order
                 commands.append(messages.SendFile(order.file, order.destination))
         return commands
@@ -344,7 +342,3 @@ class DriveScheduler:
 
 def _get_cartridge(order: RecallOrder) -> str:
     return order.file.cartridge or ""
-
-
-def _get_send_weight(order: RecallOrder) -> int:
-    return LARGE_FILE_WEIGHT if order.file.size > LARGE_FILE_SIZE else 1

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import time
+from collections import defaultdict
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 
@@ -37,6 +38,8 @@ REPORT_TIMEOUT = 3.0
 LEDGER_SYNC_INTERVAL = 0.1
 SPOOL_SYNC_INTERVAL = 5.0
 MAINTENANCE_INTERVAL = 10.0
+SEND_SLOTS_PER_SITE = 2
+"""The files whose blocks are being sent. More would delay each other, and then wait for their fsyncs together."""
 
 _logger = logging.getLogger(__name__)
 
@@ -68,6 +71,7 @@ class Mover:
         self._clock_offset = time.time() - time.monotonic()
         self._tasks = asyncio.TaskGroup()
         self._sends: dict[int, asyncio.Task[None]] = {}
+        self._send_slots = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(SEND_SLOTS_PER_SITE))
         self._stragglers = StragglerSet()
         self._report_due = asyncio.Event()
 
@@ -164,6 +168,7 @@ class Mover:
             PieceKey(file.content_id, destination.generation),
             file.size,
             lambda number: readers[0].read_block(number),
+            send_slots=self._send_slots[destination.site],
         )
         await writer.seal(self._stragglers, on_finished=readers.clear)
 

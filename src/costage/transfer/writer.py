@@ -5,6 +5,7 @@ parity covers it, so the replica is sealed at the pace of the others; a second p
 """
 
 import asyncio
+import contextlib
 import logging
 from collections import deque
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
@@ -35,7 +36,8 @@ class ReplicaWriter:
 
     `read_block` returns a data block by number. It is called concurrently, and again for a straggler's blocks.
     A server that `servers` lacks counts as unreachable. With `block_numbers`, only those data and parity blocks are
-    written, and all others count as stored. `record` is stored with each piece.
+    written, and all others count as stored. `record` is stored with each piece. The writer holds `send_slots` during
+    its first pass, but not while it waits for the fsyncs.
     """
 
     def __init__(
@@ -49,6 +51,7 @@ class ReplicaWriter:
         grant: bytes = b"",
         record: bytes = b"",
         block_numbers: Iterable[int] | None = None,
+        send_slots: asyncio.Semaphore | None = None,
     ) -> None:
         self.key = key
         self.errors: dict[str, CostageError] = {}
@@ -60,6 +63,7 @@ class ReplicaWriter:
         self._read_block = read_block
         self._grant = grant
         self._record = record
+        self._send_slots = send_slots
         if block_numbers is None:
             self._stripes = [layout.list_stripe_blocks(size, index) for index in range(layout.count_stripes(size))]
         else:
@@ -144,7 +148,8 @@ class ReplicaWriter:
             else:
                 self.errors[name] = UnavailableError(f"block server {name} is unreachable")
         self._update_seal()
-        await self._send_stripes(self._stripes, may_skip=True)
+        async with self._send_slots or contextlib.nullcontext():
+            await self._send_stripes(self._stripes, may_skip=True)
         pieces = [asyncio.create_task(self._finish_piece(name)) for name in self._writes]
         try:
             for piece in asyncio.as_completed(pieces):
