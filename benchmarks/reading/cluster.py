@@ -53,14 +53,18 @@ def start_cluster(topology: Topology) -> Iterator[Testbed]:
         yield testbed
 
 
+def stage_files(testbed: Testbed, sites: Sequence[str], sizes: dict[str, int]) -> None:
+    testbed.archive_files(ArchiveFile(path, size) for path, size in sizes.items())
+    for site in sites:
+        status = testbed.run_function(site, lambda site: costage.Client().stage(list(sizes), site=site).wait(300), site)
+        if status.state != "completed":
+            raise CostageError(f"staging at {site} is {status.state}: {status.reason}")
+
+
 def stage_dataset(testbed: Testbed, sites: Sequence[str], file_count: int, file_size: int) -> dict[str, int]:
     """Archive `DATASET`, cache it at `sites`, and return the size of each path."""
     sizes = {f"{DATASET}/{index}.bin": file_size for index in range(file_count)}
-    testbed.archive_files(ArchiveFile(path, size) for path, size in sizes.items())
-    for site in sites:
-        status = testbed.run_function(site, lambda site: costage.Client().stage(DATASET, site=site).wait(300), site)
-        if status.state != "completed":
-            raise CostageError(f"staging at {site} is {status.state}: {status.reason}")
+    stage_files(testbed, sites, sizes)
     return sizes
 
 

@@ -1,6 +1,7 @@
 """What all input files of one session share in one process, and how their reads wait."""
 
 import math
+import sys
 import time
 import weakref
 from collections.abc import Callable
@@ -8,7 +9,7 @@ from typing import NoReturn
 
 from costage.client.io_thread import get_io_loop, run_coroutine
 from costage.client.locations import Locator, RemoteFile
-from costage.client.reservation_monitor import ReservationMonitor
+from costage.client.reservation_monitor import ReservationMonitor, get_worker_thread_count
 from costage.client.session import Session
 from costage.model.errors import CostageError, CostageTimeoutError
 from costage.model.records import Capability
@@ -19,12 +20,16 @@ _POLL_INTERVAL = 0.1
 _MAX_POLL_DURATION = 1.0
 """A poll that took longer was suspended with its process, which is not a wait for data."""
 _ANNOUNCEMENT_DELAY = 1.0
+_SWITCH_INTERVAL = 0.0002
+"""The I/O thread waits this long for a busy thread's GIL at each system call. Python's default is 5 ms."""
 
 
 class ReadContext:
     """Its connections close when the last reference to it is dropped."""
 
     def __init__(self, session: Session) -> None:
+        if get_worker_thread_count() == 1:
+            sys.setswitchinterval(min(sys.getswitchinterval(), _SWITCH_INTERVAL))
         self.loop = get_io_loop()
         self.reader = run_coroutine(_create_reader(session))
         self.monitor = ReservationMonitor(session)

@@ -81,10 +81,14 @@ class RouteFinder:
             may_gain = step.duration > STEERING_FACTOR * common_time or is_mirrored(part.read.file, replica.layout)
             if replica.layout.parity_count and (may_gain or part.reconstructions):
                 steps = self._list_reconstruction_steps(now, part, replica)
-                routes.append(self._build_route(part, steps, replica_index))
+                # A healthy server's queue is transient, and avoiding it lengthens the queues of all the others.
+                is_transient = step.duration < math.inf and not self.estimates[step.server_name].is_slow
+                routes.append(
+                    self._build_route(part, steps, replica_index, site.delay if site and is_transient else 0.0)
+                )
         return routes
 
-    def _build_route(self, part: Part, steps: list[Step], replica_index: int) -> Route:
+    def _build_route(self, part: Part, steps: list[Step], replica_index: int, queueing_cost: float = 0.0) -> Route:
         cost = duration = max([step.duration for step in steps])
         if duration == math.inf:
             return Route(steps, duration, cost, replica_index)
@@ -102,7 +106,7 @@ class RouteFinder:
         for step in list_extra_steps(part, steps):
             estimate = self.estimates[step.server_name]
             link_cost = _EXTRA_LINK_LOAD_COST if estimate.site.round_trip else 0.0
-            cost += step.length * (_EXTRA_LOAD_WEIGHT / estimate.rate + link_cost)
+            cost += step.length * (_EXTRA_LOAD_WEIGHT / estimate.rate + link_cost) + queueing_cost
         return Route(steps, duration, cost, replica_index)
 
     def build_step(
