@@ -18,8 +18,9 @@ from costage.model.errors import CostageError
 from costage.testbed import ArchiveFile, Testbed, Topology
 
 DATASET = "/data/reading"
-START_DELAY = 3.0
-"""Time for the workers' interpreter to start."""
+START_DELAY = 2.0
+PROCESS_START_DELAY = 0.03
+"""Time for the workers' interpreter to start, and for each of their processes."""
 
 FaultPlan = Sequence[tuple[float, Callable[[], None]]]
 """Functions to call, at seconds since the workers' start."""
@@ -88,11 +89,11 @@ def _reserve_load(site: str, load: Load) -> tuple[int, dict[str, str]]:
     return reservation.id, reservation.storage_options
 
 
-def measure_workers(testbed: Testbed, run: Callable[[float], list[Trace]], faults: FaultPlan) -> Outcome:
+def measure_workers(testbed: Testbed, load: Load, run: Callable[[float], list[Trace]], faults: FaultPlan) -> Outcome:
     """Call `run` with the workers' start time, and inject `faults` meanwhile."""
     os.sync()
     initial_traffic = testbed.get_server_traffic()
-    start_time = time.time() + START_DELAY
+    start_time = time.time() + START_DELAY + PROCESS_START_DELAY * load.worker_count / load.thread_count
     with ThreadPoolExecutor(1) as pool:
         traces = pool.submit(run, start_time)
         psutil.cpu_percent()
@@ -109,7 +110,7 @@ def measure_workers(testbed: Testbed, run: Callable[[float], list[Trace]], fault
 
 def run_load(testbed: Testbed, site: str, load: Load, faults: FaultPlan = (), *, reserve: bool = True) -> Outcome:
     job_id, options = testbed.run_function(site, _reserve_load, site, load) if reserve else (None, {})
-    outcome = measure_workers(testbed, partial(testbed.run_function, site, run_workers, load, options), faults)
+    outcome = measure_workers(testbed, load, partial(testbed.run_function, site, run_workers, load, options), faults)
     if reserve:
         testbed.run_function(site, lambda: costage.Client().get_job(job_id).cancel())
     return outcome

@@ -50,6 +50,6 @@ def start_xrootd(
                 options = {"input": pickle.dumps(arguments), "env": _CLIENT_SETTINGS, "text": False}
                 return pickle.loads(testbed.run_command(site, command, check=True, **options).stdout)
 
-            return measure_workers(testbed, run_workers, faults)
+            return measure_workers(testbed, load, run_workers, faults)
 
         yield run_load
