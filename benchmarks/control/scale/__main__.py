@@ -121,8 +121,9 @@ class ScaleRun:
                 max(each.cpu_percent() for each in members),
             )
             print(f"busiest {role}: {load:.0f}% of a core, peak memory {format_size(memory)}")
-        job_counts = self._testbed.call_agent(site, GetClusterStatus()).job_counts
-        print("jobs:", ", ".join(f"{count} {state}" for state, count in job_counts.items()))
+        status = self._testbed.call_agent(site, GetClusterStatus())
+        assert all(server.state is records.ServerState.UP for server in status.servers if server.disk_id)
+        print("jobs:", ", ".join(f"{count} {state}" for state, count in status.job_counts.items()))
         database = Path(self._config.etcd[0].data_directory, "member/snap/db")
         print(f"etcd database: {format_size(database.stat().st_size)}", flush=True)
 

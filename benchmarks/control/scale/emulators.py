@@ -128,7 +128,7 @@ class SiteEmulator:
                 async with asyncio.TaskGroup() as tasks:
                     tasks.create_task(send_keepalives())
                     while header := await reader.readexactly(block.REQUEST_HEADER.size):
-                        operation, length, request_id, *_ = block.REQUEST_HEADER.unpack(header)
+                        operation, _, length, request_id, *_ = block.REQUEST_HEADER.unpack(header)
                         body = await reader.readexactly(length)
                         if operation == block.Operation.MANAGE:
                             tasks.create_task(answer_request(request_id, body))

@@ -107,6 +107,15 @@ class FileTable:
                 elif replica := self.get_replica(file_id, site):
                     yield replica
 
+    def iterate_irregular_outputs(self, replica_count: int) -> Iterator[list[int]]:
+        """Yield, for each page, the outputs that have other than `replica_count` durable replicas, all sealed."""
+        for page_index in sorted(self._replica_pages):
+            page = self._replica_pages.get(page_index, _EMPTY_PAGE)
+            counts = page["is_durable"].sum(axis=0)
+            is_unsealed = np.any(page["is_durable"] & (page["state"] != ReplicaState.SEALED), axis=0)
+            is_irregular = is_unsealed | ((counts > 0) & (counts != replica_count))
+            yield (np.flatnonzero(is_irregular) + page_index * FILES_PER_PAGE).tolist()
+
     def get_recall_times(self, file_ids: npt.NDArray[np.int64]) -> npt.NDArray[np.float64]:
         """Return when each file's latest recall completed, or 0."""
         recall_times = np.zeros(len(file_ids))

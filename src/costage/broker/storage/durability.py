@@ -12,6 +12,7 @@ from costage.model.records import Replica, ReplicaState, Server, Upload, UploadS
 from costage.model.state import Change
 
 _REPAIR_BATCH_SIZE = 100
+_SCAN_PAGE_COUNT = 200
 _MAX_SPACE_REQUEST_COUNT = 1000
 
 
@@ -51,8 +52,9 @@ class OutputRepairer:
         self._pending_file_ids: dict[int, None] = {}
         """Outputs to examine, in turn."""
         self.under_replicated_file_ids: set[int] = set()
-        for site in context.config.sites:
-            self._queue_outputs(site.name)
+        self._initial_scan = context.state.files.iterate_irregular_outputs(OUTPUT_SITE_COUNT)
+        for site in sorted({context.state.servers[name].site for name in context.servers.draining}):
+            self._queue_outputs(site)
         context.state.observers.append(self._observe_change)
 
     def _queue_outputs(self, site: str) -> None:
@@ -74,6 +76,8 @@ class OutputRepairer:
         # A new leader first hears which sites are reachable.
         if now - self._context.started_at < SILENCE_TIMEOUT:
             return
+        for file_ids in itertools.islice(self._initial_scan, _SCAN_PAGE_COUNT):
+            self._pending_file_ids.update(dict.fromkeys(file_ids))
         for file_id in list(itertools.islice(self._pending_file_ids, _REPAIR_BATCH_SIZE)):
             is_safe = file_id in self._uploading_file_ids or self._repair_output(now, file_id)
             del self._pending_file_ids[file_id]
