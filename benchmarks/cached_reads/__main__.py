@@ -9,6 +9,7 @@ import socketserver
 import statistics
 import subprocess
 import sys
+import sysconfig
 import tempfile
 import time
 from collections.abc import Callable, Iterator
@@ -85,7 +86,8 @@ def start_workers(
     """Yield a function that runs the warmed-up workers."""
     reader_count, is_sparse, is_cold = scenario
     is_xcache = system.name == "xcache"
-    environment = {"PYTHONPATH": f"{_SOURCE_DIRECTORY}:{_SOURCE_DIRECTORY / 'src'}"}
+    # XRootD's interpreter gets this environment's packages, so that checking the bytes costs both systems the same.
+    environment = {"PYTHONPATH": f"{_SOURCE_DIRECTORY}:{_SOURCE_DIRECTORY / 'src'}:{sysconfig.get_path('platlib')}"}
     environment |= _XROOTD_ENVIRONMENT if is_xcache else {}
 
     def run_workers() -> list[WorkerResult]:
@@ -132,9 +134,12 @@ def measure_run(system: System, scenario: Scenario, run_readers: Callable[[], li
         cpu_time = sum(sum(psutil.Process(pid).cpu_times()[:2]) for pid in system.server_pids)
         return cpu_time, psutil.net_io_counters(pernic=True)["lo"].bytes_sent
 
-    for path in system.data_paths if scenario.is_cold else ():
-        with path.open("rb") as file:
-            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    for path in system.data_paths:
+        with path.open("rb") as file, open(os.devnull, "wb") as sink:
+            if scenario.is_cold:
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            else:  # A virtual machine may reclaim idle pages.
+                os.sendfile(sink.fileno(), file.fileno(), 0, path.stat().st_size)
     before, results, after = read_counters(), run_readers(), read_counters()
     byte_count = sum(result.byte_count for result in results)
     return Sample(

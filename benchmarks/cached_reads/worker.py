@@ -15,8 +15,9 @@ from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 import msgspec
+from xxhash import xxh3_128_digest
 
-from costage.testbed.tape_content import matches_content
+from costage.testbed.tape_content import generate_content
 
 REQUEST_SIZE = 2**20
 EXTENT_COUNT = 96
@@ -114,12 +115,12 @@ def read_socket(spec: WorkerSpec, requests: Iterator[Ranges]) -> Replies:
             yield ranges, [buffer[: connection.recv_into(buffer, 0, socket.MSG_WAITALL)]]
 
 
-def check_replies(path: str, replies: Replies, duration: float) -> WorkerResult:
+def check_replies(digests: dict[tuple[int, int], bytes], replies: Replies, duration: float) -> WorkerResult:
     result = WorkerResult()
     start_time, start_cpu_time = time.monotonic(), time.process_time()
     for ranges, chunks in replies:
         for (offset, length), data in zip(ranges, chunks, strict=True):
-            assert len(data) == length and matches_content(path, offset, data), f"{path}: wrong bytes at {offset}"
+            assert xxh3_128_digest(data) == digests[offset, length], f"wrong bytes at {offset=}"
             result.byte_count += length
         result.request_count += 1
         result.duration = time.monotonic() - start_time
@@ -132,14 +133,16 @@ def check_replies(path: str, replies: Replies, duration: float) -> WorkerResult:
 def run_worker(spec: WorkerSpec) -> None:
     read_requests = {"costage": read_costage, "xcache": read_xcache, "socket": read_socket}[spec.system]
     requests = list_requests(spec)
+    # Comparing the bytes themselves would take as long as receiving them, and hide the difference between systems.
+    digests = {each: xxh3_128_digest(generate_content(spec.path, *each)) for ranges in requests for each in ranges}
     replies = read_requests(spec, itertools.cycle(requests))
-    check_replies(spec.path, replies, WARM_UP_TIME)
+    check_replies(digests, replies, WARM_UP_TIME)
     if spec.is_cold:
         replies = read_requests(spec, iter(requests))
         time.sleep(WARM_UP_TIME)  # The warm-up's read-ahead must end before the eviction.
     print("ready", flush=True)
     sys.stdin.readline()
-    print(msgspec.json.encode(check_replies(spec.path, replies, spec.duration)).decode(), flush=True)
+    print(msgspec.json.encode(check_replies(digests, replies, spec.duration)).decode(), flush=True)
 
 
 if __name__ == "__main__":
