@@ -32,6 +32,7 @@ class Channel:
         self._buffered = memoryview(b"")
         self._read_waiter: asyncio.Future[None] | None = None
         self._is_polling = False
+        self._consumer: Callable[[memoryview], int] | None = None
         client_socket.setblocking(False)
         client_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, True)
         for option, value in {socket.TCP_NODELAY: True, **_KEEPALIVE_OPTIONS}.items():
@@ -61,6 +62,19 @@ class Channel:
             result = memoryview(bytearray(length))
             await self.receive_into(result)
         return result
+
+    async def feed_consumer(self, consumer: Callable[[memoryview], int]) -> None:
+        """Pass arriving bytes to `consumer`, which returns how many it has used, until it leaves some unused.
+
+        It runs in the event loop's read callback, which saves a task switch and a poll for each request.
+        """
+        self._buffered = self._buffered[consumer(self._buffered) :]
+        if not self._buffered:
+            self._consumer = consumer
+            try:
+                await self._wait_readable()
+            finally:
+                self._consumer = None
 
     async def receive_into(self, target: memoryview) -> None:
         """Fill `target`, or raise `EOFError`."""
@@ -123,8 +137,19 @@ class Channel:
         return self._read_waiter
 
     def _handle_readable(self) -> None:
-        if self._read_waiter is not None and not self._read_waiter.done():
-            self._read_waiter.set_result(None)
-        else:
+        waiter = self._read_waiter
+        if waiter is None or waiter.done():
             self._is_polling = False
             self._loop.remove_reader(self._descriptor)
+            return
+        try:
+            if self._consumer is not None:
+                self._fill_buffer()
+                self._buffered = self._buffered[self._consumer(self._buffered) :]
+        except WOULD_BLOCK:
+            pass
+        except Exception as error:
+            waiter.set_exception(error)
+        else:
+            if self._buffered or self._consumer is None:
+                waiter.set_result(None)

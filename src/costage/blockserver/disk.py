@@ -18,19 +18,23 @@ from costage.blockserver.store import PieceStore
 from costage.model.layout import BLOCK_SIZE
 
 HARD_DISK_READ_AHEAD = 8 * BLOCK_SIZE
-WRITE_BUFFER_COUNT = 48
+WRITE_BUFFER_COUNT = 24
 HUNG_DISK_TIMEOUT = 120.0
 
 _Arguments = TypeVarTuple("_Arguments")
 _Result = TypeVar("_Result")
 
 
-def is_rotational(directory: Path) -> bool:
+def choose_read_ahead_size(directory: Path) -> int:
+    """Return how far a block read must request read-ahead, or 0 if the kernel's own suffices."""
     device = directory.stat().st_dev
     device_path = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}").resolve()
     # A partition has no queue of its own.
-    paths = [path / "queue/rotational" for path in (device_path, device_path.parent)]
-    return any(path.exists() and path.read_text().strip() == "1" for path in paths)
+    for queue_path in (device_path / "queue", device_path.parent / "queue"):
+        if queue_path.exists() and int((queue_path / "rotational").read_text()):
+            kernel_size = 1024 * int((queue_path / "read_ahead_kb").read_text())
+            return HARD_DISK_READ_AHEAD if kernel_size < HARD_DISK_READ_AHEAD else 0
+    return 0
 
 
 class Disk:
@@ -38,7 +42,7 @@ class Disk:
 
     def __init__(self, store: PieceStore) -> None:
         self.store = store
-        self._read_ahead_size = HARD_DISK_READ_AHEAD if is_rotational(store.directory) else BLOCK_SIZE
+        self._read_ahead_size = choose_read_ahead_size(store.directory)
         self._read_executor = ThreadPoolExecutor(8, "disk-read")
         self._write_executor = ThreadPoolExecutor(32, "disk-write")
         self._loads: queue.PriorityQueue[tuple[int, int, ReadReply, Future[None]]] = queue.PriorityQueue()

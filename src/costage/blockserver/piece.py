@@ -46,11 +46,17 @@ class PieceFile:
         """The data offset and length of each block, by number."""
         self.end_offset = PIECE_HEADER.size
         """The end of the last block, where the index starts."""
+        self._advice = os.POSIX_FADV_NORMAL
 
     def __del__(self) -> None:
         # Replies in progress keep the file open through their references, also after its deletion.
         if self.descriptor >= 0:
             os.close(self.descriptor)
+
+    def set_advice(self, advice: int) -> None:
+        if advice != self._advice:
+            self._advice = advice
+            os.posix_fadvise(self.descriptor, 0, 0, advice)
 
     def get_size(self) -> int:
         return os.fstat(self.descriptor).st_size

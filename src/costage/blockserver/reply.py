@@ -12,7 +12,7 @@ from costage.model.tags import TAG_SIZE, TAGS_SIZE, Extent
 from costage.protocol.block import REPLY_HEADER, STATUS_OK, BlockMissingError, PieceKey
 
 # Only the event loop's thread uses it, within one call. Bytes that the socket refuses are read again later.
-_SEND_BUFFER = memoryview(bytearray(1 << 18))
+_SEND_BUFFER = memoryview(bytearray(1 << 19))
 # The scrubber's thread also probes, so this must not be a part of `_SEND_BUFFER`.
 _PROBE_BUFFERS = [bytearray(1)]
 
@@ -75,7 +75,7 @@ class ReadReply:
         """Bring the unsent bytes into the page cache. This waits for the disk."""
         piece = self._piece or self._locate(store.open_piece(self.key))
         try:
-            for offset, length in reversed(self._segments):
+            for offset, length in reversed(self._segments) if self._extents or read_ahead_size else ():
                 extra_length = 0 if self._extents else read_ahead_size
                 os.posix_fadvise(piece.descriptor, offset, length + extra_length, os.POSIX_FADV_WILLNEED)
             with open(os.devnull, "wb", buffering=0) as sink:
@@ -117,6 +117,8 @@ class ReadReply:
                 self._tags_length = TAGS_SIZE
         except KeyError as error:
             raise BlockMissingError(f"block {error} of piece {self.key} is not stored") from None
+        # The kernel's read-ahead uses large folios, unlike WILLNEED, but would multiply the disk traffic of page reads.
+        piece.set_advice(os.POSIX_FADV_RANDOM if self._extents else os.POSIX_FADV_SEQUENTIAL)
         self._piece = piece
         return piece
 
@@ -136,7 +138,7 @@ class ReadReply:
         # `sendfile` has no non-blocking mode for the file. Three samples miss only a block that page reads have
         # cached at exactly these offsets, and that costs one disk wait on the event loop.
         offset, length = self._segments[0]
-        for probe_offset in (offset + length - 1, offset + length // 2, offset):
+        for probe_offset in (offset, offset + length // 2, offset + length - 1):
             if not is_cached(descriptor, probe_offset):
                 raise NotCachedError
         self._is_cached = True

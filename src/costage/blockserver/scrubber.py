@@ -14,6 +14,8 @@ from costage.protocol.block import PieceKey
 
 SCRUB_FRACTION = 0.03
 """The scrubber's part of the server's rate."""
+MAX_SCRUB_RATE = 20e6
+"""In bytes a second: a pass over 20 TB takes 12 days."""
 PASS_INTERVAL = 10.0
 # The time charged for opening a piece, which bounds the seek rate on small pieces.
 _PIECE_INTERVAL = 0.1
@@ -48,7 +50,7 @@ async def scrub_pieces(disk: Disk, rate: float, after_key: PieceKey | None = Non
 def _scrub_block(store: PieceStore, piece: PieceFile, number: int) -> bool:
     offset, length = piece.blocks[number]
     # Without read-ahead and with the final advice, scrubbing displaces nothing from the page cache.
-    os.posix_fadvise(piece.descriptor, 0, 0, os.POSIX_FADV_RANDOM)
+    piece.set_advice(os.POSIX_FADV_RANDOM)
     was_cached = is_cached(piece.descriptor, offset)
     is_intact = store.check_block(piece, number)
     if not was_cached:

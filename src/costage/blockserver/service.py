@@ -15,7 +15,7 @@ from costage.blockserver.copier import Copier
 from costage.blockserver.disk import Disk
 from costage.blockserver.dispatcher import Dispatcher
 from costage.blockserver.management import Manager
-from costage.blockserver.scrubber import SCRUB_FRACTION, run_scrubber
+from costage.blockserver.scrubber import MAX_SCRUB_RATE, SCRUB_FRACTION, run_scrubber
 from costage.blockserver.session import ServerContext, Session
 from costage.blockserver.store import PieceStore
 from costage.model.config import ClusterConfig, ServerConfig, load_config, split_address
@@ -39,8 +39,6 @@ async def run_service(config_path: Path, name: str) -> None:
     server = next((server for server in config.servers if server.name == name), None)
     if server is None:
         raise UsageError(f"{config_path} has no block server named {name!r}")
-    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
     host, port = split_address(server.address)
     try:
         family = socket.AF_INET6 if ":" in host else socket.AF_INET
@@ -73,13 +71,14 @@ async def run_server(
         copier = Copier(server, authority, tls.create_client_context(security_directory))
         manager = Manager(disk, dispatcher, copier)
         tls_context = tls.create_server_context(security_directory)
+        tls_context.num_tickets = 0  # No client resumes a session.
         context = ServerContext(
             server.name, server.site, site_names, authority, tls_context, disk, dispatcher, manager.handle_request
         )
         logger.info("serving %d pieces of disk %s", len(disk.store.inventory), disk.store.disk_id)
         with contextlib.closing(disk):
             async with contextlib.aclosing(copier), asyncio.TaskGroup() as tasks:
-                tasks.create_task(run_scrubber(disk, server.rate * SCRUB_FRACTION))
+                tasks.create_task(run_scrubber(disk, min(server.rate * SCRUB_FRACTION, MAX_SCRUB_RATE)))
                 tasks.create_task(_repeat(_DISK_CHECK_INTERVAL, lambda: disk.run(disk.store.check_disk)))
                 tasks.create_task(_repeat(_TOMBSTONE_EXPIRY_INTERVAL, lambda: disk.run(disk.store.expire_tombstones)))
                 tasks.create_task(_repeat(_FLOW_EXPIRY_INTERVAL, dispatcher.scheduler.expire_flows))

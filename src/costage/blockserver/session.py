@@ -44,7 +44,8 @@ STALLED_WRITE_TIMEOUT = 3.0
 """A client that stops in the middle of a block for this long is disconnected, if others wait for its buffer."""
 MAX_OPEN_WRITES = 256
 MAX_TASKS = 1024
-_MAX_CACHED_GRANTS = 16
+_MAX_CACHED_GRANTS = 64
+_READ_OPERATIONS = Operation.READ_BLOCK, Operation.READ_PAGES
 
 
 @dataclass(frozen=True)
@@ -75,9 +76,6 @@ class _Request(NamedTuple):
     def key(self) -> PieceKey:
         return PieceKey(self.content_id, self.generation)
 
-    def compute_deadline(self) -> float:
-        return time.monotonic() + self.slack_milliseconds / 1000
-
 
 class Session:
     def __init__(self, server: ServerContext, client_socket: socket.socket) -> None:
@@ -99,6 +97,7 @@ class Session:
             async with asyncio.timeout(HANDSHAKE_TIMEOUT):
                 await self._perform_handshake()
             while True:
+                await self._channel.feed_consumer(self._consume_reads)
                 request = _parse_header(await self._channel.receive(REQUEST_HEADER.size))
                 self._is_in_request = True
                 await self._receive_request(request)
@@ -165,6 +164,27 @@ class Session:
                 self._valid_grants.clear()
             self._valid_grants.add((request.content_id, request.grant))
 
+    def _consume_reads(self, data: memoryview) -> int:
+        """Queue the complete read requests at the start of `data`, and return their length."""
+        start = 0
+        while (body_start := start + REQUEST_HEADER.size) <= len(data) and data[start] in _READ_OPERATIONS:
+            request = _parse_header(data, start)
+            end = body_start + request.body_length
+            if end > len(data):
+                break
+            self._queue_read(request, data[body_start:end])
+            start = end
+        return start
+
+    def _queue_read(self, request: _Request, body: memoryview) -> None:
+        try:
+            self._authorize_read(request)
+            extents, length = decode_extents(body) if body else (None, BLOCK_SIZE)
+            reply = ReadReply(request.request_id, request.key, request.block_number, extents, length)
+            self._outbox.add_read(reply, time.monotonic() + request.slack_milliseconds / 1000)
+        except CostageError as error:
+            self._outbox.send_error(request.request_id, error)
+
     async def _receive_request(self, request: _Request) -> None:
         """Consume the request's body, and handle it. An exception ends the connection."""
         if request.operation == Operation.WRITE_BLOCK:
@@ -189,14 +209,8 @@ class Session:
     def _handle_request(self, request: _Request, body: memoryview) -> None:
         request_id = request.request_id
         match request.operation:
-            case Operation.READ_BLOCK:
-                self._authorize_read(request)
-                reply = ReadReply(request_id, request.key, request.block_number, None, BLOCK_SIZE)
-                self._outbox.add_read(reply, request.compute_deadline())
-            case Operation.READ_PAGES:
-                self._authorize_read(request)
-                reply = ReadReply(request_id, request.key, 0, *decode_extents(body))
-                self._outbox.add_read(reply, request.compute_deadline())
+            case Operation.READ_BLOCK | Operation.READ_PAGES:
+                self._queue_read(request, body)
             case Operation.CANCEL:
                 self._outbox.cancel_read(request_id)
                 if task := self._cancellable_tasks.get(request_id):
@@ -267,8 +281,8 @@ class Session:
             self._outbox.send_error(request_id, CostageError(f"internal error: {error!r}"))
 
 
-def _parse_header(header: memoryview) -> _Request:
-    request = _Request._make(REQUEST_HEADER.unpack(header))
+def _parse_header(data: memoryview, offset: int = 0) -> _Request:
+    request = _Request._make(REQUEST_HEADER.unpack_from(data, offset))
     lengths = BODY_LENGTHS.get(request.operation)
     if lengths is None:
         raise ProtocolError(f"unknown operation {request.operation}")

@@ -92,8 +92,6 @@ class PieceStore:
         """Open a piece for serving, and keep it open for later requests."""
         with self._lock_piece(key):
             piece = self._open_pieces.get(key) or self._load_piece(key)
-            # The kernel's read-ahead would multiply the disk traffic of page reads. Block reads request their own.
-            os.posix_fadvise(piece.descriptor, 0, 0, os.POSIX_FADV_RANDOM)
             with self._condition:
                 self._open_pieces[key] = piece
                 if len(self._open_pieces) > MAX_OPEN_PIECES:

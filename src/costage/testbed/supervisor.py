@@ -43,6 +43,7 @@ _PRELOADED_MODULES = (
     "costage.mover.service",
     "costage.store.service",
     "click",
+    "numpy",
     "uvloop",
 )
 
