@@ -17,6 +17,8 @@ _MIN_RUN_LENGTH = 1 << 16
 _REORDER_DISTANCE = 4 * BLOCK_SIZE
 """The kernel's read-ahead reaches a mount through several threads, so a sequential read may be this far behind."""
 _DEFAULT_RATE = 50e6
+_UNPACED_RATE, _UNPACED_WINDOW = 250e6, 48 * BLOCK_SIZE
+"""Above this rate the window is limited: a larger one would only fill the servers' queues, and cause page faults."""
 
 
 @dataclass(slots=True)
@@ -63,6 +65,8 @@ class AccessPattern:
         if not self.is_sequential:
             return 0
         full_size = max(int(READ_AHEAD_TIME * rate), 2 * BLOCK_SIZE, 2 * self.last_length)
+        if rate > _UNPACED_RATE:
+            full_size = max(_UNPACED_WINDOW, self.last_length)
         return min(max(self.run_length, self._compute_initial_window(rate)), full_size)
 
     def compute_in_flight_limit(self, rate: float, part_size: int) -> int:

@@ -6,7 +6,6 @@ from collections.abc import Iterator, Sequence
 
 from costage.client.read_context import ReadCall
 from costage.model.layout import BLOCK_SIZE, PAGE_SIZE
-from costage.model.tags import Buffer
 from costage.transfer.parts import WHOLE_BLOCK, Part, PartKey, Read
 
 Range = tuple[int, int]
@@ -38,11 +37,12 @@ def iterate_batches(ranges: Sequence[Range]) -> Iterator[list[tuple[int, int, in
         yield fragments[first_index:]
 
 
-def plan_parts(fragments: list[tuple[int, int, int]], size: int) -> tuple[list[PartKey], list[int]]:
-    """Return one part for each block that `fragments` touch, and the position of each fragment in its part's data."""
+def plan_parts(fragments: list[tuple[int, int, int]], size: int) -> tuple[list[PartKey], dict[int, list[slice]]]:
+    """Return one part for each block that `fragments` touch, and by block the slice of each fragment in its data."""
     runs_by_block: dict[int, list[tuple[int, int]]] = {}
     runs: list[tuple[int, int]] = []
-    positions = []
+    slices_by_block: dict[int, list[slice]] = {}
+    slices: list[slice] = []
     block_start = block_end = run_start = run_end = run_position = 0
     for offset, end, _ in fragments:
         page_start = offset - offset % PAGE_SIZE
@@ -50,6 +50,7 @@ def plan_parts(fragments: list[tuple[int, int, int]], size: int) -> tuple[list[P
             block_start = offset - offset % BLOCK_SIZE
             block_end = min(block_start + BLOCK_SIZE, size)
             runs = runs_by_block[offset // BLOCK_SIZE] = []
+            slices = slices_by_block[offset // BLOCK_SIZE] = []
             run_start, run_position = page_start, 0
         elif page_start > run_end:
             run_position += run_end - run_start
@@ -59,12 +60,12 @@ def plan_parts(fragments: list[tuple[int, int, int]], size: int) -> tuple[list[P
         if end > run_end:
             run_end = min(end + -end % PAGE_SIZE, block_end)
         runs.append((run_start - block_start, run_end - run_start))
-        positions.append(run_position + offset - run_start)
+        slices.append(slice(run_position + offset - run_start, run_position + end - run_start))
     keys = [
         (number, WHOLE_BLOCK if runs[0][1] == min(BLOCK_SIZE, size - number * BLOCK_SIZE) else tuple(runs))
         for number, runs in runs_by_block.items()
     ]
-    return keys, positions
+    return keys, slices_by_block
 
 
 def fetch_ranges(call: ReadCall, ranges: Sequence[Range]) -> list[bytes]:
@@ -74,32 +75,36 @@ def fetch_ranges(call: ReadCall, ranges: Sequence[Range]) -> list[bytes]:
     rate = call.context.monitor.rate
     needed_at = rate and time.monotonic() + min(sum([length for _, length in ranges]) / rate, _MAX_SLACK)
     for fragments in iterate_batches(ranges):
-        keys, positions = plan_parts(fragments, call.file.source.size)
-        blocks = _fetch_parts(call, keys, needed_at)
-        for (offset, end, index), position in zip(fragments, positions, strict=True):
-            pieces[index].append(bytes(blocks[offset // BLOCK_SIZE][position : position + end - offset]))
+        chunks = _fetch_fragments(call, *plan_parts(fragments, call.file.source.size), needed_at)
+        for (_, _, index), chunk in zip(fragments, chunks, strict=True):
+            pieces[index].append(chunk)
     return list(map(b"".join, pieces))
 
 
-def _fetch_parts(call: ReadCall, keys: list[PartKey], needed_at: float) -> dict[int, Buffer]:
-    blocks: dict[int, Buffer] = {}
+def _fetch_fragments(
+    call: ReadCall, keys: list[PartKey], slices: dict[int, list[slice]], needed_at: float
+) -> list[bytes]:
+    chunks: dict[int, list[bytes]] = {}
     # A lock that the I/O thread releases is the cheapest way to wake this thread.
     is_finished = threading.Lock()
     is_finished.acquire()
-    recorded_size = 0
+    received_size = recorded_size = 0
 
     def store_part(part: Part) -> None:
-        blocks[part.block_number] = part.data
-        if len(blocks) == len(keys):
+        nonlocal received_size
+        received_size += part.length
+        # The I/O thread copies them while they are in its core's cache.
+        chunks[part.block_number] = list(map(bytes, map(part.data.__getitem__, slices[part.block_number])))
+        if len(chunks) == len(keys):
             is_finished.release()
 
     def poll_parts(timeout: float) -> bool:
         nonlocal recorded_size
         is_done = is_finished.acquire(timeout=timeout)
         # At a low rate one batch can take longer than the starvation window, so bytes count as they arrive.
-        received_size = sum(map(len, list(blocks.values())))
-        call.context.monitor.record_bytes(received_size - recorded_size)
-        recorded_size = received_size
+        new_size = received_size - recorded_size
+        call.context.monitor.record_bytes(new_size)
+        recorded_size += new_size
         return is_done
 
     loop, reader = call.context.loop, call.context.reader
@@ -110,4 +115,4 @@ def _fetch_parts(call: ReadCall, keys: list[PartKey], needed_at: float) -> dict[
     except BaseException:
         loop.call_soon_threadsafe(reader.close_read, read)
         raise
-    return blocks
+    return [chunk for number in slices for chunk in chunks[number]]

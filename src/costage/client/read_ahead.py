@@ -25,6 +25,8 @@ DEFAULT_BUDGET = 128 * BLOCK_SIZE
 MIN_WORKER_BUDGET = 24 * BLOCK_SIZE
 """The default for each worker of a process that runs many as threads: a stripe in use, and two ahead."""
 _MAX_SUCCESSOR_COUNT = 16
+_BATCH_TIME = 0.03
+"""The window moves in steps of up to this much reading time, so that a server wakes once for several blocks."""
 
 
 def _get_budget_size() -> int:
@@ -102,6 +104,8 @@ class Stream:
         """In bytes, from and to multiples of `_part_size`."""
         self._window = range(0)
         """The blocks charged to the budget: `_requested`, and the rest of its last stripe if memory allows."""
+        self._advance_offset = 0
+        """The window moves again when a read passes this offset."""
         self._awaited_offsets: list[int] = []
         self._successor: Stream | None = None
 
@@ -119,7 +123,9 @@ class Stream:
         """Return the first bytes of a read from `offset` to `end_offset`, or None if they cannot be buffered."""
         with self._read_ahead.lock:
             was_requested = offset in self._requested
-            if not self._requested or offset >= self._requested.start:
+            if was_requested and end_offset <= self._advance_offset:
+                self.used_at = time.monotonic()
+            elif not self._requested or offset >= self._requested.start:
                 self._advance_windows(offset, end_offset)
             key, start = self._get_part_key(offset), offset % self._part_size
             if is_awaited := (data := self._parts.get(key)) is None and offset in self._requested:
@@ -138,6 +144,7 @@ class Stream:
         return memoryview(data)[start : start + end_offset - offset]
 
     def shrink_window(self, block_count: int) -> None:
+        self._advance_offset = 0
         window = range(self._requested.start // BLOCK_SIZE, self._window.stop)[:block_count]
         requested = range(self._requested.start, min(self._requested.stop, window.stop * BLOCK_SIZE))
         self._set_window(requested, window, [])
@@ -190,6 +197,7 @@ class Stream:
         first, end = min([max(offset, 0), *self._awaited_offsets]), min(end_offset + window_size, source.size)
         window = self._obtain_window(now, first // BLOCK_SIZE, count_blocks(end))
         requested = range(first - first % part_size, min(end + -end % part_size, window.stop * BLOCK_SIZE))
+        self._advance_offset = end_offset + min(int(rate * _BATCH_TIME), (requested.stop - end_offset) // 3)
         new_start = self._requested.stop if requested.start in self._requested else requested.start
         requests = [
             (self._get_part_key(start), now + (start - offset) / rate if start >= end_offset else 0.0)

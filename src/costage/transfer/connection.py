@@ -135,7 +135,9 @@ class BlockConnection(asyncio.BufferedProtocol):
     ) -> PendingRequest:
         """Read a whole block of `length` bytes. The reply's metadata is the block's tags."""
         request = self._add_request(length, callback, context)
-        self._send(encode_request_header(Operation.READ_BLOCK, 0, request.request_id, key, block_number, grant, slack))
+        self._send_soon(
+            encode_request_header(Operation.READ_BLOCK, 0, request.request_id, key, block_number, grant, slack)
+        )
         return request
 
     def read_pages(
@@ -189,7 +191,7 @@ class BlockConnection(asyncio.BufferedProtocol):
         if request is self._receiving:
             self._receiving = None
         else:
-            self._send(encode_request_header(Operation.CANCEL, 0, request.request_id))
+            self._send_soon(encode_request_header(Operation.CANCEL, 0, request.request_id))
 
     def set_capability(self, capability: Capability) -> None:
         """Use `capability`, which must name the same user, for all later requests."""
@@ -312,13 +314,20 @@ class BlockConnection(asyncio.BufferedProtocol):
             self._silence_timer = self._loop.call_later(KEEPALIVE_INTERVAL, self._check_silence)
         return request
 
+    def _send_soon(self, message: bytes) -> None:
+        """Send the messages of one loop iteration together, so that they wake the server once."""
+        if not self._unsent:
+            self._loop.call_soon(self._send)
+        self._unsent.append(message)
+
     def _send(self, *parts: Buffer) -> None:
+        self._unsent += parts
         if self.error is not None:
-            return
-        if self._transport is None or self._challenge is None:
-            self._unsent += parts
-        elif not self._transport.is_closing():
-            self._transport.writelines(parts)
+            self._unsent.clear()
+        elif self._unsent and self._transport is not None and self._challenge is not None:
+            unsent, self._unsent = self._unsent, []
+            if not self._transport.is_closing():
+                self._transport.writelines(unsent if parts else [b"".join(unsent)])
 
     def _encode_authentication(self, challenge: bytes) -> bytes:
         body = compute_proof(self._capability.secret, self.server.name, challenge) + self._capability.claims
