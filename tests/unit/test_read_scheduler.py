@@ -1,3 +1,5 @@
+from collections import Counter
+
 import pytest
 
 from costage.blockserver.scheduler import SHORTAGE_DELAY, ReadScheduler
@@ -11,3 +13,46 @@ def test_reserved_reads_follow_deadlines_until_a_shortage(now, expected):
         claims = Claims("demo", 0, RequestClass.RESERVED_READ, order, order, 10e6)
         scheduler.add_connection(connection, claims, "east", deadline)
     assert list(scheduler.choose_flow(now)[0].connections) == [expected]
+
+
+SERVER_RATE, SEND_SIZE, DURATION = 100e6, 250_000, 100.0
+
+
+def reserve_rate(order, rate):
+    return Claims("demo", 0, RequestClass.RESERVED_READ, order, order, rate)
+
+
+def measure_shares(flows, link_rates=None):
+    """Return the fraction of a server's rate that each `(claims, site)` gets, if all have unlimited demand."""
+    scheduler, sent_bytes = ReadScheduler("east", SERVER_RATE, 1.0), Counter()
+    scheduler.set_link_rates(link_rates or {}, minimum_rate=1)
+    for index, (claims, site) in enumerate(flows):
+        scheduler.add_connection(index, claims, site)
+    for turn in range(int(DURATION * SERVER_RATE / SEND_SIZE)):
+        now = turn * SEND_SIZE / SERVER_RATE
+        if flow := scheduler.choose_flow(now)[0]:
+            scheduler.charge_flow(now, flow, SEND_SIZE)
+            sent_bytes[next(iter(flow.connections))] += SEND_SIZE
+    return [sent_bytes[index] / DURATION / SERVER_RATE for index in range(len(flows))]
+
+
+def test_excess_over_a_reservation_is_shared_equally_with_best_effort_readers():
+    shares = measure_shares([(reserve_rate(0, 25e6), "east"), (Claims("a", 0), "east"), (Claims("b", 0), "east")])
+    assert shares == pytest.approx([0.4 + 0.2, 0.2, 0.2], abs=0.03)
+
+
+def test_only_the_last_admitted_job_falls_short():
+    first, second, third = measure_shares([(reserve_rate(order, 40e6), "east") for order in range(3)])
+    assert min(first, second) >= 0.4 > third
+
+
+def test_fills_precede_repairs_and_best_effort_reads_without_stalling_them():
+    classes = [RequestClass.RESERVED_WRITE, RequestClass.REPAIR, RequestClass.BEST_EFFORT]
+    fill, *others = measure_shares([(Claims("demo", 0, each), "east") for each in classes])
+    assert fill > 0.95 and min(others) > 0.01
+    assert measure_shares([(Claims("demo", 0, each), "east") for each in classes[1:]])[0] > 0.95
+
+
+def test_link_limit_applies_only_to_unreserved_reads_from_its_site():
+    flows = [(reserve_rate(0, 30e6), "west"), (Claims("a", 0), "north"), (Claims("a", 0), "east")]
+    assert measure_shares(flows, {"west": 0, "north": 5e6}) == pytest.approx([0.33, 0.05, 0.62], abs=0.01)

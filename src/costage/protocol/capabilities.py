@@ -60,8 +60,6 @@ def compute_proof(secret: bytes, server_name: str, challenge: bytes) -> bytes:
 
 def select_write_grant(grants: bytes, generation: int) -> bytes:
     """Return the grant for `generation` from the result of `issue_write_grants`, or no bytes."""
-    if len(grants) == GRANT_SIZE:
-        return grants
     grants_by_generation: dict[int, bytes] = dict(_WRITE_GRANT_ENTRY.iter_unpack(grants))
     return grants_by_generation.get(generation, b"")
 
@@ -84,8 +82,8 @@ class CapabilityAuthority:
         """Return a capability for the calling process itself. It holds the key, so an expiry would protect nothing."""
         return self.issue_capability(Claims(name, math.inf, request_class, is_service=True))
 
-    def issue_grant(self, user: str, content_id: int, *, write: bool = False) -> bytes:
-        message = b"grant 1 %d %d %s" % (write, content_id, user.encode())
+    def issue_grant(self, user: str, content_id: int) -> bytes:
+        message = b"grant 1 %d %s" % (content_id, user.encode())
         return hmac.digest(self._key, message, "sha256")[:GRANT_SIZE]
 
     def issue_write_grants(self, user: str, content_id: int, size: int, generations: Iterable[int]) -> bytes:
@@ -103,15 +101,14 @@ class CapabilityAuthority:
             raise AuthenticationError(f"the capability is not valid for block server {server_name}")
         return msgspec.msgpack.decode(encoded_claims, type=Claims)
 
-    def check_grant(self, claims: Claims, content_id: int, grant: bytes, *, write: bool = False) -> None:
-        if claims.is_service or hmac.compare_digest(grant, self.issue_grant(claims.user, content_id, write=write)):
+    def check_grant(self, claims: Claims, content_id: int, grant: bytes) -> None:
+        if claims.is_service or hmac.compare_digest(grant, self.issue_grant(claims.user, content_id)):
             return
-        mode = "write" if write else "read"
-        raise AccessDeniedError(f"user {claims.user!r} has no {mode} grant for content {content_id:016x}")
+        raise AccessDeniedError(f"user {claims.user!r} has no read grant for content {content_id:016x}")
 
     def check_write_grant(self, claims: Claims, key: PieceKey, grant: bytes, block_count: int) -> None:
         """Check that `grant` permits writes to `key`, for a file of at least `block_count` blocks."""
-        if claims.is_service or hmac.compare_digest(grant, self.issue_grant(claims.user, key.content_id, write=True)):
+        if claims.is_service:
             return
         granted_count, _ = _WRITE_GRANT.unpack(grant)
         if not hmac.compare_digest(grant, self._compute_write_grant(claims.user, key, granted_count)):
