@@ -11,6 +11,7 @@ combination of fault kinds (`test_cluster_scenarios.py`), and not a seed.
 | A drain was called safe while a recall or an upload was writing to the draining servers. The replica was then sealed without its blocks. | `false seal`, 1 of 3,000 | A drain waits for such replicas, and for the inspection that follows their seal. |
 | The agent retried deleting a surplus piece on a lost server for ever. Its repair count never reached zero, so no later drain at that site could finish. | `wrong repair count`, 1 of 1,000 | The piece is left to the audit at the server's return. |
 | A server that took over a lost one's cells could be too full for their blocks, and nothing was evicted for it. | `unrepaired piece`, 2 of 3,000 | The broker evicts from overcommitted servers. |
+| A server that was drained and resumed got new cells before an audit had freed its old pieces. The old blocks stayed in them, unaccounted, and filled it. | `unrepaired piece`, 1 of 10,000 | An old piece is deleted as soon as its replica is whole. |
 | `output_fraction` ignored parity. On two servers outputs could fill the whole site, and later saves waited for ever instead of being refused. | `blocked client`, 1 of 3,000 | The limit applies to the capacity less parity. |
 | After a site's outage of more than `server_lost_timeout`, the first server to boot made the broker delete every replica that needed the others. | Reading the code; a trace showed a second form | Such replicas stay until no server has returned for that timeout, and a layout has all of its servers up. |
 | An output's replica on two lost servers was deleted at once, even though a third site could take the new copy. | Reading the code | It stays until that copy is sealed, unless no other site can take one. |
@@ -20,4 +21,5 @@ combination of fault kinds (`test_cluster_scenarios.py`), and not a seed.
 | The retry of a job read a failed file again within its window, without a cause. | `missing cause`, 2 of 1,000 | A failure starts a window. |
 | The unfinished replicas of a destroyed site protected their sources from eviction for ever. Jobs and saves waited with "0 B pinned, 0 B retained". | `unfinished job` and `blocked client`, about 1 of 500 | Only sites that are not lost count. |
 | A damaged replica without a source kept a job that could never fit from being refused, and that job's claim blocked the queue. | `unfinished job`, about 1 of 1,000 | Such a replica no longer counts as a transfer. |
+| A first form of prefetching recalled the files of a job that could not fit beside the outputs. They were evicted to make it fit, and recalled again in every window. | `unfinished job`, about 1 of 120, before the change was committed | Such a job is refused. |
 | A full block server charged a repeated write for the blocks that it already held, and so refused every retry of a recall. | `unfinished recall`, about 1 of 500 | The piece's present size is not counted twice. |

@@ -147,9 +147,13 @@ class StorageReconciler:
                 self._copies.handle_server_change()
                 for old_row, row in zip(old.rows, record.rows, strict=False):
                     self._inspector.former_holders.update(set(old_row).difference(row))
+                vacated_names = sorted(set(old.servers).intersection(self._poller.servers) - set(record.servers))
                 for file_id in self._index.layout_file_ids.get(record.layout_id, ()):
                     self._inspector.request_inspection(file_id)
-                for name in sorted(set(old.servers).intersection(self._poller.servers) - set(record.servers)):
+                    # Only whole pieces can be deleted, so that must happen before the server gets another cell.
+                    for name in vacated_names:
+                        self._inspector.add_surplus_piece(file_id, name)
+                for name in vacated_names:
                     self._auditor.request_audit(name)
 
     def _retire_replica(self, old: Replica, new: Change | None) -> None:
