@@ -12,6 +12,10 @@ _SITE_SAMPLE_COUNT = 5
 _HANDSHAKE_ROUND_TRIPS = 2
 _MAX_LINK_DELAY = 0.03
 """The queueing that read-ahead may cause on a link, which unlike a server cannot send urgent reads first."""
+_MAX_LOCAL_DELAY = 0.12
+_LINK_LEAD_TIME = 0.25
+_LOCAL_LEAD_TIME = 0.75
+"""Read-ahead that is needed this soon is sent however busy the site is."""
 _MIN_RETRY_DELAY = 0.05
 _MAX_RETRY_DELAY = 1.0
 _SERVER_PROBE_INTERVAL = 0.25
@@ -35,7 +39,7 @@ class SiteEstimate:
     probe_end: float = math.inf
     pending_bytes: int = 0
     read_ahead_limit: float = 0.0
-    """The `pending_bytes` up to which a remote site gets requests that are not due yet."""
+    """The `pending_bytes` up to which the site gets requests that are not due yet."""
     samples: dict["ServerEstimate", float] = field(default_factory=dict)
     """The latest delay of each of the servers that were heard of last."""
 
@@ -47,12 +51,12 @@ class SiteEstimate:
         if len(samples) > 1:
             self.delay = sorted(samples.values())[(len(samples) - 1) // 2]
 
-    @property
-    def has_spare_capacity(self) -> bool:
-        return not self.round_trip or self.pending_bytes <= self.read_ahead_limit
+    def accepts_read_ahead(self, slack: float) -> bool:
+        lead_time = _LINK_LEAD_TIME + self.round_trip if self.round_trip else _LOCAL_LEAD_TIME
+        return slack < lead_time or self.pending_bytes <= self.read_ahead_limit
 
     def adjust_read_ahead_limit(self, received_size: int) -> None:
-        if self.delay > _MAX_LINK_DELAY:
+        if self.delay > (_MAX_LINK_DELAY if self.round_trip else _MAX_LOCAL_DELAY):
             self.read_ahead_limit = max(0.0, self.read_ahead_limit - received_size / 4)
         elif self.pending_bytes >= self.read_ahead_limit:
             self.read_ahead_limit += received_size / 2

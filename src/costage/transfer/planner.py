@@ -24,8 +24,6 @@ HEDGE_CREDIT_PER_PART = 0.04
 """Bounds the extra parts that hedges read, as a fraction of the requested parts."""
 _HEDGE_LEAD_TIME = 0.6
 """Read-ahead is hedged no earlier than this before it is needed, since servers postpone it on purpose."""
-_LINK_LEAD_TIME = 0.25
-"""Read-ahead that is needed this soon is sent also over a busy link."""
 _FAILOVER_DELAY = 0.5
 _FAILOVER_FACTOR = 8
 """A route with this much time left, and this many times another's, counts as failed: replacing it needs no credit."""
@@ -197,7 +195,7 @@ class ReadPlanner:
         while reads:
             part = min([next(iter(read.deferred_parts)) for read in reads], key=lambda part: part.needed_at)
             site = self.routes.find_preferred_site(part.read.file)
-            if site is None or site.has_spare_capacity or part.needed_at - now < _LINK_LEAD_TIME + site.round_trip:
+            if site is None or site.accepts_read_ahead(part.needed_at - now):
                 self._end_deferral(part)
                 self._plan_part(now, part)
                 if not part.read.has_startable_part:
@@ -335,7 +333,8 @@ class ReadPlanner:
         estimate.record_reply(now)
         if service_rate > 0:
             estimate.rate = service_rate
-        delay = max(fetch.compute_delay(now), queue_delay / 2, 0.0)
+        # A healthy server's queue is mostly read-ahead, which an urgent read overtakes.
+        delay = max(fetch.compute_delay(now), queue_delay if estimate.is_slow else 0.0)
         if fetch.is_server_probe:
             estimate.delay = delay
         else:
