@@ -100,16 +100,16 @@ class Channel:
 
         self._loop.add_writer(self._descriptor, handle_writable)
 
-    def measure_backlog(self) -> int:
-        """Return the bytes that wait for the network interface, and not for a slow client or a congested link."""
+    def measure_backlog(self) -> tuple[int, int]:
+        """Return the bytes in the queue of the network interface, and those that TCP has not passed to it yet.
+
+        The latter count only inside a site, since between sites they wait for the link.
+        """
         if self.socket.fileno() < 0:
-            return 0
+            return 0, 0
         memory_info = self.socket.getsockopt(socket.SOL_SOCKET, _SO_MEMINFO, _MEMORY_INFO.size)
-        queued_size: int = _MEMORY_INFO.unpack(memory_info)[0]
-        if not queued_size or self.is_encrypted:
-            return queued_size
-        # Inside a site the unsent bytes also wait for the interface: TCP passes only a few packets at a time to it.
-        return queued_size + int.from_bytes(fcntl.ioctl(self._descriptor, _SIOCOUTQNSD, bytes(4)), sys.byteorder)
+        unsent_size = b"" if self.is_encrypted else fcntl.ioctl(self._descriptor, _SIOCOUTQNSD, bytes(4))
+        return _MEMORY_INFO.unpack(memory_info)[0], int.from_bytes(unsent_size, sys.byteorder)
 
     def close(self) -> None:
         self._loop.remove_reader(self._descriptor)

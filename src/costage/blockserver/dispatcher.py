@@ -2,12 +2,13 @@
 
 import asyncio
 import math
-from collections import Counter, defaultdict
+from collections import Counter, defaultdict, deque
 from typing import Protocol
 
 from costage.blockserver.channel import Channel
 from costage.blockserver.scheduler import Flow, Priority, ReadScheduler
 from costage.model.layout import BLOCK_SIZE
+from costage.protocol.block import SLOW_RATE_FRACTION
 from costage.protocol.capabilities import Claims, RequestClass
 
 MIN_SEND_SIZE = 1 << 16
@@ -17,7 +18,9 @@ _MIN_FULL_WINDOW = 4 * MIN_SEND_SIZE
 _MAX_SEND_SIZE = 2 * BLOCK_SIZE
 _SENDS_PER_ITERATION = 4
 _POLL_INTERVALS = (0.001, 0.02)
-_RATE_SAMPLE_TIME = 0.1
+_MIN_BUSY_QUEUE_SIZE = 1 << 12
+_RATE_SAMPLE_TIME = 0.07
+_RATE_SAMPLE_COUNT = 3
 _RATE_LIFETIME = 5.0
 """Clients avoid a slow server, so it is seldom busy enough for a new measurement."""
 
@@ -47,6 +50,7 @@ class Dispatcher:
         self._is_saturated = False
         self._measure_time = self._rate_time = -math.inf
         self._sample_bytes, self._sample_time = 0, 0.0
+        self._rate_samples = deque([rate], _RATE_SAMPLE_COUNT)
         self._blocked_counts: Counter[str] = Counter()
         # The sum of the finished intervals, minus the start of the current one.
         self._blocked_times: defaultdict[str, float] = defaultdict(float)
@@ -68,6 +72,9 @@ class Dispatcher:
     def get_service_rate(self) -> float:
         is_current = self._loop.time() - self._rate_time < _RATE_LIFETIME
         return self._measured_rate if is_current else self._configured_rate
+
+    def is_slow(self) -> bool:
+        return self.get_service_rate() < SLOW_RATE_FRACTION * self._configured_rate
 
     def estimate_load(self, request_class: RequestClass, excluded_bytes: int = 0) -> tuple[float, float]:
         """Return the queue delay of a new request, and the service rate."""
@@ -127,14 +134,20 @@ class Dispatcher:
         return window, min(limit, window // 2)
 
     def _measure_backlog(self, now: float, window: int) -> None:
-        backlogs = {channel: size for channel in self._backlog_channels if (size := channel.measure_backlog())}
-        backlog = sum(backlogs.values())
-        if self._is_saturated and backlog:
-            # The interface was busy since the previous measurement, so it ran at its real rate.
-            self._sample_bytes += self._backlog - backlog
-            self._sample_time += now - self._measure_time
-            if self._sample_time >= _RATE_SAMPLE_TIME and self._sample_bytes > 0:
-                self._measured_rate, self._rate_time = self._sample_bytes / self._sample_time, now
-                self._sample_bytes, self._sample_time = self._sample_bytes // 2, self._sample_time / 2
-        self._backlog, self._backlog_channels, self._measure_time = backlog, set(backlogs), now
-        self._is_saturated = backlog >= window
+        sizes = {channel: pair for channel in self._backlog_channels if any(pair := channel.measure_backlog())}
+        backlog = sum(map(sum, sizes.values()))
+        # A connection with nothing in the interface's queue waits for its client.
+        is_busy = sum(queued_size for queued_size, _ in sizes.values()) > _MIN_BUSY_QUEUE_SIZE
+        if self._is_saturated and is_busy:
+            self._record_progress(now, self._backlog - backlog)
+        self._backlog, self._backlog_channels, self._measure_time = backlog, set(sizes), now
+        self._is_saturated = is_busy and sum(sum(pair) for pair in sizes.values() if pair[0]) >= window
+
+    def _record_progress(self, now: float, byte_count: int) -> None:
+        self._sample_bytes += byte_count
+        self._sample_time += now - self._measure_time
+        if self._sample_time >= _RATE_SAMPLE_TIME and self._sample_bytes > 0:
+            # A sample is too low if the interface was idle between two measurements, so the highest one counts.
+            self._rate_samples.append(self._sample_bytes / self._sample_time)
+            self._measured_rate, self._rate_time = max(self._rate_samples), now
+            self._sample_bytes, self._sample_time = 0, 0.0

@@ -12,6 +12,7 @@ from costage.blockserver.reply import NotCachedError, ReadReply
 from costage.blockserver.scheduler import Priority
 from costage.model.errors import CostageError, ProtocolError
 from costage.protocol.block import (
+    CONNECTION_REQUEST_ID,
     MAX_MESSAGE_SIZE,
     MAX_PENDING_REQUESTS,
     REPLY_HEADER,
@@ -69,7 +70,9 @@ class Outbox:
         reply.deadline = deadline
         is_in_progress = bool(self._queue) and (self._queue[0].is_started or self._is_loading)
         bisect.insort(self._queue, reply, lo=is_in_progress, key=lambda queued: queued.deadline)
-        if self._queue[0] is reply:
+        if self._dispatcher.is_slow():
+            self.send_message(CONNECTION_REQUEST_ID)
+        elif self._queue[0] is reply:
             self._resume()
 
     def cancel_read(self, request_id: int) -> None:

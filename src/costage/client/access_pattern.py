@@ -6,7 +6,8 @@ from dataclasses import dataclass
 from costage.model.layout import BLOCK_SIZE
 
 READ_AHEAD_TIME = 2.0
-_INITIAL_READ_AHEAD_TIME = 0.1
+_INITIAL_READ_AHEAD_TIME = 0.3
+_INITIAL_IN_FLIGHT_TIME = 0.1
 """Covers a round trip between sites."""
 _IN_FLIGHT_TIME = 0.4
 _PART_TIME = 0.25
@@ -67,11 +68,11 @@ class AccessPattern:
         full_size = max(int(READ_AHEAD_TIME * rate), 2 * BLOCK_SIZE, 2 * self.last_length)
         if rate > _UNPACED_RATE:
             full_size = max(_UNPACED_WINDOW, self.last_length)
-        return min(max(self.run_length, self._compute_initial_window(rate)), full_size)
+        return min(self.run_length + min(int(_INITIAL_READ_AHEAD_TIME * rate), 6 * self.run_length), full_size)
 
     def compute_in_flight_limit(self, rate: float, part_size: int) -> int:
-        """Return how many parts may be in flight. It starts low, because all workers of a job start together."""
-        initial_size = max(self.run_length / 2, self._compute_initial_window(rate), 1)
+        """Return how many parts may be on a link. It starts low, because all workers of a job start together."""
+        initial_size = max(self.run_length / 2, _INITIAL_IN_FLIGHT_TIME * rate)
         return math.ceil(min(initial_size, max(_IN_FLIGHT_TIME * rate, 2 * part_size, self.last_length)) / part_size)
 
     def choose_part_size(self, rate: float) -> int:
@@ -79,9 +80,6 @@ class AccessPattern:
         if self.run_length >= 2 * BLOCK_SIZE:
             return BLOCK_SIZE
         return min(1 << round(math.log2(max(_PART_TIME * rate, self.last_length, _MIN_PART_SIZE))), BLOCK_SIZE)
-
-    def _compute_initial_window(self, rate: float) -> int:
-        return min(int(_INITIAL_READ_AHEAD_TIME * rate), 3 * self.run_length)
 
 
 def is_part_size_outgrown(part_size: int, rate: float) -> bool:

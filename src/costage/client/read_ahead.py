@@ -3,6 +3,7 @@
 import copy
 import functools
 import itertools
+import math
 import os
 import threading
 import time
@@ -193,7 +194,11 @@ class Stream:
         if not self._requested and not self._awaited_offsets:
             self._part_size = self._pattern.choose_part_size(rate)
         source, part_size = self._file.source, self._part_size
-        self._read.in_flight_limit = self._pattern.compute_in_flight_limit(rate, part_size)
+        is_remote = bool(source.replicas) and source.replicas[0].layout.site != self._context.reader.pool.site
+        if is_remote or part_size < BLOCK_SIZE:
+            self._read.in_flight_limit = self._pattern.compute_in_flight_limit(rate, part_size)
+        else:
+            self._read.in_flight_limit = math.inf
         first, end = min([max(offset, 0), *self._awaited_offsets]), min(end_offset + window_size, source.size)
         window = self._obtain_window(now, first // BLOCK_SIZE, count_blocks(end))
         requested = range(first - first % part_size, min(end + -end % part_size, window.stop * BLOCK_SIZE))

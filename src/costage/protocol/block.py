@@ -39,6 +39,9 @@ CONNECTION_REQUEST_ID = 0
 KEEPALIVE_INTERVAL = 1.0
 """A server that owes a reply sends a keepalive at this interval."""
 
+SLOW_RATE_FRACTION = 0.5
+"""A server below this fraction of its configured rate also answers each read with a keepalive, which has its load."""
+
 MAX_EXTENT_COUNT = 1024
 MAX_READ_SIZE = 4 * BLOCK_SIZE
 """The largest sum of extent lengths in one page read."""

@@ -208,6 +208,9 @@ class BlockConnection(asyncio.BufferedProtocol):
         if self.error is not None:
             self._transport.abort()
             return
+        # This enlarges the receive buffer at once, and unlike SO_RCVBUF leaves its automatic tuning on.
+        self._set_low_water_mark(MAX_READ_SIZE // 2)
+        self._set_low_water_mark(1)
         self._transport.write(HELLO.pack(MAGIC, VERSION, self._client_site.encode()))
         if self._tls_context is not None:
             configure_wide_area_socket(transport.get_extra_info("socket"))

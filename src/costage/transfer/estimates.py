@@ -4,9 +4,9 @@ import math
 from dataclasses import dataclass, field
 
 from costage.model.errors import CostageError
+from costage.protocol.block import SLOW_RATE_FRACTION
 
 _INITIAL_RATE = 200e6
-_SLOW_RATE_FRACTION = 0.5
 _DELAY_SMOOTHING = 0.3
 _SITE_SAMPLE_COUNT = 5
 _HANDSHAKE_ROUND_TRIPS = 2
@@ -99,7 +99,7 @@ class ServerEstimate:
 
     @property
     def is_slow(self) -> bool:
-        return self.rate < _SLOW_RATE_FRACTION * self.configured_rate
+        return self.rate < SLOW_RATE_FRACTION * self.configured_rate
 
     def predict_duration(self, now: float, byte_count: int) -> float:
         if self.error is not None:
@@ -132,6 +132,13 @@ class ServerEstimate:
         self.probe_at = now + _SERVER_PROBE_INTERVAL
         self.error = None
         self.retry_delay = _MIN_RETRY_DELAY
+
+    def record_load(self, queue_delay: float, service_rate: float) -> None:
+        if service_rate > 0:
+            self.rate = service_rate
+            # A healthy server's queue is mostly read-ahead, which an urgent read overtakes.
+            if self.is_slow:
+                self.delay = max(self.delay, queue_delay)
 
     def record_delay(self, delay: float) -> None:
         self.delay += _DELAY_SMOOTHING * (delay - self.delay)

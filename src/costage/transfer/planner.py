@@ -243,7 +243,7 @@ class ReadPlanner:
         slack = part.needed_at - now
         if not self.policy.hedging or remaining_time < max(MIN_HEDGE_DELAY, slack / 2):
             return False
-        if slack > max(_HEDGE_LEAD_TIME, 2 * route.duration):
+        if slack > max(_HEDGE_LEAD_TIME, 2 * route.duration, remaining_time):
             return False
         site = self.routes.find_preferred_site(part.read.file)
         if route.replica_index and site is not None and site.delay > route.cost:
@@ -331,15 +331,13 @@ class ReadPlanner:
     def _measure_reply(self, now: float, fetch: Fetch, queue_delay: float, service_rate: float) -> None:
         estimate = fetch.estimate
         estimate.record_reply(now)
-        if service_rate > 0:
-            estimate.rate = service_rate
-        # A healthy server's queue is mostly read-ahead, which an urgent read overtakes.
-        delay = max(fetch.compute_delay(now), queue_delay if estimate.is_slow else 0.0)
+        delay = max(fetch.compute_delay(now), 0.0)
         if fetch.is_server_probe:
             estimate.delay = delay
         else:
             estimate.record_delay(delay)
             estimate.site.adjust_read_ahead_limit(fetch.length)
+        estimate.record_load(queue_delay, service_rate)
 
     def _detach_fetch(self, fetch: Fetch) -> list[Part]:
         parts, fetch.parts = fetch.parts, []

@@ -128,5 +128,7 @@ class BlockReader:
             self._start_timer(now + _MAX_TIMER_LAG)
             return
         self._timer_at = math.inf
+        for fetch, request in self._requests.items():
+            fetch.estimate.record_load(request.connection.queue_delay, request.connection.service_rate)
         self.planner.handle_tick(now)
         self._execute_commands()

@@ -101,7 +101,7 @@ class RouteFinder:
         if len(steps) > 1 and estimate.site.round_trip:
             # The connections on a busy link differ in delay by chance, and all operands would cross that link.
             cost += duration
-        if part.read.window and estimate.is_slow:
+        if part.read.window and estimate.is_slow and not part.fetches:
             cost *= _SLOW_SERVER_FACTOR
         for step in list_extra_steps(part, steps):
             estimate = self.estimates[step.server_name]
