@@ -17,6 +17,8 @@ from typing import Any
 import msgspec
 from xxhash import xxh3_128_digest
 
+import costage
+from benchmarks.cached_reads.prototypes import read_in_caller, read_in_threads
 from costage.testbed.tape_content import generate_content
 
 REQUEST_SIZE = 2**20
@@ -64,8 +66,6 @@ def list_requests(spec: WorkerSpec) -> list[Ranges]:
 
 
 def read_costage(spec: WorkerSpec, requests: Iterator[Ranges]) -> Replies:
-    import costage
-
     with costage.open(spec.path) as file:
         for ranges in requests:
             yield ranges, file.read_ranges(ranges) if spec.is_sparse else [file.pread(*ranges[0])]
@@ -131,7 +131,13 @@ def check_replies(digests: dict[tuple[int, int], bytes], replies: Replies, durat
 
 
 def run_worker(spec: WorkerSpec) -> None:
-    read_requests = {"costage": read_costage, "xcache": read_xcache, "socket": read_socket}[spec.system]
+    read_requests = {
+        "costage": read_costage,
+        "xcache": read_xcache,
+        "socket": read_socket,
+        "caller": lambda spec, requests: read_in_caller(spec.path, spec.is_sparse, requests),
+        "threads": lambda spec, requests: read_in_threads(spec.path, requests),
+    }[spec.system]
     requests = list_requests(spec)
     # Comparing the bytes themselves would take as long as receiving them, and hide the difference between systems.
     digests = {each: xxh3_128_digest(generate_content(spec.path, *each)) for ranges in requests for each in ranges}
