@@ -26,10 +26,13 @@ class BrokerContext:
         self.config = config
         self.state = state
         self.namespace = namespace
-        self.started_at = now
-        """When this broker became the leader; every timeout restarts then."""
         self.space = SpaceLedger(state)
         self.servers = ServerIndex(state)
+        self.begin_term(now)
+
+    def begin_term(self, now: float) -> None:
+        self.started_at = now
+        """When this broker became the leader; every timeout restarts then."""
         self.agent_report_times: dict[str, float] = {}
         self.agent_reports: dict[str, AgentReport] = {}
         """The latest report of each site."""

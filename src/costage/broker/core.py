@@ -3,7 +3,8 @@
 from collections import Counter
 from typing import Any, TypeVar
 
-from costage.broker.context import BrokerContext, Handlers
+from costage.broker.context import Handlers
+from costage.broker.indexes import StateIndexes
 from costage.broker.overview import OverviewBuilder
 from costage.broker.scheduler.scheduler import Scheduler
 from costage.broker.storage.draining import DrainMonitor
@@ -31,9 +32,17 @@ class BrokerCore:
     """Applies each change to `state` at once. The caller commits `take_changes()` before it releases any reply."""
 
     def __init__(
-        self, config: ClusterConfig, state: ClusterState, namespace: Namespace, content_key: bytes, now: float
+        self,
+        config: ClusterConfig,
+        state: ClusterState,
+        namespace: Namespace,
+        content_key: bytes,
+        now: float,
+        indexes: StateIndexes | None = None,
     ) -> None:
-        self.context = context = BrokerContext(config, state, namespace, now)
+        indexes = indexes or StateIndexes(config, state, namespace, now)
+        indexes.begin_term(now)
+        self.context = context = indexes.context
         self._servers = ServerMonitor(context)
         self._layouts = LayoutManager(context)
         self._replicas = ReplicaTracker(context)
@@ -41,7 +50,7 @@ class BrokerCore:
         self._drains = DrainMonitor(context, self._layouts)
         names = OutputNames(context, content_key)
         self._uploads = UploadManager(context, names, content_key)
-        self.scheduler = Scheduler(context, now)
+        self.scheduler = Scheduler(indexes, now)
         self._overview = OverviewBuilder(context, self.scheduler.resources.index, self._repairer)
         self.handlers: Handlers = {
             **names.handlers,

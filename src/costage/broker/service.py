@@ -9,6 +9,7 @@ from typing import Any
 
 from costage.broker.core_runner import CoreRunner
 from costage.broker.election import Election
+from costage.broker.indexes import StateIndexes
 from costage.broker.registrar import commit_segments, stage_segment
 from costage.broker.term import Term
 from costage.model.config import ClusterConfig, ProcessConfig, load_config
@@ -35,6 +36,10 @@ class BrokerService:
         self._etcd = etcd
         self._election = Election(config, broker, follower, etcd)
         self._term: Term | None = None
+        self._indexes = self._build_indexes()
+
+    def _build_indexes(self) -> StateIndexes:
+        return StateIndexes(self._config, self._follower.state, self._follower.namespace, self._follower.state.time)
 
     async def handle_request(self, identity: Identity, request: Any) -> Any:
         if handler := self._follower.handlers.get(type(request)):
@@ -72,7 +77,7 @@ class BrokerService:
         follower = self._follower
         min_epoch = self._election.get_highest_epoch() + 1
         writer = LogWriter(self._etcd, follower.logged, follower.status, self._broker.name, min_epoch)
-        term = self._term = Term(self._config, follower, self._election, writer)
+        term = self._term = Term(self._indexes, follower, self._election, writer)
         await follower.stop_following()
         delay = 0.0
         try:
@@ -84,7 +89,8 @@ class BrokerService:
         except* Exception:
             _logger.exception("returning to standby, without the uncommitted changes, after an internal error")
             follower.logged.detach_from_log()
-            delay = _FAILURE_DELAY
+            self._indexes.close()
+            self._indexes, delay = self._build_indexes(), _FAILURE_DELAY
         finally:
             self._term = None
             await writer.resign(term.successor)

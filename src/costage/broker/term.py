@@ -3,15 +3,14 @@
 import asyncio
 import logging
 import time
-from functools import partial
 from pathlib import Path
 
 from costage.broker.archiver import run_archiver
 from costage.broker.core import BrokerCore
 from costage.broker.core_runner import CoreRunner
 from costage.broker.election import Election
+from costage.broker.indexes import StateIndexes
 from costage.broker.output_recovery import recover_outputs
-from costage.model.config import ClusterConfig
 from costage.model.state import Change
 from costage.protocol.tls import CAPABILITY_KEY_FILE
 from costage.store.follower import StateFollower
@@ -22,8 +21,9 @@ _logger = logging.getLogger(__name__)
 
 
 class Term:
-    def __init__(self, config: ClusterConfig, follower: StateFollower, election: Election, writer: LogWriter) -> None:
-        self._config = config
+    def __init__(self, indexes: StateIndexes, follower: StateFollower, election: Election, writer: LogWriter) -> None:
+        self._config = config = indexes.context.config
+        self._indexes = indexes
         self._follower = follower
         self._election = election
         self._writer = writer
@@ -81,11 +81,11 @@ class Term:
         while not self._writer.has_lease():
             await self._lease_event.wait()
         observers = list(state.observers)
-        # Building the indexes of a large state takes seconds, during which the heartbeats must continue.
-        build_core = partial(BrokerCore, self._config, state, follower.namespace, self._content_key, self._get_time())
-        construction = asyncio.ensure_future(asyncio.to_thread(build_core))
         try:
-            self.runner = CoreRunner(await asyncio.shield(construction), follower, self._writer, self._get_time)
+            core = BrokerCore(
+                self._config, state, follower.namespace, self._content_key, self._get_time(), self._indexes
+            )
+            self.runner = CoreRunner(core, follower, self._writer, self._get_time)
             follower.handle_commit()
             _logger.info("active in epoch %d at delta %d", self._writer.epoch, state.sequence)
             async with asyncio.TaskGroup() as tasks:
@@ -98,7 +98,6 @@ class Term:
             if self.runner and self.runner.has_uncommitted_changes:
                 follower.logged.detach_from_log()
             self.runner = None
-            await asyncio.wait([construction])
             state.observers[:] = observers
 
     async def _commit_changes(self, changes: list[Change], now: float) -> None:

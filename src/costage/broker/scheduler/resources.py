@@ -3,15 +3,13 @@
 from collections import Counter
 from collections.abc import Mapping
 
-from costage.broker.context import BrokerContext
+from costage.broker.indexes import StateIndexes
 from costage.broker.scheduler.bookings import Booking, BookingTable
 from costage.broker.scheduler.cache_space import CacheSpace
 from costage.broker.scheduler.capacity import CapacityForecast
 from costage.broker.scheduler.eviction import EvictionOrder
-from costage.broker.scheduler.job_input import JobInputs
 from costage.broker.scheduler.policy import Policy
 from costage.broker.scheduler.quotas import RecallQuotas
-from costage.broker.scheduler.replica_index import ReplicaIndex
 from costage.broker.scheduler.runtimes import RuntimePredictor
 from costage.broker.scheduler.staging import Stager
 from costage.broker.scheduler.tape_queue import TapeQueue
@@ -24,11 +22,11 @@ _MIN_TAPE_LEAD = 2.5
 
 
 class Resources:
-    def __init__(self, context: BrokerContext, policy: Policy) -> None:
-        self.context = context
+    def __init__(self, indexes: StateIndexes, policy: Policy) -> None:
+        self.context = context = indexes.context
         self.policy = policy
-        self.index = ReplicaIndex(context)
-        self.inputs = JobInputs(context, self.index)
+        self.index = indexes.replicas
+        self.inputs = indexes.inputs
         self.table = BookingTable(context, self.index, self.inputs)
         self.tape = TapeQueue(context)
         self.space = CacheSpace(context, self.index, EvictionOrder(self.index, self.tape))

@@ -4,7 +4,8 @@ import contextlib
 from collections.abc import Callable
 from typing import Any
 
-from costage.broker.context import BrokerContext, Handlers
+from costage.broker.context import Handlers
+from costage.broker.indexes import StateIndexes
 from costage.broker.scheduler.best_effort import BestEffortStager
 from costage.broker.scheduler.job_requests import JobRequests
 from costage.broker.scheduler.lifecycle import JobLifecycle
@@ -31,8 +32,8 @@ _BOOKED_STATES = (JobState.ADMITTED, JobState.RUNNING)
 
 
 class Scheduler:
-    def __init__(self, context: BrokerContext, now: float) -> None:
-        self.resources = resources = Resources(context, Policy())
+    def __init__(self, indexes: StateIndexes, now: float) -> None:
+        self.resources = resources = Resources(indexes, Policy())
         planner = Planner(resources)
         self._lifecycle = JobLifecycle(resources)
         self._supervisor = Supervisor(resources, planner, self._lifecycle)
@@ -49,7 +50,7 @@ class Scheduler:
         }
         self._next_round_time = self._next_supervision_time = self._supervised_at = now
         self._has_sealed_replica = False
-        context.state.observers.append(self._observe_change)
+        resources.context.state.observers.append(self._observe_change)
 
     def _wrap_handler(self, handler: Callable[[float, Identity, Any], Any]) -> Callable[[float, Identity, Any], Any]:
         def handle_request(now: float, identity: Identity, request: Any) -> Any:

@@ -1,0 +1,54 @@
+"""The indexes that take seconds to build from a large state. A standby maintains them, so that a failover need not."""
+
+import contextlib
+
+import numpy as np
+
+from costage.broker.context import BrokerContext
+from costage.broker.scheduler.job_input import JobInputs
+from costage.broker.scheduler.replica_index import ReplicaIndex
+from costage.model.config import ClusterConfig
+from costage.model.errors import UnavailableError
+from costage.model.jobs import Job, JobStatus
+from costage.model.state import Change, ClusterState
+from costage.store.namespace import Namespace
+
+
+class StateIndexes:
+    def __init__(self, config: ClusterConfig, state: ClusterState, namespace: Namespace, now: float) -> None:
+        observer_count = len(state.observers)
+        self.context = BrokerContext(config, state, namespace, now)
+        self.replicas = ReplicaIndex(self.context)
+        self.inputs = JobInputs(self.context, self.replicas)
+        state.observers.append(self._observe_change)
+        self._observers = state.observers[observer_count:]
+
+    def _observe_change(self, old: Change | None, new: Change | None) -> None:
+        # A former leader may have applied records that were never committed, and whose ids another has used.
+        if isinstance(old, Job) or (isinstance(old, JobStatus) and not _has_same_shares(old, new)):
+            self.inputs.discard_input(old.job_id)
+
+    def begin_term(self, now: float) -> None:
+        """Reset whatever a previous core derived from more than the state."""
+        self.context.begin_term(now)
+        replicas = self.replicas
+        replicas.pending, replicas.pinned, replicas.in_backlog = np.zeros((3, len(replicas.sizes)), replicas.mask_type)
+
+    def run_deferred_step(self) -> bool:
+        """Do some of the work that is otherwise left until its result is needed, and return whether more remains."""
+        for job_id, status in self.context.state.job_statuses.items():
+            if job_id not in self.inputs and not status.state.is_final:
+                with contextlib.suppress(UnavailableError):
+                    return bool(self.inputs.get_input(job_id))
+                break
+        for site in self.context.config.sites:
+            self.context.space.get_used_size(site.name)
+        return False
+
+    def close(self) -> None:
+        for observer in self._observers:
+            self.context.state.observers.remove(observer)
+
+
+def _has_same_shares(old: JobStatus, new: Change | None) -> bool:
+    return isinstance(new, JobStatus) and new.worker_indexes == old.worker_indexes
