@@ -24,6 +24,7 @@ from costage.store.log_writer import TAKEOVER_TIMEOUT, LogWriter
 
 _FAILURE_DELAY = 1.0
 _LEADER_SILENCE = 1.0
+_INDEX_INTERVAL = 1.0
 
 _logger = logging.getLogger(__name__)
 
@@ -69,9 +70,14 @@ class BrokerService:
         async with asyncio.TaskGroup() as tasks:
             for peer in self._follower.peers.peers:
                 tasks.create_task(self._election.monitor_peer(peer))
+            tasks.create_task(self._maintain_indexes())
             while True:
                 await self._election.wait_for_turn()
                 await self._run_term()
+
+    async def _maintain_indexes(self) -> None:
+        while True:
+            await asyncio.sleep(0 if self._term is None and self._indexes.run_deferred_step() else _INDEX_INTERVAL)
 
     async def _run_term(self) -> None:
         follower = self._follower
