@@ -29,7 +29,7 @@ def generate_load(scenario, site, files, jobs):
             time.sleep(generator.uniform(0, 2 * scenario.think_time))
 
     steps = [files.write_new_output, files.change_shared_output, files.observe_shared_output]
-    steps += [files.read_archive] * 3 + [jobs.run_job] * 2
+    steps += [files.read_archive] * 3 + [jobs.run_job] * 2 + [files.create_exclusive_output]
     with ThreadPoolExecutor(len(steps)) as executor:
         list(executor.map(repeat_step, range(len(steps)), steps))
 

@@ -15,6 +15,8 @@ SHARED_PATHS = [f"{SHARED_DIRECTORY}/output{index}" for index in range(8)]
 """Clients at all sites replace, remove and read these outputs."""
 MAX_KEPT_COUNT = 300
 MAX_KEPT_SIZE = 30e6
+EXCLUSIVE_INTERVAL = 5.0
+RENAMING_INTERFACES = ("python", "fsspec", "mount", "https")
 INTERFACE_WEIGHTS = {"python": 6, "fsspec": 3, "mount": 3, "https": 3, "command": 1}
 
 
@@ -76,6 +78,23 @@ class FileLoad:
         with self._recorder.record_operation("remove", path=path, interface=interface):
             self._interfaces[interface].remove_file(path)
 
+    def _rename_output(self, path, version, interface):
+        new_path = f"{self._directory}/renamed.{version}"
+        with self._recorder.record_operation(
+            "rename", path=new_path, old_path=path, version=version, interface=interface
+        ):
+            self._interfaces[interface].rename_file(path, new_path)
+        return new_path
+
+    def create_exclusive_output(self, generator):
+        """All sites try to create the same name at the same moment."""
+        time.sleep(-time.time() % EXCLUSIVE_INTERVAL)
+        path = f"{OUTPUT_DIRECTORY}/exclusive/{round(time.time() / EXCLUSIVE_INTERVAL)}"
+        version = f"{self._recorder.process}.{next(self._version_numbers)}-{generator.randint(HEADER_SIZE, 5000)}"
+        fields = {"path": path, "version": version, "interface": "python", "is_exclusive": True}
+        with self._recorder.record_operation("write", **fields), self._client.open(path, "xb") as file:
+            file.write(generate_content(version))
+
     def _abort_output(self, path, version, synced_version):
         operation = self._recorder.record_operation("abort", path=path, version=version)
         with operation, suppress(AbortedWriteError), self._client.open(path, "wb") as file:
@@ -107,7 +126,9 @@ class FileLoad:
         """Write under a new name. The oldest outputs are read once more and removed, which bounds the space."""
         version = self._create_version(generator)
         path = f"{self._directory}/{version}"
-        if self._write_output(path, version, self._choose_interface(generator)) and generator.random() < 0.2:
+        if self._write_output(path, version, self._choose_interface(generator)) and generator.random() < 0.3:
+            if generator.random() < 0.5:
+                path = self._rename_output(path, version, self._choose_interface(generator, RENAMING_INTERFACES))
             self.read_file(path, self._choose_interface(generator))
         self._kept_paths.append(path)
         while len(self._kept_paths) > MAX_KEPT_COUNT or sum(map(get_size, self._kept_paths)) > MAX_KEPT_SIZE:

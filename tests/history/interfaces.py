@@ -80,6 +80,9 @@ class PythonInterface(FileInterface):
     def remove_file(self, path):
         self._client.remove_output(path)
 
+    def rename_file(self, path, new_path):
+        self._client.rename_output(path, new_path)
+
     def stat_file(self, path):
         entry = self._client.stat(path)
         return describe_metadata(entry.size, entry.checksum), entry.is_complete
@@ -123,6 +126,9 @@ class FsspecInterface(FileInterface):
     def remove_file(self, path):
         self._create_file_system().rm_file(path)
 
+    def rename_file(self, path, new_path):
+        self._create_file_system().mv(path, new_path)
+
 
 class MountInterface(FileInterface):
     def __init__(self, mount_point=None):
@@ -145,6 +151,9 @@ class MountInterface(FileInterface):
 
     def remove_file(self, path):
         os.unlink(self._mount_point + path)
+
+    def rename_file(self, path, new_path):
+        os.rename(self._mount_point + path, self._mount_point + new_path)
 
 
 class HttpsInterface:
@@ -186,6 +195,9 @@ class HttpsInterface:
 
     def remove_file(self, path):
         self._send_request("DELETE", path)
+
+    def rename_file(self, path, new_path):
+        self._send_request("MOVE", path, Destination=f"https://{self._address}{new_path}")
 
 
 INTERFACES = {

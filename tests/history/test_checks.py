@@ -188,6 +188,23 @@ def test_second_copy_precedes_acknowledgement(history, operand_lists, time, expe
     assert history.find_rules() == expected_rules
 
 
+@pytest.mark.parametrize(
+    ("refusal_count", "expected_rules"), [(0, {"replaced_exclusive_output"}), (1, set()), (2, {"false_conflict"})]
+)
+def test_exclusive_creation(history, refusal_count, expected_rules):
+    writes = [history.add_write(version, 1, is_exclusive=True) for version in ("first-500", "second-500")]
+    for write in writes[:refusal_count]:
+        write["error"] = "PathExistsError"
+    assert history.find_rules() == expected_rules
+
+
+def test_renamed_output_keeps_its_old_name(history):
+    history.add_write("new-500", 1)
+    history.add_event("rename", 3, 4, path=f"{OUTPUT}2", old_path=OUTPUT, version="new-500")
+    history.add_output_read("new-500", 5)
+    assert history.find_rules() == {"stale_output"}
+
+
 def test_isolated_site_acknowledges(history):
     history.add_fault("partition", 1, 9, "agent-east", "server-east-0")
     history.add_write("new-500", 2)

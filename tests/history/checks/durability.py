@@ -16,7 +16,8 @@ from tests.history.scenario import OUTPUT_DIRECTORY
 
 def list_changes(history):
     """Return the writes and removals of each path. The state `completed` acknowledges the matches of `--output`."""
-    changes = history.list_events("write", "remove")
+    changes = [each for each in history.list_events("write", "remove", "rename") if each.error != "PathExistsError"]
+    changes += [Event(rename, path=rename.old_path, version=None) for rename in history.list_events("rename")]
     for outputs in group_by(history.list_events("job_output"), "path").values():
         for output in outputs:
             status = history.find_final_status(output.job)
@@ -82,6 +83,14 @@ def check_observations(history):
         yield from _check_register(changes.get(path, []), observations, history.scenario.start)
 
 
+def check_exclusive_creation(history):
+    for writes in group_by([write for write in history.list_events("write") if write.is_exclusive], "path").values():
+        if sum(write.has_succeeded for write in writes) > 1:
+            yield Violation("replaced_exclusive_output", "two creations with mode xb were acknowledged", writes[-1])
+        elif all(write.error == "PathExistsError" for write in writes):
+            yield Violation("false_conflict", "every creation of a new name was refused as existing", writes[-1])
+
+
 def _may_be_replaced(write, changes, time):
     return any(
         other is not write
@@ -131,12 +140,15 @@ def check_final_disks(history):
     for audit in history.list_events("disk_audit")[-1:]:
         listings = [each for each in history.list_events("list") if each.path == OUTPUT_DIRECTORY and not each.error]
         for listing in [each for each in listings if each.end <= audit.start][-1:]:
-            for write in history.list_events("write", "job_output", "abort"):
-                if get_size(write.version) < HEADER_SIZE:
-                    continue
-                blocks = history.disks.list_blocks(write.version, audit.start, audit.start)
+            writes = history.list_events("write", "job_output", "abort", "rename")
+            listed_versions = set()
+            for write in writes:
                 metadata, is_complete = listing.entries.get(write.path, (None, None))
                 if _matches_change(Event(metadata=metadata, is_complete=is_complete), write):
+                    listed_versions.add(write.version)
+            for write in [write for write in writes if get_size(write.version) >= HEADER_SIZE]:
+                blocks = history.disks.list_blocks(write.version, audit.start, audit.start)
+                if write.version in listed_versions:
                     if len(sites := list_complete_sites(write.version, blocks)) < 2:
                         yield Violation("not_rebuilt", f"after recovery, only {sites} have an intact copy", write)
                 elif blocks:

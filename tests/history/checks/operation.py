@@ -11,6 +11,8 @@ OUTAGE_ERRORS = ("UnavailableError", "CostageTimeoutError", "CommandError", "Gat
 def _is_error_expected(history, event):
     if event.kind == "fault":
         return "stores too few" in event.message  # The disk had no piece to corrupt.
+    if event.error == "PathExistsError":
+        return event.is_exclusive
     if event.error == "FileNotFoundError":
         return event.kind in ("stat", "remove")
     if event.error in ("JobRefusedError", "CommandError") and (event.is_oversized or event.dataset == CORRUPT_DATASET):
