@@ -23,6 +23,7 @@ RUNNERS = {
     "xcache-on-demand": partial(run_on_xcache, staging="on-demand"),
     "xcache-large-origin": partial(run_on_xcache, staging="at-start", origin_fraction=0.5),
     "xcache-stage-then-run": partial(run_on_xcache, staging="before-slots"),
+    "xcache-large-origin-stage-then-run": partial(run_on_xcache, staging="before-slots", origin_fraction=0.5),
     "costage-stage-then-run": partial(run_workload, submit=submit_after_staging),
 }
 

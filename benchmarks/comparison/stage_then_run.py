@@ -7,19 +7,23 @@ from benchmarks.comparison.fifo import STAGING_FRACTION, FifoResource, create_sl
 from benchmarks.goodput.record import JobResult
 from benchmarks.goodput.submitter import Run, run_job, submit_jobs
 from benchmarks.goodput.workload import Job
-from costage.model.layout import MAX_DATA_COUNT
+from costage.model.layout import BLOCK_SIZE, MAX_DATA_COUNT
+
+
+def _add_parity(size: int) -> int:
+    stripe_count, remainder = divmod(size, MAX_DATA_COUNT * BLOCK_SIZE)
+    return size + stripe_count * BLOCK_SIZE + min(remainder, BLOCK_SIZE)
 
 
 def submit_after_staging(run: Run) -> list[JobResult]:
     slots = create_slot_queues(run.workload)
-    fraction = STAGING_FRACTION * MAX_DATA_COUNT / (MAX_DATA_COUNT + 1)
     space = {
-        site.name: FifoResource(int(fraction * sum(server.capacity for server in site.servers)))
+        site.name: FifoResource(int(STAGING_FRACTION * sum(server.capacity for server in site.servers)))
         for site in run.workload.topology.sites
     }
 
     def stage_and_run(run: Run, job: Job, result: JobResult) -> None:
-        with space[job.site].allocate(run.workload.get_requested_size(job)):
+        with space[job.site].allocate(sum(_add_parity(file.size) for file in run.workload.list_files(job))):
             result.admit_time = time.time()
             paths = [file.path for file in run.workload.list_files(job)]
             costage.Client(token=run.tokens[job.user]).stage(paths, site=job.site).wait(run.deadline - time.time())
