@@ -1,0 +1,55 @@
+# The cluster simulator
+
+Problem: the promises fail in interleavings that a cluster test meets once in thousands of runs, such as a drain that
+starts between a site's destruction and its detection. A testbed run takes a minute and does not replay.
+
+## What runs
+
+- The whole asyncio processes on a virtual-time event loop. It would cover the shells too, but they use threads, SQLite,
+  aiohttp and etcd, each of which would need a deterministic replacement. Not built.
+- The fluid model of `benchmarks/scheduling`. Its sites report what the broker asked for, so it has no ground truth
+  that could contradict the control state.
+- Chosen: the five sans-I/O cores behind small modelled shells, on a 130-line event kernel. The shells use only the
+  cores' public methods, and ran unchanged across a large change of the scheduler.
+
+Disks hold references to blocks. Only a client's read builds bytes, tags and parity, so the real planner verifies real
+data while a seed costs 0.47 CPU-seconds (200 seeds in 94 s). The broker and the agents tick every 0.25 s instead of
+0.1 s for the same reason.
+
+Each seed enables a random subset of the fault kinds. Several bugs needed two or three faults of one kind, which a
+uniform draw from 17 kinds seldom gives.
+
+## Judging a loss
+
+Limiting the faults to what the promises survive would need a second model of the system. The faults are unlimited
+instead, and the checks track which copies a fault made unreadable. A repeated recall is accepted only after such a
+loss or a failed read, and an output may be lost only if two sites lost it before a repair. A completed drain counts as
+the system's own deletion, unless another server of the site has just failed undetected.
+
+## Wrong guesses
+
+I expected bugs in failover and fencing. No seed found one: the cores rebuild everything from the log, and repeat each
+report. The bugs (`bugs-simulation.md`) were in draining, in full disks, and in records that stay for ever after a site
+is destroyed. Over half of them broke no invariant and showed only as a failure to converge.
+
+These reports were errors of the checks:
+
+| Report | Why it was wrong |
+| --- | --- |
+| A job for a destroyed site never ends. | It waits with a reason, and the site might return. Its owner now cancels it. |
+| A second mover reads a block that a paused mover has just read. | The first was silent for `server_lost_timeout`, so its spool counts as lost. |
+| A repeat has no cause, or a corrupt file is read over four times. | The mover's ledger was lost with its disk, or the reads were in different windows. |
+| An empty replica is damaged although no block is missing. | It is lost with all servers of its row. |
+| A former server keeps a piece. | The replica is degraded, so the piece is not surplus. |
+
+## Limits that remain
+
+- The recall window is measured on the active broker's clock. A failover to a broker whose clock is ahead shortens it
+  by the difference, and the check allows that.
+- Two lost servers in one stripe make a replica damaged, even if a former server of that stripe still has one of the
+  blocks (2 of about 5,000 seeds). A row with two lost servers keeps its cells, so the repair has nowhere to write.
+  The check accepts this.
+- A server that loses some of a file's cells and keeps others still stores the old blocks, unaccounted, until the
+  replica is deleted. Freeing them needs a deletion of single blocks.
+- At a site with at most nine servers, a row has no spare server, so it stays without parity after a loss until a
+  server joins.
