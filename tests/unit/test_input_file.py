@@ -100,8 +100,8 @@ def session(tmp_path_factory):
     loop.call_soon_threadsafe(loop.stop)
 
 
-def count_sent_bytes(session):
-    statuses = [session.run_coroutine(session.servers.get_admin(name).get_status()) for name in LAYOUT.servers]
+def count_sent_bytes(session, names=LAYOUT.servers):
+    statuses = [session.run_coroutine(session.servers.get_admin(name).get_status()) for name in names]
     return sum(sum(status.sent_bytes.values()) for status in statuses)
 
 
@@ -173,6 +173,28 @@ def test_random_reads_cause_no_read_ahead(session):
             file.seek(offset)
             assert file.read(100) + file.read(29900) == CONTENT[offset : offset + 30000]
     assert count_sent_bytes(session) - initial_bytes < 1.35 * 200 * 30000
+
+
+def test_readers_of_a_small_file_spread_over_relays_and_survive_the_loss_of_its_server(session, monkeypatch):
+    def read_as_new_clients(path, count):
+        for _ in range(count):
+            monkeypatch.setattr(session, "key", object())
+            with open_input(session, path, timeout=20) as file:
+                assert file.pread(5000, 10) + file.read() == content[5000:5010] + content
+
+    content = CONTENT[:300_000]
+    keys = {path: session.store_file(path, content) for path in ("/data/hot", "/data/hot-and-damaged")}
+    for path in keys:
+        session.files[path] = replace(session.files[path], reader_count=400)
+    origin = LAYOUT.get_server(keys["/data/hot"].content_id, 0)
+    others = set(LAYOUT.servers) - {origin, LAYOUT.get_server(keys["/data/hot"].content_id, -1)}
+    initial_sizes = count_sent_bytes(session, [origin]), count_sent_bytes(session, others)
+    read_as_new_clients("/data/hot", 60)
+    assert count_sent_bytes(session, [origin]) - initial_sizes[0] < 40 * len(content)
+    assert count_sent_bytes(session, others) - initial_sizes[1] > 10 * len(content)
+    key = keys["/data/hot-and-damaged"]
+    session.run_coroutine(session.servers.get_admin(LAYOUT.get_server(key.content_id, 0)).delete_pieces([key]))
+    read_as_new_clients("/data/hot-and-damaged", 5)
 
 
 def test_timeout_names_the_servers_and_the_read_resumes_when_they_return(session):

@@ -2,6 +2,8 @@
 
 import asyncio
 import math
+import time
+from collections import Counter
 from collections.abc import Callable
 from typing import TypeVar
 
@@ -35,6 +37,8 @@ from costage.store.follower import StateFollower
 PEER_TIMEOUT = 1.5
 """For etcd and the broker; below the time after which a client turns to another agent."""
 
+_READER_COUNT_PERIOD = 30.0
+
 _Result = TypeVar("_Result")
 
 
@@ -57,6 +61,8 @@ class LookupService:
         self._reservations = reservations
         self._get_observed_rates = get_observed_rates
         self._servers = ServerIndex(self._state)
+        self._reader_counts: Counter[int] = Counter()
+        self._counts_halved_at = time.monotonic()
         self._wakeups = Wakeups()
         self._state.observers.append(self._observe_change)
 
@@ -111,7 +117,15 @@ class LookupService:
                 pending_ids.pop()
             elif not await self._wakeups.wait_for_keys(pending_ids[-1:], deadline):
                 break
+        if files and self._has_usable_replica(files[0].file_id):
+            self._count_reader(files[0].file_id)
         return self._build_locations(identity, files, request.site, estimates)
+
+    def _count_reader(self, file_id: int) -> None:
+        if period_count := int((time.monotonic() - self._counts_halved_at) / _READER_COUNT_PERIOD):
+            self._reader_counts = +Counter({key: count >> period_count for key, count in self._reader_counts.items()})
+            self._counts_halved_at = time.monotonic()
+        self._reader_counts[file_id] += 1
 
     def locate_job_inputs(self, identity: Identity, paths: list[str], site: str) -> Locations:
         """The broker checked at the submission that the job's owner may read `paths`."""
@@ -180,7 +194,9 @@ class LookupService:
         )
         grant = self._authority.issue_grant(identity.user, file.content_id)
         location = FileLocation(file.content_id, file.size, grant, locations)
-        located = LocatedFile(file.path, file.checksum, location, is_reserved=is_reserved)
+        located = LocatedFile(
+            file.path, file.checksum, location, is_reserved=is_reserved, reader_count=self._reader_counts[file.file_id]
+        )
         if any(map(self._is_usable, replicas)):
             return located
         if failure := self._state.file_failures.get(file.file_id):

@@ -71,6 +71,10 @@ class ReadReply:
     def extent_count(self) -> int:
         return len(self._extents) if self._extents else 1
 
+    def use_memory_piece(self, piece: PieceFile) -> None:
+        self._locate(piece)
+        self._is_cached = True
+
     def load(self, store: PieceStore, read_ahead_size: int) -> None:
         """Bring the unsent bytes into the page cache. This waits for the disk."""
         piece = self._piece or self._locate(store.open_piece(self.key))

@@ -8,13 +8,14 @@ import math
 import os
 import resource
 import socket
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator, Mapping
 from pathlib import Path
 
 from costage.blockserver.copier import Copier
 from costage.blockserver.disk import Disk
 from costage.blockserver.dispatcher import Dispatcher
 from costage.blockserver.management import Manager
+from costage.blockserver.relay import Relay
 from costage.blockserver.scrubber import MAX_SCRUB_RATE, SCRUB_FRACTION, run_scrubber
 from costage.blockserver.session import ServerContext, Session
 from costage.blockserver.store import PieceStore
@@ -23,8 +24,9 @@ from costage.model.errors import UsageError
 from costage.model.layout import MAX_SERVER_COUNT
 from costage.protocol import tls
 from costage.protocol.block import KEEPALIVE_INTERVAL
-from costage.protocol.capabilities import load_authority
+from costage.protocol.capabilities import Claims, RequestClass, load_authority
 from costage.store.durable import create_directory
+from costage.transfer.pool import ConnectionPool
 
 logger = logging.getLogger(__name__)
 
@@ -46,7 +48,8 @@ async def run_service(config_path: Path, name: str) -> None:
     except OSError as error:
         raise UsageError(f"block server {name} cannot listen on {server.address}: {error.strerror}") from None
     site_names = frozenset(site.name for site in config.sites)
-    await run_server(listener, server, config.security_directory, site_names, compute_site_share(config, server))
+    peers = {other.name: other for other in config.servers if other.site == server.site}
+    await run_server(listener, server, config.security_directory, site_names, compute_site_share(config, server), peers)
 
 
 def compute_site_share(config: ClusterConfig, server: ServerConfig) -> float:
@@ -62,21 +65,34 @@ async def run_server(
     security_directory: str | Path,
     site_names: frozenset[str],
     site_share: float,
+    peers: Mapping[str, ServerConfig],
 ) -> None:
     """Serve the connections of `listener` until cancellation, then close it."""
     with listener, _lock_directory(Path(server.data_directory)):
         authority = load_authority(security_directory)
         disk = Disk(PieceStore(Path(server.data_directory), server.capacity))
         dispatcher = Dispatcher(server.site, server.rate, site_share)
-        copier = Copier(server, authority, tls.create_client_context(security_directory))
+        client_context = tls.create_client_context(security_directory)
+        copier = Copier(server, authority, client_context)
+        # A relayed block replaces many reads of it, so it precedes them.
+        claims = Claims(server.name, math.inf, RequestClass.RESERVED_READ, rate=server.rate, is_service=True)
+        relay = Relay(ConnectionPool(server.site, authority.issue_capability(claims), client_context), peers)
         manager = Manager(disk, dispatcher, copier)
         tls_context = tls.create_server_context(security_directory)
         tls_context.num_tickets = 0  # No client resumes a session.
         context = ServerContext(
-            server.name, server.site, site_names, authority, tls_context, disk, dispatcher, manager.handle_request
+            server.name,
+            server.site,
+            site_names,
+            authority,
+            tls_context,
+            disk,
+            dispatcher,
+            relay,
+            manager.handle_request,
         )
         logger.info("serving %d pieces of disk %s", len(disk.store.inventory), disk.store.disk_id)
-        with contextlib.closing(disk):
+        with contextlib.closing(disk), contextlib.closing(relay):
             async with contextlib.aclosing(copier), asyncio.TaskGroup() as tasks:
                 tasks.create_task(run_scrubber(disk, min(server.rate * SCRUB_FRACTION, MAX_SCRUB_RATE)))
                 tasks.create_task(_repeat(_DISK_CHECK_INTERVAL, lambda: disk.run(disk.store.check_disk)))

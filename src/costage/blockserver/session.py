@@ -15,6 +15,8 @@ from costage.blockserver.channel import Channel
 from costage.blockserver.disk import Disk
 from costage.blockserver.dispatcher import Dispatcher
 from costage.blockserver.outbox import Outbox
+from costage.blockserver.piece import PieceFile
+from costage.blockserver.relay import Relay
 from costage.blockserver.reply import ReadReply
 from costage.blockserver.store import PendingWrite
 from costage.model.errors import AccessDeniedError, AuthenticationError, CostageError, ProtocolError
@@ -26,8 +28,10 @@ from costage.protocol.block import (
     CONNECTION_REQUEST_ID,
     HELLO,
     KEEPALIVE_INTERVAL,
+    RELAY_BODY,
     REQUEST_HEADER,
     WRITE_PREFIX,
+    BlockMissingError,
     Operation,
     PieceKey,
     ServerBusyError,
@@ -59,6 +63,7 @@ class ServerContext:
     tls_context: ssl.SSLContext
     disk: Disk
     dispatcher: Dispatcher
+    relay: Relay
     handle_management: Callable[[memoryview], Awaitable[bytes]]
 
 
@@ -88,6 +93,7 @@ class Session:
         self._writes: dict[int, PendingWrite] = {}
         self._tasks: set[asyncio.Task[None]] = set()
         self._cancellable_tasks: dict[int, asyncio.Task[None]] = {}
+        self._relayed_block: Awaitable[PieceFile | CostageError] | None = None
         self._is_in_request = False
         # While a block is arriving: the channel's byte count at the last tick, and the time since it changed.
         self._block_progress: tuple[int, float] | None = None
@@ -177,13 +183,30 @@ class Session:
         return start
 
     def _queue_read(self, request: _Request, body: memoryview) -> None:
+        relayed_block, self._relayed_block = self._relayed_block, None
         try:
             self._authorize_read(request)
             extents, length = decode_extents(body) if body else (None, BLOCK_SIZE)
             reply = ReadReply(request.request_id, request.key, request.block_number, extents, length)
-            self._outbox.add_read(reply, time.monotonic() + request.slack_milliseconds / 1000)
+            deadline = time.monotonic() + request.slack_milliseconds / 1000
+            if relayed_block is None:
+                self._outbox.add_read(reply, deadline)
+            else:
+                self._tasks.add(task := asyncio.create_task(self._queue_relayed_read(reply, deadline, relayed_block)))
+                task.add_done_callback(self._tasks.discard)
         except CostageError as error:
             self._outbox.send_error(request.request_id, error)
+
+    async def _queue_relayed_read(
+        self, reply: ReadReply, deadline: float, relayed_block: Awaitable[PieceFile | CostageError]
+    ) -> None:
+        try:
+            if isinstance(piece := await asyncio.shield(relayed_block), CostageError):
+                raise BlockMissingError(f"cannot relay: {piece}")
+            reply.use_memory_piece(piece)
+            self._outbox.add_read(reply, deadline)
+        except CostageError as error:
+            self._outbox.send_error(reply.request_id, error)
 
     async def _receive_request(self, request: _Request) -> None:
         """Consume the request's body, and handle it. An exception ends the connection."""
@@ -211,6 +234,11 @@ class Session:
         match request.operation:
             case Operation.READ_BLOCK | Operation.READ_PAGES:
                 self._queue_read(request, body)
+            case Operation.RELAY:
+                self._authorize_read(request)
+                length, origin = RELAY_BODY.unpack(body)
+                origin = origin.rstrip(b"\0").decode(errors="replace")
+                self._relayed_block = self._server.relay.obtain_block(request.key, request.block_number, length, origin)
             case Operation.CANCEL:
                 self._outbox.cancel_read(request_id)
                 if task := self._cancellable_tasks.get(request_id):

@@ -17,6 +17,7 @@ import msgspec
 from costage.client.reservation_monitor import ReservationMonitor
 from costage.client.session import Session
 from costage.model.errors import ConflictError, CostageError, IntegrityError, PathNotFoundError, UnavailableError
+from costage.model.layout import BLOCK_SIZE, MAX_DATA_COUNT
 from costage.model.paths import is_output_path
 from costage.model.records import ServerState
 from costage.model.units import format_duration
@@ -30,6 +31,8 @@ _MAX_LOCATION_AGE = 60.0
 _LOOKUP_TIMEOUT = 10.0
 _MIN_REFRESH_DELAY = 0.1
 _MAX_REFRESH_DELAY = 2.0
+_MAX_DIRECT_READER_COUNT = 16
+_MAX_RELAYED_SIZE = MAX_DATA_COUNT * BLOCK_SIZE
 _BLOCKED_TIME = 1.0
 """A file counts as blocked for this long after one of its parts had no route."""
 
@@ -198,6 +201,10 @@ class Locator:
         location, servers, layouts = located.location, locations.cluster_map.servers, locations.cluster_map.layouts
         replicas = [SourceReplica(replica.generation, layouts[replica.layout_id]) for replica in location.replicas]
         source = SourceFile(location.content_id, location.size, location.grant, replicas, servers)
+        if located.reader_count > _MAX_DIRECT_READER_COUNT and replicas and 0 < source.size <= _MAX_RELAYED_SIZE:
+            names = [name for name in replicas[0].layout.servers if name not in locations.observed_rates]
+            if names := [name for name in names if name in servers and servers[name].state is ServerState.UP]:
+                source.add_relays(located.reader_count, names)
         if not file.is_located:
             source.request_refresh = functools.partial(self.request_refresh, file)
             file.source, file.is_located = source, True

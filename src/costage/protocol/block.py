@@ -62,10 +62,14 @@ class Operation(enum.IntEnum):
     COMMIT_WRITE = 7
     ABORT_WRITE = 8
     MANAGE = 9
+    RELAY = 10
 
 
 WRITE_PREFIX = struct.Struct("<Q")
 """Starts the body of each write operation: the write id, which the client chooses and the connection scopes."""
+
+RELAY_BODY = struct.Struct("<I64s")
+"""The block's length, and the name of the server that stores it."""
 
 BODY_LENGTHS: dict[int, range] = {
     Operation.AUTHENTICATE: range(33, 2048),
@@ -76,6 +80,7 @@ BODY_LENGTHS: dict[int, range] = {
     Operation.WRITE_BLOCK: range(WRITE_PREFIX.size + TAGS_SIZE + 1, WRITE_PREFIX.size + TAGS_SIZE + BLOCK_SIZE + 1),
     Operation.COMMIT_WRITE: range(WRITE_PREFIX.size, WRITE_PREFIX.size + MAX_RECORD_SIZE + 1),
     Operation.ABORT_WRITE: range(WRITE_PREFIX.size, WRITE_PREFIX.size + 1),
+    Operation.RELAY: range(RELAY_BODY.size, RELAY_BODY.size + 1),
     Operation.MANAGE: range(1, MAX_MESSAGE_SIZE + 1),
 }
 

@@ -50,6 +50,8 @@ class LocatedFile(msgspec.Struct, frozen=True):
     """Why the file cannot be recalled; the client raises it as an IntegrityError."""
     is_reserved: bool = False
     """The file is in the dataset of the token's job."""
+    reader_count: int = 0
+    """The recent lookups of the file at this agent."""
 
 
 class Locations(msgspec.Struct, frozen=True):

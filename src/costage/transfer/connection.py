@@ -19,6 +19,7 @@ from costage.protocol.block import (
     MAX_MESSAGE_SIZE,
     MAX_READ_SIZE,
     NO_PIECE,
+    RELAY_BODY,
     REPLY_HEADER,
     STATUS_ERRORS,
     STATUS_OK,
@@ -156,6 +157,11 @@ class BlockConnection(asyncio.BufferedProtocol):
         header = encode_request_header(Operation.READ_PAGES, len(body), request.request_id, key, 0, grant, slack)
         self._send(header + body)
         return request
+
+    def request_relay(self, key: PieceKey, grant: bytes, block_number: int, length: int, origin: str) -> None:
+        """Make the server answer the next read from its copy of a block that the server `origin` stores."""
+        header = encode_request_header(Operation.RELAY, RELAY_BODY.size, next(self._ids), key, block_number, grant)
+        self._send_soon(header + RELAY_BODY.pack(length, origin.encode()))
 
     def report_corruption(self, key: PieceKey, grant: bytes, block_number: int) -> None:
         """Make the server verify its copy of a block, and quarantine it if it is corrupt."""

@@ -153,6 +153,7 @@ class ReadPlanner:
     def relocate_file(self, now: float, file: SourceFile, update: SourceFile) -> None:
         """Give `file` the grant, replicas and servers of `update`."""
         file.grant, file.replicas, file.servers = update.grant, update.replicas, update.servers
+        file.relayed_layout = update.relayed_layout
         self._replan_parts(now, [part for part in self._pending if part.read.file is file])
 
     def describe_delay(self, now: float, file: SourceFile) -> str:
@@ -287,7 +288,7 @@ class ReadPlanner:
     def _fetch_part(self, now: float, part: Part, step: Step, needed_at: float = 0.0) -> Fetch:
         key = (part.read, step.server_name, step.generation)
         # Read-ahead parts have different deadlines, and probes different lifetimes.
-        can_share = bool(part.runs) and not part.read.window and part.is_needed
+        can_share = bool(part.runs) and not part.read.window and part.is_needed and not part.read.file.relayed_layout
         fetch = self._open_fetches.get(key) if can_share else None
         if (
             fetch is None

@@ -7,7 +7,7 @@ import time
 from collections.abc import AsyncGenerator, Iterable, Mapping, Sequence
 
 from costage.model.errors import UnavailableError
-from costage.model.layout import MAX_DATA_COUNT
+from costage.model.layout import BLOCK_SIZE, MAX_DATA_COUNT
 from costage.model.tags import TaggedBlock
 from costage.protocol.block import PieceKey
 from costage.transfer.connection import PendingRequest
@@ -96,8 +96,11 @@ class BlockReader:
         connection = self.pool.get_connection(fetch.server)
         key = PieceKey(fetch.file.content_id, fetch.generation)
         slack = fetch.needed_at - fetch.sent_at
+        number = fetch.parts[0].block_number
+        if origin := fetch.file.find_relay_origin(fetch.server.name, number):
+            length = min(BLOCK_SIZE, fetch.file.size - number * BLOCK_SIZE)
+            connection.request_relay(key, fetch.file.grant, number, length, origin)
         if not fetch.extent_count:
-            number = fetch.parts[0].block_number
             return connection.read_block(key, fetch.file.grant, number, fetch.length, self._handle_reply, fetch, slack)
         extents = [extent for part in fetch.parts for extent in part.list_extents()]
         return connection.read_pages(key, fetch.file.grant, extents, fetch.length, self._handle_reply, fetch, slack)

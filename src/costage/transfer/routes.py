@@ -20,6 +20,8 @@ _EXTRA_LINK_LOAD_COST = 1 / 50e6
 _SLOW_SERVER_FACTOR = 4
 """A sequential reader avoids a slow server without extra bytes, so it leaves that server to the other readers."""
 _TIE_BREAKING_COST = 0.002
+_RELAYED_FILE_PENALTY = 4.0
+"""The servers that store a relayed file look idle to each of its many readers."""
 _UNPLANNED_SITE_PENALTY = 0.03
 """Only the link to the first replica is reserved."""
 
@@ -97,6 +99,8 @@ class RouteFinder:
         elif steps[0].block_number < 0:
             # The parity is an equal copy, which half of the clients prefer.
             cost += _TIE_BREAKING_COST * (-1) ** (self._seed + part.block_number)
+        if replica_index and part.read.file.relayed_layout:
+            cost += _RELAYED_FILE_PENALTY
         estimate = self.estimates[steps[-1].server_name]
         if len(steps) > 1 and estimate.site.round_trip:
             # The connections on a busy link differ in delay by chance, and all operands would cross that link.
