@@ -1,5 +1,6 @@
 """What the tests of the user interfaces share."""
 
+import contextlib
 import os
 import shutil
 import subprocess
@@ -33,12 +34,20 @@ def build_grid_environment(testbed, directory):
     """Return the variables with which grid clients reach the gateway at `$URL`."""
     certificate_directory = directory / "certificates"
     certificate_directory.mkdir()
-    certificate_path = shutil.copy(Path(testbed.config.security_directory, "ca.pem"), certificate_directory)
+    shutil.copy(Path(testbed.config.security_directory, "ca.pem"), certificate_directory)
     subprocess.run(["openssl", "rehash", certificate_directory], check=True)
     return {
         "URL": f"https://{get_gateway_address(testbed.config, 'east')}",
         "BEARER_TOKEN": testbed.issue_token(Identity("demo")),
         "X509_CERT_DIR": str(certificate_directory),
-        "SSL_CERT_FILE": certificate_path,
         "GFAL_PYTHONBIN": "/usr/bin/python3",
     }
+
+
+@contextlib.contextmanager
+def pause_processes(testbed, processes):
+    with contextlib.ExitStack() as stack:
+        for process in processes:
+            testbed.faults.pause_process(process.name)
+            stack.callback(testbed.faults.resume_process, process.name)
+        yield

@@ -6,15 +6,21 @@ from pathlib import Path
 import numpy as np
 import uproot
 
-edges = np.geomspace(0.5, 200, 801)
-counts = np.zeros(len(edges) - 1)
-paths = Path(os.environ["COSTAGE_FILE_LIST"]).read_text().splitlines()
+EDGES = np.geomspace(0.5, 200, 801)
 
-for events in uproot.iterate({f"costage://{path}": "Events" for path in paths}, cut="nMuon == 2"):
-    pairs = events[events.Muon_charge[:, 0] != events.Muon_charge[:, 1]]
-    pt, eta, phi = (pairs[f"Muon_{name}"].to_numpy() for name in ("pt", "eta", "phi"))
-    separation = np.cosh(eta[:, 0] - eta[:, 1]) - np.cos(phi[:, 0] - phi[:, 1])
-    counts += np.histogram(np.sqrt(2 * pt.prod(axis=1) * separation), edges)[0]
 
-with uproot.recreate("histogram.root") as file:
-    file["mass"] = counts, edges
+def count_masses(urls):
+    counts = np.zeros(len(EDGES) - 1)
+    for events in uproot.iterate(dict.fromkeys(urls, "Events"), filter_name="*Muon*", step_size="20 MB"):
+        pairs = events[events.nMuon == 2]
+        pairs = pairs[pairs.Muon_charge[:, 0] != pairs.Muon_charge[:, 1]]
+        pt, eta, phi = (pairs[f"Muon_{name}"].to_numpy() for name in ("pt", "eta", "phi"))
+        separation = np.cosh(eta[:, 0] - eta[:, 1]) - np.cos(phi[:, 0] - phi[:, 1])
+        counts += np.histogram(np.sqrt(2 * pt.prod(axis=1) * separation), EDGES)[0]
+    return counts
+
+
+if __name__ == "__main__":
+    paths = Path(os.environ["COSTAGE_FILE_LIST"]).read_text().splitlines()
+    with uproot.recreate("histogram.root") as file:
+        file["mass"] = count_masses(f"costage://{path}" for path in paths), EDGES

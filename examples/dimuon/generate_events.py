@@ -34,9 +34,10 @@ def generate_muons(generator, event_count):
     return ak.zip({name: ak.from_regular(column) for name, column in columns.items()})
 
 
-directory, event_count = Path(sys.argv[1]), int(sys.argv[2])
-directory.mkdir(exist_ok=True)
-for index in range(FILE_COUNT):
-    muons = generate_muons(np.random.default_rng(index), event_count)
-    with uproot.recreate(directory / f"events{index}.root") as file:
-        file.mktree("Events", {"Muon": muons.type.content}).extend({"Muon": muons})
+if __name__ == "__main__":
+    directory, event_count = Path(sys.argv[1]), int(sys.argv[2])
+    directory.mkdir(exist_ok=True)
+    for index in range(FILE_COUNT):
+        muons = generate_muons(np.random.default_rng(index), event_count)
+        with uproot.recreate(directory / f"events{index}.root") as file:
+            file.mktree("Events", {"Muon": muons.type.content}).extend({"Muon": muons})

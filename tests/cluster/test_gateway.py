@@ -13,7 +13,7 @@ import pytest
 
 from costage.testbed import ArchiveFile, wait_until
 from costage.testbed.interfaces import GatewayConnection
-from tests.programs import INTERFACE_TOPOLOGY, build_grid_environment, require_programs
+from tests.programs import INTERFACE_TOPOLOGY, build_grid_environment, pause_processes, require_programs
 
 DIGITS = b"0123456789" * 10
 CONTENT = random.Random(0).randbytes(9 * 2**20 + 5)
@@ -191,13 +191,8 @@ def test_tape_rest_api(testbed, run_requests):
 
     testbed.archive_files(ArchiveFile(path, 1000) for path in paths[:3])
     testbed.faults.corrupt_tape(paths[2])
-    for mover in testbed.config.movers:
-        testbed.faults.pause_process(mover.name)
-    try:
+    with pause_processes(testbed, testbed.config.movers):
         request_id = run_requests(start_request)
-    finally:
-        for mover in testbed.config.movers:
-            testbed.faults.resume_process(mover.name)
     testbed.faults.kill_process("gateway-east")
     testbed.faults.restart_process("gateway-east")
     testbed.wait_until_ready()

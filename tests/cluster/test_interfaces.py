@@ -22,7 +22,7 @@ from costage.protocol.token_discovery import discover_token
 from costage.testbed import ArchiveFile, wait_until
 from costage.testbed.interfaces import GatewayConnection, get_gateway_address, run_mount
 from costage.testbed.tape_content import generate_content
-from tests.programs import INTERFACE_TOPOLOGY, require_programs
+from tests.programs import INTERFACE_TOPOLOGY, pause_processes, require_programs
 
 pytestmark = require_programs("fusermount3")
 
@@ -56,7 +56,9 @@ def open_file(interface, path):
         case "fsspec":
             return fsspec.open(f"costage://{path}").open()
         case "mount":
-            return io.FileIO(f"{os.environ['COSTAGE_TESTBED']}/mount{path}")
+            file = io.FileIO(f"{os.environ['COSTAGE_TESTBED']}/mount{path}")
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            return file
     response = GatewayConnection().start_request("GET", path)
     if response.status != 200:
         raise http.client.HTTPException(response.status, json.load(response)["detail"])
@@ -79,21 +81,12 @@ def open_with_uproot(interface, path):
         return uproot.open(url, headers={"Authorization": f"Bearer {discover_token()}"}, ssl=session.get_ssl_context())
     if interface == "api":
         return uproot.open(costage.open(path))
-    return uproot.open(f"costage://{path}" if interface == "fsspec" else f"{os.environ['COSTAGE_TESTBED']}/mount{path}")
+    return uproot.open(f"costage://{path}" if interface == "fsspec" else open_file(interface, path).name)
 
 
 def archive_copies(testbed, local_path):
     """Archive one copy for each interface, so that each reads it cold."""
     testbed.archive_files(ArchiveFile(f"/data/{name}/{local_path.name}", content=local_path) for name in INTERFACES)
-
-
-@contextlib.contextmanager
-def pause_servers(testbed):
-    with contextlib.ExitStack() as stack:
-        for server in testbed.config.servers:
-            testbed.faults.pause_process(server.name)
-            stack.callback(testbed.faults.resume_process, server.name)
-        yield
 
 
 def test_reads_to_across_and_from_the_end_are_exact(testbed):
@@ -210,7 +203,10 @@ try:
 except Exception as error:
     print(type(error).__name__)
 """
-SKIPPING_SCRIPT = "trap : TERM; while cat {file} > /dev/null || ! echo $?; do touch mount{index}.started; done"
+SKIPPING_SCRIPT = """
+trap : TERM
+while dd if={file} iflag=nocache of=/dev/null status=none || ! echo $?; do touch mount{index}.started; done
+"""
 
 
 def test_revoked_jobs_that_skip_unreadable_files_do_not_report_success(testbed, tmp_path):
@@ -233,11 +229,11 @@ def test_revoked_jobs_that_skip_unreadable_files_do_not_report_success(testbed, 
     ]
     call = testbed.start_function("east", read_under_reservation)
     wait_until(lambda: len(list(tmp_path.glob("*.started"))) == 4, timeout=120)
-    with pause_servers(testbed):
+    with pause_processes(testbed, testbed.config.servers):
         outputs, messages = zip(*(job.communicate(timeout=60) for job in jobs), strict=True)
         with pytest.raises(costage.ReservationRevokedError):
             call.wait_for_result(60)
-    # coffea lets the error through, and `cat` blocks until its SIGTERM. Both workers then exit with 0.
+    # coffea lets the error through, and `dd` blocks until its SIGTERM. Both workers then exit with 0.
     assert outputs == ("ReservationRevokedError\n", "143\n143\n")
     assert [job.returncode for job in jobs] == [1, 1]
     assert all("revoked" in message.splitlines()[-1] for message in messages), messages

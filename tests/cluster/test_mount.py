@@ -19,7 +19,7 @@ import costage
 from costage.testbed import ArchiveFile, wait_until
 from costage.testbed.interfaces import run_mount
 from costage.testbed.tape_content import generate_content
-from tests.programs import INTERFACE_TOPOLOGY, require_programs
+from tests.programs import INTERFACE_TOPOLOGY, pause_processes, require_programs
 
 pytestmark = require_programs("fusermount3")
 
@@ -122,8 +122,9 @@ def test_compiled_program_runs_as_a_job(run_script, tmp_path):
         ./sum_events local.txt $LOCAL/job/*.root $LOCAL/job/sub/*; cat local.txt
         job=$(costage submit /data/job --workers 1 --output sum.txt --wait -- ./sum_events sum.txt {files})
         costage cat /outputs/demo/$job/0/sum.txt
-        costage run /data/job --workers 1 -- sh -c './sum_events $COSTAGE_MOUNT/outputs/demo/sum.txt {files}'
-        costage cat /outputs/demo/sum.txt
+        script='./sum_events $COSTAGE_MOUNT$COSTAGE_OUTPUT_DIRECTORY/sum.txt {files}'
+        job=$(costage submit /data/job --workers 1 --wait -- sh -c "$script")
+        costage cat /outputs/demo/$job/0/sum.txt
     """)
     local, cold, cached = result.stdout.splitlines()
     assert local == cold == cached
@@ -253,34 +254,39 @@ def test_killed_writer_leaves_no_complete_output(testbed, run_script, shell):
 
 
 def test_blocked_read_ends_only_at_a_termination_signal_and_delays_no_other(testbed, mount, run_script):
+    def start_reader(directory):
+        command = [sys.executable, "-c", script, directory / "data/held"]
+        reader = testbed.start_command("east", command, stdout=subprocess.PIPE)
+        assert reader.stdout.readline() == "opened\n"
+        wait_until(lambda: psutil.Process(reader.pid).status() != psutil.STATUS_RUNNING)
+        reader.send_signal(signal.SIGUSR1)
+        return reader
+
     run_script("cmp $INPUTS/run1/a.root $LOCAL/run1/a.root")
     testbed.archive_files([ArchiveFile("/data/held", 100)])
-    script = f"""if True:
-        import ctypes, os, signal
+    script = """if True:
+        import ctypes, os, signal, sys
         signal.signal(signal.SIGUSR1, lambda *_: None)
-        descriptor, buffer = os.open("{mount}/data/held", os.O_RDONLY), ctypes.create_string_buffer(100)
+        signal.signal(signal.SIGINT, signal.default_int_handler)
+        descriptor, buffer = os.open(sys.argv[1], os.O_RDONLY), ctypes.create_string_buffer(100)
         print("opened", flush=True)
         print(ctypes.CDLL(None).read(descriptor, buffer, 100), buffer.raw.hex())
     """
-    for mover in testbed.config.movers:
-        testbed.faults.pause_process(mover.name)
-    try:
-        readers = {}
-        for signal_number in (signal.SIGUSR1, signal.SIGKILL, signal.SIGINT):
-            command = [sys.executable, "-c", script]
-            reader = readers[signal_number] = testbed.start_command("east", command, stdout=subprocess.PIPE)
-            assert reader.stdout.readline() == "opened\n"
-            wait_until(lambda reader=reader: psutil.Process(reader.pid).status() != psutil.STATUS_RUNNING)
-            reader.send_signal(signal.SIGUSR1)
-        run_script("cmp $INPUTS/run1/a.root $LOCAL/run1/a.root")
-        for signal_number in (signal.SIGKILL, signal.SIGINT):
-            readers[signal_number].send_signal(signal_number)
-            assert readers[signal_number].wait(20) == -signal_number
-    finally:
-        for mover in testbed.config.movers:
-            testbed.faults.resume_process(mover.name)
-    expected = f"100 {generate_content('/data/held', 0, 100).hex()}\n"
-    assert readers[signal.SIGUSR1].communicate(timeout=60)[0] == expected
+    direct_mount = testbed.directory / "direct"
+    with run_mount(testbed, "east", direct_mount, "--direct-io"):
+        with pause_processes(testbed, testbed.config.movers):
+            readers = [start_reader(mount), start_reader(direct_mount)]
+            run_script(f"cmp {direct_mount}/data/run1/a.root $LOCAL/run1/a.root")
+            for directory, number in (
+                (mount, signal.SIGKILL),
+                (direct_mount, signal.SIGTERM),
+                (direct_mount, signal.SIGINT),
+            ):
+                reader = start_reader(directory)
+                reader.send_signal(number)
+                assert reader.wait(20) == -number
+        for reader in readers:
+            assert reader.communicate(timeout=60)[0] == f"100 {generate_content('/data/held', 0, 100).hex()}\n"
 
 
 def test_read_ahead_of_many_handles_stays_within_the_budget(testbed, tmp_path):
@@ -295,7 +301,9 @@ def test_read_ahead_of_many_handles_stays_within_the_budget(testbed, tmp_path):
         return growth
 
     testbed.archive_files([ArchiveFile("/data/large", 16 * 2**20)])
-    with run_mount(testbed, "east", testbed.directory / "budget", env={"COSTAGE_READ_AHEAD": "32MiB"}) as process:
+    with run_mount(
+        testbed, "east", testbed.directory / "budget", "--direct-io", env={"COSTAGE_READ_AHEAD": "32MiB"}
+    ) as process:
         mount_pid, initial_size = process.pid, psutil.Process(process.pid).memory_info().rss
         assert testbed.run_function("east", read_files) < 32 * 2**20 + 100e6
 

@@ -21,6 +21,7 @@ from costage.model.identity import Identity
 from costage.model.jobs import JobSpec
 from costage.protocol import block, job_api, rpc_base, stage_api, tls, upload_api, user_api, worker_api
 from costage.testbed import LinkConditions, Tape, Topology, User, wait_until
+from tests.programs import pause_processes
 
 CONTENT = random.Random(0).randbytes(3 * 2**20)
 PRIVATE_PATH = "/outputs/alice/private/result"
@@ -269,7 +270,6 @@ def test_malformed_messages_are_refused_and_harm_no_other_connection(testbed):
 
 def test_token_expiry_during_a_recall(testbed, tmp_path):
     """A renewed token file lets the read finish, an expired one fails it, and a job outlives either."""
-    movers = [mover.name for mover in testbed.config.movers]
     lifetime = 8
     for name in ("renewed", "expired"):
         (tmp_path / name).write_text(testbed.issue_token(Identity("alice"), lifetime))
@@ -282,10 +282,7 @@ def test_token_expiry_during_a_recall(testbed, tmp_path):
         (tmp_path / f"{name}.started").touch()
         return client.open(f"/data/{name}").read()
 
-    with contextlib.ExitStack() as stack:
-        for mover in movers:
-            testbed.faults.pause_process(mover)
-            stack.callback(testbed.faults.resume_process, mover)
+    with pause_processes(testbed, testbed.config.movers):
         calls = {
             name: testbed.start_function("east", submit_and_read, name, env={"BEARER_TOKEN_FILE": str(tmp_path / name)})
             for name in ("renewed", "expired")

@@ -2,6 +2,7 @@
 
 import contextlib
 import signal
+from typing import Any
 
 import click
 
@@ -10,11 +11,13 @@ from costage.client.client import Client
 
 @click.command("mount")
 @click.argument("directory", type=click.Path(exists=True, file_okay=False, resolve_path=True))
-def command(directory: str) -> None:
+@click.option("--direct-io", is_flag=True, help="Bypass the page cache: faster for large reads, slower for small ones.")
+@click.option("--output-directory", "output_directories", multiple=True, hidden=True)
+def command(directory: str, **options: Any) -> None:
     """Show the cluster's files under DIRECTORY, until Ctrl-C or `fusermount3 -u DIRECTORY`."""
     # Deferred, because `costage --help` imports every command.
     from costage.access.mount.operations import serve_mount
 
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with contextlib.suppress(KeyboardInterrupt):
-        serve_mount(Client(), directory)
+        serve_mount(Client(), directory, **options)

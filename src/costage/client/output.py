@@ -13,7 +13,6 @@ from traceback import walk_tb
 from types import TracebackType
 from typing import Any
 
-from costage.client.reading import open_input
 from costage.client.session import Session
 from costage.client.upload import Uploader
 from costage.model.errors import PathNotFoundError, UsageError
@@ -145,6 +144,9 @@ def open_output(session: Session, path: str, mode: str = "wb", timeout: float | 
 
 
 def _load_content(session: Session, file: OutputFile, timeout: float | None) -> None:
+    # Deferred: the read path would double the CPU time of a job's supervisor, which only saves.
+    from costage.client.reading import open_input
+
     try:
         source = open_input(session, file.name, timeout=timeout)
     except PathNotFoundError:

@@ -19,7 +19,9 @@ if TYPE_CHECKING:
 
 
 @contextlib.contextmanager
-def run_mount(testbed: "Testbed", site: str, directory: Path, **options: Any) -> Iterator[subprocess.Popen[str]]:
+def run_mount(
+    testbed: "Testbed", site: str, directory: Path, *arguments: str, **options: Any
+) -> Iterator[subprocess.Popen[str]]:
     """Run `costage mount` at `site`. Without root, only the testbed's own commands see the mount."""
 
     def is_mounted() -> bool:
@@ -28,7 +30,7 @@ def run_mount(testbed: "Testbed", site: str, directory: Path, **options: Any) ->
         return f" {directory} fuse.costage " in Path(f"/proc/{process.pid}/mounts").read_text()
 
     directory.mkdir(exist_ok=True)
-    with testbed.start_command(site, ["costage", "mount", directory], **options) as process:
+    with testbed.start_command(site, ["costage", "mount", directory, *arguments], **options) as process:
         try:
             wait_until(is_mounted)
             yield process

@@ -18,12 +18,13 @@ _POLL_INTERVAL = 0.005
 class Mount:
     """Runs `costage mount` with the job's token, so that its reads count against the reservation."""
 
-    def __init__(self, environment: dict[str, str], log_path: Path) -> None:
+    def __init__(self, environment: dict[str, str], log_path: Path, output_directories: list[str]) -> None:
         # Not in the job directory: its recursive removal would enter a stale mount and remove the user's outputs.
         self.directory = tempfile.mkdtemp(prefix="costage-mount-")
         self._log_path = log_path
         with log_path.open("wb") as log:
             arguments = [sys.executable, "-I", "-m", "costage", "mount", self.directory]
+            arguments += [f"--output-directory={path}" for path in output_directories]
             self._process = subprocess.Popen(arguments, env=environment, stdout=log, stderr=log)
 
     def wait_until_ready(self) -> None:

@@ -65,7 +65,8 @@ class Supervisor:
             "COSTAGE_WORKER_THREADS": str(sum(share.thread_count for share in self._shares)),
             INCIDENT_FILE_VARIABLE: str(self._mount_incident_path),
         }
-        self._mount = stack.enter_context(contextlib.closing(Mount(environment, self._mount_log_path)))
+        directories = [f"{self._launch.output_directory}/{share.index}" for share in self._shares]
+        self._mount = stack.enter_context(contextlib.closing(Mount(environment, self._mount_log_path, directories)))
         self._mount.wait_until_ready()
 
     def _run_threads(self) -> None:

@@ -33,8 +33,10 @@ class _Handle(NamedTuple):
 class OpenFiles:
     """A handle's id is that of the request that opened it."""
 
-    def __init__(self, session: Session, nodes: NodeTable, tree: Tree) -> None:
-        self.has_direct_io = False
+    def __init__(self, session: Session, nodes: NodeTable, tree: Tree, direct_io: bool) -> None:
+        self._direct_io = direct_io
+        """Saves the kernel's copy and its 128 KiB limit a request. Off, because 8 KiB reads become ten times slower:
+        turn it on for programs that read a megabyte at a time. See journal/mount.md."""
         self._session = session
         self._nodes = nodes
         self._tree = tree
@@ -59,7 +61,7 @@ class OpenFiles:
         except Exception:
             self.close_handle(request.id)
             raise
-        cache_flags = abi.FOPEN_DIRECT_IO * self.has_direct_io | abi.FOPEN_KEEP_CACHE * (not is_output_path(node.path))
+        cache_flags = abi.FOPEN_DIRECT_IO * self._direct_io | abi.FOPEN_KEEP_CACHE * (not is_output_path(node.path))
         return [abi.OPEN_OUT.pack(request.id, cache_flags | abi.FOPEN_NOFLUSH * (not is_writable))]
 
     def _open_source(self, node: Node) -> InputFile:
@@ -123,7 +125,7 @@ class OpenFiles:
             node.spool.writers.record_write(request.thread_id)
             node.spool.truncate_data(size)
             if not has_handle:
-                node.spool.handle_close(request.thread_id)
+                node.spool.handle_close(request.thread_id, request.node_id)
 
     def fsync_file(self, request: Request) -> Reply:
         # fsync(2) covers the writes of all descriptors, also when it is called on a read-only one.
@@ -134,7 +136,7 @@ class OpenFiles:
     def flush_file(self, request: Request) -> Reply:
         """Save here and not in RELEASE, whose result the kernel discards."""
         if spool := self._find_spool(request):
-            spool.handle_close(request.thread_id)
+            spool.handle_close(request.thread_id, request.node_id)
         return []
 
     def release_file(self, request: Request) -> Reply:

@@ -7,6 +7,8 @@ import posixpath
 import stat
 import tempfile
 import time
+from collections.abc import Sequence
+from pathlib import Path
 
 from costage.access.mount import abi
 from costage.access.mount.abi import Feature, Opcode
@@ -23,9 +25,17 @@ _MAX_BACKGROUND_REQUEST_COUNT = 1024
 _MAX_NAME_LENGTH = 255
 
 
-def serve_mount(client: Client, directory: str) -> None:
+def serve_mount(
+    client: Client, directory: str, *, direct_io: bool = False, output_directories: Sequence[str] = ()
+) -> None:
     """Mount the cluster's namespace on `directory`, and return when it is unmounted."""
-    operations = _Operations(client)
+    nodes, identity = NodeTable(), client.get_identity()
+    tree = Tree(client, nodes)
+    for path in (f"{OUTPUT_ROOT}/{identity.user}", *output_directories):
+        tree.keep_directory(normalize_path(path))
+    if identity.job_id and (list_path := os.environ.get("COSTAGE_FILE_LIST")):
+        tree.load_inputs(Path(list_path).read_text(encoding="utf-8").split("\n")[:-1])
+    operations = _Operations(nodes, tree, OpenFiles(client.session, nodes, tree, direct_io))
     with open_device(directory) as descriptor:
         Channel(descriptor, operations.handlers, operations.undo_open).serve_requests()
 
@@ -35,11 +45,10 @@ def _decode_names(data: memoryview) -> list[str]:
 
 
 class _Operations:
-    def __init__(self, client: Client) -> None:
-        self._nodes = NodeTable()
-        self._tree = Tree(client, self._nodes)
-        self._tree.keep_directory(f"{OUTPUT_ROOT}/{client.get_identity().user}")
-        self._files = OpenFiles(client.session, self._nodes, self._tree)
+    def __init__(self, nodes: NodeTable, tree: Tree, files: OpenFiles) -> None:
+        self._nodes = nodes
+        self._tree = tree
+        self._files = files
         self._listings: dict[int, list[Entry]] = {}
         self.handlers: dict[int, Handler] = {
             Opcode.INIT: self._negotiate_features,
@@ -73,8 +82,6 @@ class _Operations:
     def _negotiate_features(self, request: Request) -> Reply:
         max_readahead, features = abi.INIT_IN.unpack_from(bytes(request.body).ljust(abi.INIT_IN.size, b"\0"))
         features &= sum(Feature)
-        # Direct I/O shows the client each read as it is, and saves a copy. Before Linux 6.6 it would rule out mmap.
-        self._files.has_direct_io = bool(features & Feature.DIRECT_IO_ALLOW_MMAP)
         high_flags, low_flags = divmod(features, 2**32)
         queue_limits = [_MAX_BACKGROUND_REQUEST_COUNT] * 2
         size_limits = abi.MAX_TRANSFER_SIZE, 1, abi.MAX_TRANSFER_SIZE // mmap.PAGESIZE

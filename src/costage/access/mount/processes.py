@@ -4,7 +4,6 @@ import contextlib
 import os
 import re
 import signal
-import stat
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -28,17 +27,17 @@ def _list_directory(path: str) -> list[str]:
         return []
 
 
-def _read_status(thread_id: int) -> dict[bytes, bytes]:
-    return dict(re.findall(rb"^(\w+):\t(\w+)$", _read_file(f"/proc/{thread_id}/status"), re.MULTILINE))
+def _read_fields(path: str) -> dict[bytes, bytes]:
+    return dict(re.findall(rb"^(\w+):\t(\w+)$", _read_file(path), re.MULTILINE))
 
 
 def get_process_id(thread_id: int) -> int:
-    return int(_read_status(thread_id).get(b"Tgid", thread_id))
+    return int(_read_fields(f"/proc/{thread_id}/status").get(b"Tgid", thread_id))
 
 
 def has_termination_signal(thread_id: int) -> bool:
     """Return whether a signal that asks the thread to stop is pending. The kernel turns each fatal one into SIGKILL."""
-    status = _read_status(thread_id)
+    status = _read_fields(f"/proc/{thread_id}/status")
     own, shared, blocked = (int(status.get(name, b"0"), 16) for name in (b"SigPnd", b"ShdPnd", b"SigBlk"))
     return bool((own | shared) & ~blocked & _TERMINATION_MASK)
 
@@ -52,7 +51,16 @@ def get_exit_status(thread_id: int) -> int | None:
     return os.waitstatus_to_exitcode(int(fields[52]))
 
 
-def find_write_descriptors(process_ids: Iterable[int], path: str) -> dict[int, list[int]]:
+def _is_write_descriptor(process_id: int, number: str, path: str, node_id: int) -> bool:
+    # A `stat` of the target would be a request to this same process.
+    if not os.readlink(f"/proc/{process_id}/fd/{number}").endswith((path, f"{path} (deleted)")):
+        return False
+    fields = _read_fields(f"/proc/{process_id}/fdinfo/{number}")
+    # Linux shows `ino` since 5.14.
+    return int(fields.get(b"ino", node_id)) == node_id and int(fields.get(b"flags", b"0"), 8) & os.O_ACCMODE != 0
+
+
+def find_write_descriptors(process_ids: Iterable[int], path: str, node_id: int) -> dict[int, list[int]]:
     """Return the descriptors that write to the mounted `path`, for those processes and their descendants."""
     descriptors: dict[int, list[int]] = {}
     pending_ids, visited_ids = set(process_ids), set()
@@ -60,10 +68,8 @@ def find_write_descriptors(process_ids: Iterable[int], path: str) -> dict[int, l
         process_id = pending_ids.pop()
         visited_ids.add(process_id)
         for name in _list_directory(f"/proc/{process_id}/fd"):
-            link = f"/proc/{process_id}/fd/{name}"
             with contextlib.suppress(OSError):
-                # A `stat` of the target would be a request to this same process.
-                if os.readlink(link).endswith(path) and os.lstat(link).st_mode & stat.S_IWUSR:
+                if _is_write_descriptor(process_id, name, path, node_id):
                     descriptors.setdefault(process_id, []).append(int(name))
         for name in _list_directory(f"/proc/{process_id}/task"):
             pending_ids |= set(map(int, _read_file(f"/proc/{process_id}/task/{name}/children").split())) - visited_ids

@@ -15,7 +15,7 @@ from costage.model.errors import PathNotFoundError, UnavailableError
 from costage.model.paths import is_output_path, is_within
 from costage.protocol.rpc_base import Request
 from costage.protocol.upload_api import CheckOutputName
-from costage.protocol.user_api import Entry, RemoveOutput, RenameOutput
+from costage.protocol.user_api import MAX_LOCATE_PATH_COUNT, Entry, LocateFiles, RemoveOutput, RenameOutput
 
 _ResultT = TypeVar("_ResultT")
 
@@ -42,15 +42,27 @@ class Tree:
         self._nodes = nodes
         self._local_directories: set[str] = set()
         """The cluster has a directory only while it has a file below it."""
+        self._input_entries: dict[str, Entry] = {}
 
-    def _send_request(self, request: Request[None]) -> None:
-        _retry_while_unavailable(partial(self._client.session.call, request))
+    def load_inputs(self, paths: list[str]) -> None:
+        """Describe a job's inputs, which cannot change while it runs, so that no outage delays their lookups."""
+        for start in range(0, len(paths), MAX_LOCATE_PATH_COUNT):
+            request = LocateFiles(paths[start : start + MAX_LOCATE_PATH_COUNT], self._client.session.site)
+            for file in self._send_request(request).files:
+                self._input_entries[file.path] = Entry(file.path, size=file.location.size, checksum=file.checksum)
+        for directory in set(map(posixpath.dirname, paths)):
+            while directory not in self._input_entries:
+                self._input_entries[directory] = Entry(directory, is_directory=True)
+                directory = posixpath.dirname(directory)
+
+    def _send_request(self, request: Request[_ResultT]) -> _ResultT:
+        return _retry_while_unavailable(partial(self._client.session.call, request))
 
     def stat_path(self, path: str) -> Entry:
         if (node := self._nodes.find_node(path)) and node.is_being_written:
             return node.entry
         try:
-            return _retry_while_unavailable(partial(self._client.stat, path))
+            return self._input_entries.get(path) or _retry_while_unavailable(partial(self._client.stat, path))
         except PathNotFoundError:
             if path not in self._local_directories:
                 raise
@@ -64,7 +76,7 @@ class Tree:
         with contextlib.suppress(PathNotFoundError):
             entries += _retry_while_unavailable(lambda: list(self._client.list_directory(path)))
         children = {entry.path: entry for entry in entries + unsaved_entries if posixpath.dirname(entry.path) == path}
-        return list(children.values())
+        return [self._input_entries.get(entry.path, entry) for entry in children.values()]
 
     def keep_directory(self, path: str) -> None:
         """Keep an output directory and its ancestors visible while they are empty."""
