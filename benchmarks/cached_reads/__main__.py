@@ -23,6 +23,7 @@ from pyroute2 import IPRoute
 
 from benchmarks.cached_reads.worker import REQUEST_SIZE, WorkerResult, WorkerSpec
 from benchmarks.xrootd import PORT, XrootdServer, get_executable
+from costage.store.etcd_install import find_etcd
 from costage.testbed import ArchiveFile, Server, Site, Tape, Testbed, Topology, linux
 from costage.testbed.tape_content import generate_content
 
@@ -234,6 +235,7 @@ def main() -> None:
     options = parser.parse_args()
     if options.peers:
         get_executable("xrootd")
+    find_etcd()
     # A loopback interface of our own makes its counters ours, and keeps XRootD's wildcard ports private.
     linux.isolate_network()
     with IPRoute() as netlink:

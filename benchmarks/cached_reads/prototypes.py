@@ -25,6 +25,7 @@ Replies = Iterator[tuple[list[Range], list[bytes]]]
 class BlockingClient:
     def __init__(self, path: str) -> None:
         with costage.open(path) as file:
+            file.read(1)  # The I/O thread has then stored the capability.
             self.source, capability = file._file.source, file._context.reader.pool.capability
         self._layout = self.source.replicas[0].layout
         self._key = block.PieceKey(self.source.content_id, self.source.replicas[0].generation)
@@ -48,7 +49,8 @@ class BlockingClient:
         connection, metadata_length = self._sockets[name], 0
         while not metadata_length:  # Skips keepalives.
             header = connection.recv(block.REPLY_HEADER.size, socket.MSG_WAITALL)
-            _, metadata_length, _, data_length, *_ = block.REPLY_HEADER.unpack(header)
+            status, metadata_length, _, data_length, *_ = block.REPLY_HEADER.unpack(header)
+        assert status == block.STATUS_OK, connection.recv(metadata_length)
         return connection.recv(metadata_length, socket.MSG_WAITALL), connection.recv(data_length, socket.MSG_WAITALL)
 
     def request_block(self, number: int) -> None:
