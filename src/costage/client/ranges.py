@@ -110,7 +110,7 @@ def _fetch_fragments(
     loop, reader = call.context.loop, call.context.reader
     read = Read(call.file.source, store_part)
     try:
-        loop.call_soon_threadsafe(reader.request_parts, read, range(0), [(key, needed_at) for key in keys])
+        loop.call_soon_threadsafe(reader.request_scattered_parts, read, keys, needed_at)
         call.wait_until(poll_parts)
     except BaseException:
         loop.call_soon_threadsafe(reader.close_read, read)

@@ -4,6 +4,7 @@ import asyncio
 import math
 import secrets
 import time
+from collections import defaultdict
 from collections.abc import AsyncGenerator, Iterable, Mapping, Sequence
 
 from costage.model.errors import UnavailableError
@@ -39,6 +40,17 @@ class BlockReader:
         self.planner.set_window(read, window)
         self.planner.request_parts(time.monotonic(), read, requests)
         self._execute_commands()
+
+    def request_scattered_parts(self, read: Read, keys: Sequence[PartKey], needed_at: float) -> None:
+        """Request pages one server at a time, so that the first servers work while the other parts are planned."""
+        file, groups = read.file, defaultdict[str, list[tuple[PartKey, float]]](list)
+        for number, runs in keys:
+            # Whole blocks are planned together, since they can be operands of each other's reconstruction.
+            name = file.replicas[0].layout.get_server(file.content_id, number) if runs and file.replicas else ""
+            groups[name].append(((number, runs), needed_at))
+        for requests in groups.values():
+            self.planner.request_parts(time.monotonic(), read, requests)
+            self._execute_commands()
 
     def close_read(self, read: Read) -> None:
         self.planner.close_read(read)
