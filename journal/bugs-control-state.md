@@ -1,0 +1,16 @@
+# Bugs in the control state and in saving outputs
+
+| Bug | Found by | Fix |
+| --- | --- | --- |
+| A cluster that started with an empty or older control state deleted every output that the state did not list: their generations counted as settled. The manifests on the block servers were written but never read. | Reading the audit code while designing `restore` | [Recovery](recovery.md) |
+| An empty output has no stripe, so it was "readable" without any server. Its replica stayed sealed at a destroyed site and was never rebuilt. | The site destruction test | It needs one server of its first row. |
+| A replica rebuilt at another site had no manifest, and an empty one had no piece at all. Audits deleted the pieces of empty outputs as surplus. | Reading; then the same test, which counts pieces on the disks | Copies carry the manifest. |
+| A restarted etcd member gave the others 3 s to commit, and then voted with a disk of unknown age. An election under load can take longer. | Reading | It waits up to 20 s while a majority of the others runs. |
+| No broker could take over while all were indexing a large import, which takes minutes. | Reading | Such a broker only waits longer than the others. |
+| A failover made an import start again, because the catalog's version included the epoch. | Reading | The version is the latest segment's id. |
+| An import could return before an agent knew the files: it took the sequence to wait for from the peers, and skipped those that were momentarily behind. | Reading | The commit returns the sequence. |
+| A scan of the replica table kept reading a page that a checkpoint had made the table copy, and so yielded outdated records. The broker would have turned a tombstone back into a damaged replica. | Reading | Each step reads the table. |
+| Segments of output names were never dropped, however many names were removed. | Reading | The oldest is rewritten once two thirds of all archived names are obsolete. |
+| After an agent restart, a server that missed 3 s of heartbeats stayed unusable until its audit, and a site's audits take hours at the design target. | Reading, while chasing a hang of the scale benchmark. The hang itself was a bug in the emulator. | The state records the reconciled inventory. |
+| A new leader queued every output for a check at 1,000 a second, ahead of real repairs. | Reading | A vectorized scan queues only irregular ones. |
+| During a failover, agents retried each request against each standby five times a second. A long poll stayed with a silent leader until its timeout. | A profile of the main benchmark | Standbys hold requests, and one call's discovery redirects all others. |
