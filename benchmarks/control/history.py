@@ -9,6 +9,7 @@ import os
 import random
 import tempfile
 import time
+from collections import Counter
 from pathlib import Path
 
 from benchmarks.control.catalog_import import FILES_PER_DATASET, MEAN_FILE_SIZE, get_dataset_path, get_peak_memory
@@ -49,6 +50,18 @@ class HistoryGenerator:
             self._state.apply(change)
         self.changes += changes
 
+    def skip_jobs(self, job_count: int, now: float) -> None:
+        """Add what remains in the state of `job_count` archived jobs."""
+        state, output_count = self._state, job_count * WORKERS_PER_JOB
+        self._seeder.add_outputs(output_count)
+        state.next_job_id += job_count
+        counts = {
+            SegmentKind.JOBS: job_count // archiver.JOBS_PER_SEGMENT,
+            SegmentKind.OUTPUTS: output_count // archiver.OUTPUTS_PER_SEGMENT,
+        }
+        for kind in Counter(counts).elements():
+            state.apply(CatalogSegment(os.urandom(32).hex(), 0, 0, state.next_segment_index, kind, now))
+
     def add_job(self, now: float) -> None:
         state, generator = self._state, self._random
         job_id, user, site_index = (
@@ -79,9 +92,10 @@ class HistoryGenerator:
                 self._apply_changes(*archiver.iterate_archivals(state, segment), *archiver.list_expired_segments(state))
 
 
-async def commit_history(config: ClusterConfig, fraction: float, day_count: int) -> int:
+async def commit_history(config: ClusterConfig, fraction: float, day_count: int, skipped_day_count: int) -> int:
     """Return the size of the largest member's database file, which never shrinks."""
     history, started_at = HistoryGenerator(initial_state.compute_scale(fraction)), time.time()
+    history.skip_jobs(round(DAILY_JOB_COUNT * fraction * skipped_day_count), started_at)
     job_count = round(DAILY_JOB_COUNT * fraction * day_count)
     async with connect_etcd(config, "") as etcd:
         writer = await initial_state.write_state(etcd, history.logged)
@@ -97,7 +111,8 @@ async def commit_history(config: ClusterConfig, fraction: float, day_count: int)
                 size = max(Path(member.data_directory, "member/snap/db").stat().st_size for member in config.etcd)
                 sizes = size, history.segment_size, get_peak_memory(os.getpid())
                 text = "etcd {}, segments {}, memory {}".format(*map(format_size, sizes))
-                print(f"{number:,} jobs, {number * WORKERS_PER_JOB:,} outputs: {text}", flush=True)
+                total = history.logged.state.next_job_id - 1
+                print(f"{total:,} jobs, {total * WORKERS_PER_JOB:,} outputs: {text}", flush=True)
     return size
 
 
@@ -105,12 +120,17 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--fraction", type=float, default=0.1, help="0.1 is the first user's 400 jobs a day")
     parser.add_argument("--days", type=int, default=365)
+    parser.add_argument("--skip-days", type=int, default=0, help="start from the state after this many days")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory, Testbed.start(directory, shaped=False) as testbed:
         for process in testbed.list_processes():
             if process.role != "etcd":
                 testbed.faults.kill_process(process.name)
-        size = asyncio.run(commit_history(testbed.config, arguments.fraction, arguments.days))
+        size = asyncio.run(
+            commit_history(
+                testbed.config, arguments.fraction, arguments.days - arguments.skip_days, arguments.skip_days
+            )
+        )
     print(f"etcd after {arguments.days} days: {size / 1e6:.0f} MB")
 
 

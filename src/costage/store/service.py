@@ -70,7 +70,7 @@ class MemberLauncher:
             "max-request-bytes": MAX_REQUEST_SIZE,
             "quota-backend-bytes": 8 * 2**30,
             # etcd holds this many entries in memory, and a delta can be large.
-            "snapshot-count": 10_000,
+            "snapshot-count": 1000,
             "logger": "zap",
             "log-level": "warn",
             # Behind NAT, a peer's source address is not one that its certificate names.
