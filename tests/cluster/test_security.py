@@ -91,6 +91,11 @@ def send_until_closed(address, data):
     return reply
 
 
+def build_request_header(operation, body_length):
+    _, _, *empty_fields = block.REQUEST_HEADER.unpack(bytes(block.REQUEST_HEADER.size))
+    return block.REQUEST_HEADER.pack(operation, body_length, *empty_fields)
+
+
 def read_file(path, **options):
     with costage.open(path, **options) as file:
         return file.read()
@@ -123,7 +128,7 @@ def test_block_servers_refuse_every_operation_before_authentication(testbed):
         for server in servers:
             for operation, lengths in block.BODY_LENGTHS.items():
                 hello = block.HELLO.pack(block.MAGIC, block.VERSION, b"east")
-                request = block.REQUEST_HEADER.pack(operation, lengths[0], 1, 1, 1, 0, b"") + bytes(lengths[0])
+                request = build_request_header(operation, lengths[0]) + bytes(lengths[0])
                 reply = send_until_closed(split_address(server.address), hello + request)
                 _, metadata_length, _, data_length, *_ = block.REPLY_HEADER.unpack_from(reply)
                 status, *_ = block.REPLY_HEADER.unpack_from(
@@ -258,7 +263,7 @@ def test_malformed_messages_are_refused_and_harm_no_other_connection(testbed):
                 for data in (
                     generator.randbytes(1000),
                     block.HELLO.pack(block.MAGIC, block.VERSION + 1, b"east"),
-                    hello + block.REQUEST_HEADER.pack(block.Operation.AUTHENTICATE, 2**32 - 1, 1, 0, 0, 0, b""),
+                    hello + build_request_header(block.Operation.AUTHENTICATE, 2**32 - 1),
                 ):
                     send_until_closed(address, data)
             assert file.read() == CONTENT
