@@ -147,3 +147,22 @@ def test_unreachable_copy_delays_a_read_and_a_lost_one_is_recalled(testbed, data
         testbed.faults.restart_process(broker.name)
     testbed.run_function("west", read_files, [later_path])
     assert sorted(dataset.assert_causes_are_logged("copies_lost")) == paths
+
+
+def test_fill_starts_while_later_files_are_on_tape(testbed, dataset):
+    first_path, *_, last_path = paths = dataset.paths[::2]
+    drives = [mover.drive for mover in testbed.config.movers]
+    for drive in drives:
+        testbed.faults.fail_drive(drive, stalled=True)
+    dataset.submit_jobs((paths, "east"))
+    testbed.run_function("west", lambda: costage.Client().stage(paths, site="west").id)
+    for drive in drives:
+        testbed.faults.repair_drive(drive)
+    reads = wait_until(lambda: [read for read in dataset.list_reads() if read["path"] != first_path], interval=0.01)
+    testbed.faults.fail_drive(reads[0]["drive"], stalled=True)
+    try:
+        testbed.run_function("east", wait_until, lambda: len(costage.Client().stat(first_path).sites) == 2)
+        assert last_path not in {read["path"] for read in dataset.list_reads()}
+    finally:
+        testbed.faults.repair_drive(reads[0]["drive"])
+    assert dataset.finish_load().repeated_paths == []

@@ -1,0 +1,79 @@
+import shutil
+
+import pytest
+
+from costage.model.layout import BLOCK_SIZE
+from costage.model.records import FileInfo
+from costage.mover.spool import Spool, SpoolDamagedError
+from costage.tape.drive import DriveFailedError, open_drive
+from costage.testbed.tape import ArchiveFile, TapeLibrary
+from costage.testbed.tape_content import generate_content
+from costage.testbed.tape_log import summarize_tape_log
+
+CAPACITY = 10**9
+SIZES = (4 * BLOCK_SIZE, 3 * BLOCK_SIZE + 5)
+
+
+@pytest.fixture
+def library(tmp_path):
+    return TapeLibrary(tmp_path / "tape")
+
+
+@pytest.fixture
+def files(library):
+    entries = library.add_files(ArchiveFile(f"/data/{size}", size, "A") for size in SIZES)
+    return [FileInfo(index, file.path, file.size, index, file.checksum) for index, file in enumerate(entries)]
+
+
+@pytest.fixture
+def drive(library):
+    drive = open_drive(library.make_config(1e12, 0.0, 0.0), "drive-0")
+    drive.mount_cartridge("A")
+    return drive
+
+
+async def check_content(reader, file):
+    blocks = [await reader.read_block(number) for number in range(4)]
+    assert b"".join(block.data for block in blocks) == generate_content(file.path, 0, file.size)
+
+
+async def test_interrupted_read_into_a_reused_file_resumes_after_its_own_bytes(tmp_path, library, files, drive):
+    spool = Spool(tmp_path / "spool", CAPACITY)
+    spool.recall_file(files[0], drive, lambda: None)
+    spool.delete_file(0)
+    assert len(list(tmp_path.glob("spool/*.spare"))) == 1
+
+    def fail_after_two_blocks():
+        if spool.list_sizes() == {1: 2 * BLOCK_SIZE}:
+            raise DriveFailedError("failed")
+
+    with pytest.raises(DriveFailedError):
+        spool.recall_file(files[1], drive, fail_after_two_blocks)
+    spool = Spool(tmp_path / "spool", CAPACITY)
+    spool.recall_file(files[1], drive, lambda: None)
+    assert spool.list_sizes() == {1: files[1].size}
+    assert summarize_tape_log(library.read_log()).read_size == sum(SIZES)
+    await check_content(spool.open_file(files[1]), files[1])
+
+
+async def test_file_with_a_reader_is_not_reused_and_damage_is_detected(tmp_path, files, drive):
+    spool = Spool(tmp_path / "spool", CAPACITY)
+    spool.recall_file(files[0], drive, lambda: None)
+    reader = spool.open_file(files[0])
+    spool.delete_file(0)
+    spool.recall_file(files[1], drive, lambda: None)
+    await check_content(reader, files[0])
+    next(tmp_path.glob("spool/*.data")).write_bytes(b"")
+    with pytest.raises(SpoolDamagedError):
+        await spool.open_file(files[1]).read_block(0)
+
+
+def test_file_that_does_not_fit_on_the_disk_is_not_read(tmp_path, library, files, drive, monkeypatch):
+    spool, usage = Spool(tmp_path / "spool", CAPACITY), shutil.disk_usage(tmp_path)
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: usage._replace(free=3 * BLOCK_SIZE))
+    for operation in (lambda: spool.recall_file(files[0], drive, lambda: None), spool.check_writable):
+        with pytest.raises(OSError, match=r"a file needs 4\.19 MB"):
+            operation()
+    monkeypatch.undo()
+    spool.check_writable()
+    assert summarize_tape_log(library.read_log()).read_size == 0
