@@ -145,6 +145,10 @@ def configure_wide_area_socket(connection: socket.socket) -> None:
     """Prepare either end of a connection between sites."""
     # Bytes that wait in the process, not in the kernel, can still be cancelled.
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, BLOCK_SIZE // 2)
+    # Autotuning takes seconds to open a new connection's window. A high SO_RCVLOWAT makes Linux enlarge the buffer at
+    # once, and unlike SO_RCVBUF it leaves autotuning on (journal/staging-rate.md).
+    for low_watermark in (3 * BLOCK_SIZE, 1):
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, low_watermark)
     # Loss-based congestion control collapses on lossy links. The kernel may lack BBR, or reserve it for root.
     with contextlib.suppress(FileNotFoundError, PermissionError):
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
