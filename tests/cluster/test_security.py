@@ -92,8 +92,7 @@ def send_until_closed(address, data):
 
 
 def build_request_header(operation, body_length):
-    _, _, *empty_fields = block.REQUEST_HEADER.unpack(bytes(block.REQUEST_HEADER.size))
-    return block.REQUEST_HEADER.pack(operation, body_length, *empty_fields)
+    return block.REQUEST_HEADER.pack(operation, 0, body_length, 1, 1, 1, 0, b"")
 
 
 def read_file(path, **options):

@@ -1,5 +1,6 @@
 """The `costage` command. Each subcommand is the `command` of a module in this package, imported on use."""
 
+import gc
 import importlib
 import pkgutil
 import sys
@@ -21,7 +22,11 @@ class _LazyGroup(click.Group):
     def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
         if cmd_name not in self.list_commands(ctx):
             return None
+        # Searching the modules for garbage, during the import and again at exit, takes a third of `costage ls`.
+        gc.disable()
         command: click.Command = importlib.import_module(f"costage.cli.{cmd_name}").command
+        gc.freeze()
+        gc.enable()
         return command
 
 

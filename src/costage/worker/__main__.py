@@ -1,5 +1,6 @@
 """`python -m costage.worker JOB_DIRECTORY`: runs all of the job's shares or, as a Slurm task, the one of its rank."""
 
+import gc
 import os
 import resource
 import sys
@@ -26,6 +27,8 @@ def main() -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
     shares = launch.shares if rank is None else [launch.shares[int(rank)]]
     Supervisor(directory, launch, shares, int(rank or 0)).run_shares()
+    # Skips the garbage collection at exit, for which the job's end would wait.
+    gc.freeze()
 
 
 if __name__ == "__main__":
