@@ -2,19 +2,33 @@
 
 import argparse
 import itertools
+import random
 import time
 
+import costage
 from benchmarks.reading.cluster import START_DELAY, run_load, stage_dataset, start_cluster
 from benchmarks.reading.straggler import REQUEST_SIZES
-from benchmarks.reading.worker import Load, run_workers
+from benchmarks.reading.worker import Load
 from costage.testbed import LinkConditions, Server, Site, Topology
+from costage.testbed.tape_content import matches_content
 
 SERVER_COUNT, SERVER_RATE = 9, 50e6
 LINK_RATE = 200e6
 BOTTLENECKS = {"servers": ("east", SERVER_COUNT * SERVER_RATE), "link": ("north", LINK_RATE)}
 """The site of all readers, and the capacity that they share. North has no cache."""
-# The greedy readers start this long before the reserved workers, and end as long after them.
-_OVERLAP_TIME = 4.0
+# The greedy readers start this long before the reservation.
+_LEAD_TIME = 3.0
+
+
+def read_greedily(paths: list[str], start_time: float, end_time: float) -> int:
+    """Read until `end_time`, and return the number of bytes since `start_time`."""
+    byte_count = 0
+    while time.time() < end_time:
+        with costage.open(random.choice(paths)) as file:
+            while time.time() < end_time and (data := file.read(2**20)):
+                assert matches_content(file.name, file.tell() - len(data), data), f"{file.name}: wrong bytes"
+                byte_count += len(data) * (start_time < time.time() < end_time)
+    return byte_count
 
 
 def main() -> None:
@@ -23,7 +37,7 @@ def main() -> None:
     parser.add_argument("--patterns", nargs="+", choices=REQUEST_SIZES, default=["sequential", "sparse"])
     parser.add_argument("--load", type=float, default=0.6, help="the reserved fraction of the capacity")
     parser.add_argument("--workers", type=int, default=12)
-    parser.add_argument("--greedy-readers", type=int, default=16)
+    parser.add_argument("--greedy-readers", type=int, default=8)
     parser.add_argument("--no-reservation", action="store_true", help="shows what the reservation prevents")
     parser.add_argument("--duration", type=float, default=30.0)
     parser.add_argument("--repeats", type=int, default=1)
@@ -34,17 +48,21 @@ def main() -> None:
         sizes = stage_dataset(testbed, ["east"], file_count=6, file_size=200 * 10**6)
         for _, bottleneck, pattern in itertools.product(range(options.repeats), options.bottlenecks, options.patterns):
             site, capacity = BOTTLENECKS[bottleneck]
-            greedy_load = Load(sizes, options.greedy_readers, 1e12, options.duration + 2 * _OVERLAP_TIME)
-            greedy_call = testbed.start_function(site, run_workers, greedy_load, {}, time.time() + START_DELAY)
-            time.sleep(_OVERLAP_TIME)
+            start_time = time.time() + _LEAD_TIME + START_DELAY
+            greedy_calls = [
+                testbed.start_function(site, read_greedily, list(sizes), start_time, start_time + options.duration)
+                for _ in range(options.greedy_readers)
+            ]
+            time.sleep(max(0.0, start_time - START_DELAY - time.time()))
             rate = options.load * capacity / options.workers
             load = Load(sizes, options.workers, rate, options.duration, pattern, REQUEST_SIZES[pattern])
             outcome = run_load(testbed, site, load, reserve=not options.no_reservation)
-            greedy_rate = sum(trace.byte_count / trace.duration for trace in greedy_call.wait_for_result(120))
+            greedy_rate = sum(call.wait_for_result(120) for call in greedy_calls) / options.duration
             first_wait = max(trace.waits[0][1] for trace in outcome.traces)
             print(
                 f"{bottleneck:8}{pattern:11}slowest worker waits {outcome.max_wait_fraction:6.2%} "
-                f"(first read {first_wait:.2f} s); greedy readers get {greedy_rate / capacity:.0%} of the capacity",
+                f"(first read {first_wait:.2f} s); greedy readers get {greedy_rate / capacity:.0%} of the capacity; "
+                f"CPU {outcome.cpu_fraction:.0%}",
                 flush=True,
             )
             wait_fractions.append(outcome.max_wait_fraction)

@@ -156,6 +156,12 @@ def test_block_port_refuses_unauthenticated_and_malformed_requests_under_load(te
     assert testbed.get_process(SERVERS[0]).pid == process.pid
 
 
+def test_client_outside_all_sites_reads_verified_bytes(testbed, files):
+    path, size = files[4].path, files[4].size
+    content = testbed.run_function("west", lambda: costage.open(path, timeout=30).read(), env={"COSTAGE_SITE": ""})
+    assert content == generate_content(path, 0, size)
+
+
 def test_empty_disk_is_refilled(testbed, check_repair):
     with check_repair():
         testbed.faults.erase_disk(SERVERS[2])

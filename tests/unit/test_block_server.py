@@ -76,6 +76,12 @@ async def test_page_reads(cluster, connection, extent_count, page_count):
         )
 
 
+@pytest.mark.parametrize("site", ["", "new-site"])
+async def test_client_at_an_unknown_site_is_served(cluster, site):
+    connection = cluster.create_pool(cluster.pool.capability, site).get_connection(cluster.servers["a"])
+    assert await read_block(connection, KEY, 0) == BLOCKS[0]
+
+
 async def test_failed_request_leaves_the_connection_usable(connection):
     with pytest.raises(BlockMissingError, match="block 9 "):
         await read_block(connection, KEY, 9)

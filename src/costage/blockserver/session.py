@@ -135,9 +135,9 @@ class Session:
 
     async def _perform_handshake(self) -> None:
         await self._channel.accept_tls(self._server.tls_context)
-        site = self._outbox.site = decode_hello(await self._channel.receive(HELLO.size))
-        if site not in self._server.site_names:
-            raise ProtocolError(f"unknown client site {site!r}")
+        site = decode_hello(await self._channel.receive(HELLO.size))
+        # Clients outside all sites, and those at a site that was added later, are accounted together.
+        self._outbox.site = site if site in self._server.site_names else ""
         if site != self._server.site:
             if not self._channel.is_encrypted:
                 raise ProtocolError(f"a client at site {site!r} must use TLS to reach site {self._server.site!r}")
