@@ -314,3 +314,33 @@ def test_killed_mount_leaves_no_stale_directory(testbed, local_directory):
         testbed.run_command("east", ["ls", directory], check=True)
         process.kill()
     wait_until(lambda: testbed.run_command("east", ["rmdir", directory]).returncode == 0)
+
+
+def test_workers_stop_without_their_agent(start_testbed, tmp_path):
+    """One job is revoked while the agent is paused, and another's directory is lost with the agent's disk."""
+
+    def start_worker(name, script):
+        command = ["costage", "submit", "/data", "--rate", "1MB/s", "--", "sh", "-c", f"echo $$ > {name}; {script}"]
+        testbed.run_command("east", command, cwd=tmp_path, check=True)
+        return psutil.Process(int(wait_until(lambda: (tmp_path / name).exists() and (tmp_path / name).read_text())))
+
+    testbed = start_testbed(INTERFACE_TOPOLOGY)
+    testbed.archive_files([ArchiveFile("/data/file", 100_000)])
+    starved_worker = start_worker("starved", "while dd if={file} iflag=nocache of=/dev/null status=none; do :; done")
+    idle_worker = start_worker("idle", "sleep 600")
+    with pause_processes(testbed, [testbed.get_process("agent-east"), *testbed.config.servers]):
+        wait_until(lambda: not starved_worker.is_running())
+    assert idle_worker.is_running()
+    testbed.faults.erase_disk("agent-east")
+    wait_until(lambda: not idle_worker.is_running())
+
+
+def test_stopping_the_testbed_leaves_no_mount_of_a_job(start_testbed):
+    testbed = start_testbed(INTERFACE_TOPOLOGY)
+    testbed.archive_files([ArchiveFile("/data/empty", 0)])
+    command = ["costage", "run", "/data", "--", "sh", "-c", "cat {file} && echo $COSTAGE_MOUNT; sleep 600"]
+    with testbed.start_command("east", command, stdout=subprocess.PIPE) as process:
+        directory = process.stdout.readline().strip()
+        process.kill()
+    testbed.stop()
+    assert directory not in Path("/proc/mounts").read_text()

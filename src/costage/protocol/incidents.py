@@ -38,3 +38,7 @@ def read_first_incident(path: Path) -> Incident | None:
         return msgspec.json.decode(first_line, type=Incident)
     except msgspec.DecodeError:
         return Incident("read_error", f"a read failed, and its record in {path} is incomplete")
+
+
+def has_revocation(path: Path) -> bool:
+    return path.exists() and b'{"kind":"revoked"' in path.read_bytes()

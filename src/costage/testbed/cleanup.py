@@ -1,6 +1,7 @@
 """Finding and ending the processes and mounts that belong to a testbed."""
 
 import os
+import subprocess
 import time
 from collections.abc import Callable, Iterable
 from contextlib import suppress
@@ -44,12 +45,24 @@ def kill_processes(list_processes: Callable[[], Iterable[psutil.Process]]) -> No
     """Kill until `list_processes` has no live process, since one may fork between the listing and the signal."""
     deadline = time.monotonic() + _KILL_TIMEOUT
     while (processes := list(filter(is_alive, list_processes()))) and time.monotonic() < deadline:
+        mount_directories = list(filter(None, map(_find_mount_directory, processes)))
         # All stop first, so that none observes another's death, as in a power loss.
         for action in (psutil.Process.suspend, psutil.Process.kill):
             for process in processes:
                 with suppress(psutil.Error):
                     action(process)
+        for directory in mount_directories:
+            with suppress(OSError, subprocess.CalledProcessError):
+                linux.detach_mount(directory)
         wait_for_exit(processes, 1.0)
+
+
+def _find_mount_directory(process: psutil.Process) -> str | None:
+    """Return the directory that a fusermount3 process would unmount if it were not killed too."""
+    with suppress(psutil.Error, IndexError):
+        if process.name() == "fusermount3":
+            return process.cmdline()[-1]
+    return None
 
 
 def terminate_processes(processes: list[psutil.Process], timeout: float) -> None:

@@ -16,7 +16,7 @@ from pathlib import Path
 import msgspec
 
 from costage.model.shares import needs_mount
-from costage.protocol.incidents import INCIDENT_FILE_VARIABLE, read_first_incident
+from costage.protocol.incidents import INCIDENT_FILE_VARIABLE, has_revocation, read_first_incident
 from costage.worker.command import expand_commands
 from costage.worker.errors import ShareError
 from costage.worker.job_directory import JobDirectory, Launch, Share, ShareResult
@@ -24,6 +24,8 @@ from costage.worker.log import BoundedLog
 from costage.worker.mount import Mount
 from costage.worker.outputs import import_arguments, save_outputs
 from costage.worker.processes import DRAIN_TIMEOUT, ProcessSet
+
+_POLL_INTERVAL = 0.2
 
 
 class _GracePeriodExpiredError(BaseException):
@@ -50,7 +52,7 @@ class Supervisor:
             try:
                 if needs_mount(self._launch.command):
                     self._start_mount(stack)
-                self._run_threads()
+                self._run_threads(os.fstat(results.fileno()))
             except ShareError as error:
                 for share in self._shares:
                     self._append_result(ShareResult(share.index, error.reason_code, str(error)))
@@ -69,18 +71,32 @@ class Supervisor:
         self._mount = stack.enter_context(contextlib.closing(Mount(environment, self._mount_log_path, directories)))
         self._mount.wait_until_ready()
 
-    def _run_threads(self) -> None:
+    def _run_threads(self, results_status: os.stat_result) -> None:
         # Daemon threads, because one that is saving an output at an isolated site never returns.
         threads = [threading.Thread(target=self._record_share, args=[share], daemon=True) for share in self._shares]
         for thread in threads:
             thread.start()
         try:
             for thread in threads:
-                thread.join()
+                while thread.is_alive():
+                    thread.join(_POLL_INTERVAL)
+                    if self._should_stop(results_status):
+                        self._handle_sigterm()
         except _GracePeriodExpiredError:
             deadline = time.monotonic() + DRAIN_TIMEOUT
             for thread in threads:
                 thread.join(deadline - time.monotonic())
+
+    def _should_stop(self, results_status: os.stat_result) -> bool:
+        """Detect the two ends of a job for which the agent's SIGTERM would be late or missing."""
+        # A mounted read only blocks, so the signal is the revocation notice.
+        if self._mount and has_revocation(self._mount_incident_path):
+            return True
+        # An agent that has lost the job's directory reports the job as failed, and gives its slots to others.
+        try:
+            return not os.path.samestat(results_status, self._results_path.stat())
+        except FileNotFoundError:
+            return True
 
     def _handle_sigterm(self, *_: object) -> None:
         if not self._processes.is_stopping:
