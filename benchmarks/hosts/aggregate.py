@@ -125,7 +125,7 @@ def print_report(directory: Path, run_name: str) -> None:
     entries = list(client.list_directory(f"/outputs/{USER}/{run_name}"))
     workers = []
     for entry in entries:
-        with client.open(entry.path) as file:
+        with client.open(entry.path, timeout=10) as file:
             workers += msgspec.json.decode(file.read(), type=list[WorkerResult])
     waits = [worker.wait_fraction for worker in workers]
     print(f"{len(entries)} hosts, {len(workers)} workers, {sum(wait <= MAX_WAIT_FRACTION for wait in waits)} on rate")
