@@ -10,12 +10,12 @@ import urllib.request
 
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
-from tests.programs import INTERFACE_TOPOLOGY, require_programs
 
 import costage
 from costage.model.identity import Identity
 from costage.protocol import tls
 from costage.testbed import ArchiveFile, wait_until
+from tests.programs import INTERFACE_TOPOLOGY, require_programs
 
 FILE_SIZE = 8 * 2**20
 MARKUP_CARTRIDGE = "<img src=x>"
