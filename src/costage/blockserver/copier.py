@@ -29,6 +29,8 @@ _STRAGGLER_TIMEOUT = 0.1
 _WINDOW_DURATION = 0.1
 _MIN_WINDOW, _MAX_WINDOW = 2, 16
 _START_RATE_FRACTION = 0.6
+# A fill queues behind itself on a link. If its blocks were due at once, the reader would hedge them over that link.
+_BLOCK_SLACK = 1.0
 # Up to this size, a fill writes all blocks instead of asking every server which ones an earlier attempt stored.
 _MAX_BLIND_FILL_SIZE = 32 * BLOCK_SIZE
 
@@ -39,7 +41,7 @@ class _BlockSource:
     def __init__(self, reader: BlockReader, file: SourceFile, block_numbers: list[int], window: int) -> None:
         self._reader = reader
         self._file = file
-        self._stream = reader.iterate_blocks(file, block_numbers, window=window)
+        self._stream = reader.iterate_blocks(file, block_numbers, window=window, slack=_BLOCK_SLACK)
         self._next_number = 0
         self._lock = asyncio.Lock()
 

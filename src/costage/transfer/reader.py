@@ -61,11 +61,18 @@ class BlockReader:
         self._execute_commands()
 
     async def iterate_blocks(
-        self, file: SourceFile, block_numbers: Sequence[int], *, window: int = 16, timeout: float = 30.0
+        self,
+        file: SourceFile,
+        block_numbers: Sequence[int],
+        *,
+        window: int = 16,
+        slack: float = 0.0,
+        timeout: float = 30.0,
     ) -> AsyncGenerator[TaggedBlock, None]:
         """Yield the data blocks with the ascending `block_numbers`, verified and with their original tags.
 
-        At most `window` blocks are requested ahead. Raises UnavailableError if one takes longer than `timeout`.
+        At most `window` blocks are requested ahead, each due after `slack` seconds. Raises UnavailableError if one
+        takes longer than `timeout`.
         """
         outcomes: asyncio.Queue[Part] = asyncio.Queue()
         read = Read(file, outcomes.put_nowait)
@@ -77,7 +84,8 @@ class BlockReader:
                 requested_count += len(new_numbers)
                 # The preceding blocks of the stripe stay available as operands.
                 retained = range(number - MAX_DATA_COUNT + 1, block_numbers[requested_count - 1] + 1)
-                self.request_parts(read, retained, [((new_number, WHOLE_BLOCK), 0.0) for new_number in new_numbers])
+                needed_at = time.monotonic() + slack
+                self.request_parts(read, retained, [((each, WHOLE_BLOCK), needed_at) for each in new_numbers])
                 async with asyncio.timeout(timeout):
                     while number not in blocks:
                         part = await outcomes.get()

@@ -2,6 +2,7 @@
 
 import functools
 import math
+import statistics
 from collections import Counter, OrderedDict
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -27,6 +28,10 @@ HEDGE_SLOWDOWN = 3.0
 STALL_TIMEOUT = 60.0
 STALL_RATE = 250e3
 """Without peers to compare with, the same happens after `STALL_TIMEOUT` plus the copy's time at this rate."""
+STRAGGLER_FRACTION = 0.5
+STRAGGLER_MARGIN = 8 * 2**20
+"""It also happens once the coordinator has received this fraction, less the margin, of what the median server has."""
+HEDGE_CHECK_INTERVAL = 0.1
 PENALTY_TIME = 30.0
 """How long a coordinator that failed or was overtaken is avoided."""
 CLASSIFY_BATCH_SIZE = 2000
@@ -53,6 +58,8 @@ class _Copy:
     sources: list[Replica]
     queue: _Queue
     started_at: float
+    received_sizes: dict[str, int]
+    """The byte counters of the site's servers at `started_at`."""
     call_ids: dict[str, int] = field(default_factory=dict)
     """By coordinator, in order of their start."""
     is_hedged: bool = False
@@ -85,6 +92,8 @@ class CopyScheduler:
         self._loads: Counter[str] = Counter()
         self._start_counts: Counter[str] = Counter()
         self._penalty_deadlines: dict[str, float] = {}
+        self._received_sizes: dict[str, int] = {}
+        self._hedge_check_time = -math.inf
 
     @property
     def is_classifying(self) -> bool:
@@ -116,9 +125,9 @@ class CopyScheduler:
     def start_copies(self, now: float) -> None:
         for _ in range(min(CLASSIFY_BATCH_SIZE, len(self._unclassified))):
             self._classify_copy(now, self._unclassified.popitem(last=False)[0])
-        for copy in self._copies.values():
-            if not copy.queue.hedge_count and self._is_overdue(now, copy):
-                self._hedge_copy(now, copy)
+        if now >= self._hedge_check_time:
+            self._hedge_check_time = now + HEDGE_CHECK_INTERVAL
+            self._hedge_copies(now)
         # Outputs first: they cannot be recalled.
         for queue in sorted(self._queues.values(), key=lambda queue: (not queue.is_durable, queue.active_count)):
             self._drain_queue(now, queue)
@@ -177,7 +186,7 @@ class CopyScheduler:
                 if sources := self._list_sources(replica):
                     sources.sort(key=lambda source: source.site != queue.source_site)
                     queue.active_count += 1
-                    self._copies[file_id] = _Copy(replica, sources, queue, now)
+                    self._copies[file_id] = _Copy(replica, sources, queue, now, self._received_sizes)
                     self._start_call(self._copies[file_id], coordinator)
                 else:
                     self._unclassified[file_id] = None
@@ -222,6 +231,26 @@ class CopyScheduler:
                 endpoints.append(CopyServer(name, self._state.servers[name].site, self._state.servers[name].address))
         replica = copy.replica
         return CopyFile(replica.content_id, replica.size, sources, destination, endpoints, copy.queue.request_class)
+
+    def _hedge_copies(self, now: float) -> None:
+        servers = self._poller.servers
+        self._received_sizes = {name: server.status.received_bytes for name, server in servers.items() if server.status}
+        for copy in self._copies.values():
+            if self._has_slow_coordinator(copy) or (not copy.queue.hedge_count and self._is_overdue(now, copy)):
+                self._hedge_copy(now, copy)
+
+    def _has_slow_coordinator(self, copy: _Copy) -> bool:
+        """A server that has received much less than its share of the layout's writes is a straggler."""
+        if copy.is_hedged:
+            return False
+        shares = self._state.layouts[copy.replica.layout_id].read_shares
+        sizes = {
+            name: (self._received_sizes[name] - copy.received_sizes[name]) / (share * len(shares))
+            for name, share in shares.items()
+            if share and name in self._received_sizes and name in copy.received_sizes
+        }
+        size = sizes.get(next(iter(copy.call_ids)))
+        return size is not None and size < STRAGGLER_FRACTION * statistics.median(sizes.values()) - STRAGGLER_MARGIN
 
     def _is_overdue(self, now: float, copy: _Copy) -> bool:
         timeout = STALL_TIMEOUT + copy.replica.size / STALL_RATE
