@@ -24,7 +24,7 @@ uniform draw from 17 kinds seldom gives.
 Limiting the faults to what the promises survive would need a second model of the system. The faults are unlimited
 instead, and the checks track which copies a fault made unreadable. A repeated recall is accepted only after such a
 loss or a failed read, and an output may be lost only if two sites lost it before a repair. A completed drain counts as
-the system's own deletion, unless another server of the site has just failed undetected.
+the system's own deletion, unless another server of the site has a failure or a corrupt block that is not yet detected.
 
 ## Wrong guesses
 
@@ -40,10 +40,25 @@ These reports were errors of the checks:
 | A second mover reads a block that a paused mover has just read. | The first was silent for `server_lost_timeout`, so its spool counts as lost. |
 | A repeat has no cause, or a corrupt file is read over four times. | The mover's ledger was lost with its disk, or the reads were in different windows. |
 | An empty replica is damaged although no block is missing. | It is lost with all servers of its row. |
+| A drain takes an output's copy at one site. | The stripe's other block was corrupt, and no read or scrub had found that yet. |
 | A former server keeps a piece. | The replica is degraded, so the piece is not surplus. |
+
+## Sweeps
+
+| After | Seeds | Failed |
+| --- | --- | --- |
+| No fix | 1,000 | 54, most of them jobs for a destroyed site |
+| The storage and mover fixes | 10,000 | 32, all failures to converge |
+| The eviction fixes (commit 12088da) | 10,000 | 4 |
+
+The last sweep took under five minutes on two 8-core virtual machines. Its first 4,000 seeds injected 36,000 faults
+into 18,600 admissions, 30,500 saves and 91,000 verified reads. Seeds 8181 and 9000 were the drain with undetected
+corruption above. Seeds 3572 and 3993 are the last bug in `bugs-simulation.md`.
 
 ## Limits that remain
 
+- A drain does not verify the blocks that stay. Where a row has no spare server, it removes the parity that would have
+  repaired a corrupt block, and the repair then needs another site's copy.
 - The recall window is measured on the active broker's clock. A failover to a broker whose clock is ahead shortens it
   by the difference, and the check allows that.
 - Two lost servers in one stripe make a replica damaged, even if a former server of that stripe still has one of the
