@@ -20,6 +20,7 @@ from costage.agent.uploads import UploadIssuer
 from costage.model.config import ClusterConfig, ProcessConfig, load_config
 from costage.model.errors import UsageError
 from costage.model.identity import Identity
+from costage.model.jobs import JobState
 from costage.protocol import admin_api, job_api, stage_api, upload_api, user_api
 from costage.protocol.capabilities import RequestClass, load_authority
 from costage.protocol.monitoring_api import GetSiteTelemetry
@@ -77,6 +78,7 @@ class AgentService:
             **dict.fromkeys(_list_broker_requests(), lambda identity, request: self._forward_request(request)),
             **follower.handlers,
             **JobRequests(self._jobs, follower).handlers,
+            job_api.ReleaseReservation: self._release_reservation,
             GetSiteTelemetry: self._monitor.get_telemetry,
             user_api.StatPath: lookups.stat_path,
             user_api.ListDirectory: lookups.list_directory,
@@ -88,6 +90,13 @@ class AgentService:
         }
         self._server = RpcServer(security_directory, self._handlers, self._handle_request)
         self._server.application.add_routes(self._monitor.routes)
+
+    async def _release_reservation(self, identity: Identity, request: job_api.ReleaseReservation) -> job_api.JobView:
+        """A release must not overtake a worker's report, or a revoked reservation would end as completed."""
+        status = await self._forward_request(job_api.GetJob(request.job))
+        if self._jobs.tracker.has_uncommitted_end(status.id):
+            return await self._forward_request(job_api.GetJob(request.job, FORWARD_TIMEOUT, JobState.RUNNING))
+        return await self._forward_request(request)
 
     async def run_forever(self) -> None:
         async with contextlib.AsyncExitStack() as stack:

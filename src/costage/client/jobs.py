@@ -7,7 +7,7 @@ from collections.abc import Generator, Iterator
 from types import TracebackType
 from typing import Self
 
-from costage.client.session import DEFAULT_CALL_TIMEOUT, Session
+from costage.client.session import BROKER_ATTEMPT_TIMEOUT, DEFAULT_CALL_TIMEOUT, Session
 from costage.model.errors import CostageTimeoutError, JobRefusedError, ReservationRevokedError, UnavailableError
 from costage.model.jobs import ANY_SITE, JobState
 from costage.protocol.job_api import CancelJob, GetJob, JobView, LogChunk, ReadLogs, ReleaseReservation, RetryJob
@@ -107,9 +107,12 @@ class Job:
                 return logs.is_finished
 
     def _update_status(
-        self, request: GetJob | CancelJob | ReleaseReservation, timeout: float = DEFAULT_CALL_TIMEOUT
+        self,
+        request: GetJob | CancelJob | ReleaseReservation,
+        timeout: float = DEFAULT_CALL_TIMEOUT,
+        site: str | None = None,
     ) -> JobView:
-        status = self.last_status = self._session.call(request, timeout=timeout)
+        status = self.last_status = self._session.call(request, timeout=timeout, site=site)
         return status
 
 
@@ -136,7 +139,12 @@ class Reservation(Job):
         self.storage_options = {"config": str(session.config_path), "site": status.site, "token": token}
 
     def release(self) -> JobView:
-        return self._update_status(ReleaseReservation(str(self.id)))
+        request = ReleaseReservation(str(self.id))
+        try:
+            # The workers' agent knows of a revocation before the broker does.
+            return self._update_status(request, BROKER_ATTEMPT_TIMEOUT, self.storage_options["site"])
+        except UnavailableError:
+            return self._update_status(request)
 
     def __enter__(self) -> Self:
         return self

@@ -12,12 +12,13 @@ from costage.client.session import Session
 from costage.client.starvation import RateMeter
 from costage.model.errors import CostageError, ReservationRevokedError, UnavailableError
 from costage.model.jobs import Notice, NoticeKind, RevokePolicy
-from costage.protocol.incidents import record_incident
+from costage.protocol.incidents import INCIDENT_FILE_VARIABLE, record_incident
 from costage.protocol.rpc_base import Request
 from costage.protocol.worker_api import ReportNotice, ReportReadFailure, Reservation, WatchReservation
 
 MIN_ROUND_TRIP = 0.005
 """The plan's round trip inside a site. It covers the request handling in the client and the server."""
+_REPORT_TIMEOUT = 0.5
 _WATCH_TIME = 10.0
 _FIRST_WATCH_DELAY = 0.7
 _WATCH_RETRY_DELAY = 1.0
@@ -47,6 +48,7 @@ class ReservationMonitor:
         self._policy = RevokePolicy.STOP
         self._revocation: Notice | None = None
         self._has_reported_failure = False
+        self._last_report: tuple[threading.Thread, float] | None = None
         self._lock = threading.RLock()
         self._is_closed = threading.Event()
         self._started_at = time.monotonic()
@@ -68,6 +70,7 @@ class ReservationMonitor:
     def check_revocation(self) -> None:
         if self._revocation is not None and self._policy is not RevokePolicy.CONTINUE:
             record_incident("revoked", self._revocation.reason)
+            self._wait_for_report()
             raise ReservationRevokedError(f"job {self._session.job_id} is revoked: {self._revocation.reason}")
 
     def record_bytes(self, byte_count: int) -> None:
@@ -92,6 +95,7 @@ class ReservationMonitor:
             record_incident("read_error", str(error))
             worker_index = os.environ.get("COSTAGE_WORKER_INDEX")
             self._start_report(ReportReadFailure(int(worker_index) if worker_index else None, str(error)))
+            self._wait_for_report()
 
     def _get_meter(self) -> RateMeter:
         if (worker_id := current_worker.get()) is not None and not self._process_meter:
@@ -141,7 +145,17 @@ class ReservationMonitor:
                 retry_delay = min(2 * retry_delay + _WATCH_RETRY_DELAY, _MAX_WATCH_RETRY_DELAY)
 
     def _start_report(self, request: Request[None]) -> None:
-        threading.Thread(target=self._send_report, args=(request,), name="costage-report", daemon=True).start()
+        thread = threading.Thread(target=self._send_report, args=(request,), name="costage-report", daemon=True)
+        thread.start()
+        self._last_report = thread, time.monotonic() + _REPORT_TIMEOUT
+
+    def _wait_for_report(self) -> None:
+        """Without a supervisor, only the agent's record keeps the owner from releasing the reservation as completed."""
+        with self._lock:
+            last_report = self._last_report
+        if last_report and INCIDENT_FILE_VARIABLE not in os.environ:
+            thread, deadline = last_report
+            thread.join(deadline - time.monotonic())
 
     def _send_report(self, request: Request[None]) -> None:
         """Repeat `request` until an agent records or refuses it."""

@@ -11,7 +11,7 @@ from urllib.parse import quote
 from aiohttp import web
 
 from costage.access.entries import get_modification_time, get_version
-from costage.access.gateway.context import CLIENT, get_path, run_query
+from costage.access.gateway.context import CLIENT, IDENTITY, get_path, run_query
 from costage.access.gateway.digests import format_digest_headers
 from costage.access.gateway.ranges import format_content_range, parse_ranges
 from costage.client.client import Client
@@ -25,6 +25,9 @@ from costage.protocol.user_api import Entry, LocateFiles
 CONTENT_TYPE = "application/octet-stream"
 _BATCH_SIZE = 4 * BLOCK_SIZE
 _RECALL_POLL_TIME = 5.0
+_ENTRY_CACHE_TIME = 60.0
+
+_archive_entries: dict[str, Entry] = {}
 
 
 def format_etag(entry: Entry) -> str:
@@ -42,7 +45,7 @@ def _matches_etag(header: str, entry: Entry) -> bool:
 async def handle_get(request: web.Request) -> web.StreamResponse:
     client, path = request[CLIENT], get_path(request)
     while True:
-        entry = await run_query(lambda: client.stat(path))
+        entry = await _stat_path(request, path)
         if entry.is_directory:
             return await _build_index(client, path)
         response = web.StreamResponse(headers=_describe_file(entry))
@@ -53,17 +56,32 @@ async def handle_get(request: web.Request) -> web.StreamResponse:
             await _wait_for_recall(client, path)
         with await asyncio.to_thread(lambda: client.open(path)) as file:
             # The headers must describe the version of an output that the body has.
-            if is_output_path(path) and get_version(await run_query(lambda: client.stat(path))) != get_version(entry):
+            if is_output_path(path) and get_version(await _stat_path(request, path)) != get_version(entry):
                 continue
             # The headers wait for the first batch, so that an unreadable file gets an error status.
             batches = _iterate_batches(file, parts)
-            while chunks := await asyncio.to_thread(next, batches, ()):
+            remaining_size = (response.content_length or 0) - len(trailer)
+            while remaining_size:
+                chunks = await asyncio.to_thread(batches.__next__)
                 await response.prepare(request)
                 for chunk in chunks:
+                    remaining_size -= len(chunk)
                     await response.write(chunk)
             await response.prepare(request)
             await response.write_eof(trailer)
             return response
+
+
+async def _stat_path(request: web.Request, path: str) -> Entry:
+    """Reuse the entry of a cached archive file, since ROOT sends one request after another for the same file."""
+    request[IDENTITY].require_stat(path)
+    if path in _archive_entries:
+        return _archive_entries[path]
+    entry = await run_query(lambda: request[CLIENT].stat(path))
+    if entry.is_on_tape and entry.sites:
+        _archive_entries[path] = entry
+        asyncio.get_running_loop().call_later(_ENTRY_CACHE_TIME, _archive_entries.pop, path, None)
+    return entry
 
 
 def _describe_file(entry: Entry) -> dict[str, str]:

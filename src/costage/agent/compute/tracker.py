@@ -161,6 +161,11 @@ class JobTracker:
     def _is_revoked(self, attempt: Attempt) -> bool:
         return attempt.on_revoke is not RevokePolicy.CONTINUE and find_revocation(attempt.notices) is not None
 
+    def has_uncommitted_end(self, job_id: int) -> bool:
+        """Return whether a worker's report ends the job, although the state still shows it as running."""
+        attempt = self._attempts.get(job_id)
+        return bool(attempt and self.is_desired(attempt) and (attempt.outcome or self._is_revoked(attempt)))
+
     def _stop_workers(self, attempt: Attempt) -> None:
         self._save_attempt(replace(attempt, is_stopping=True))
         self._commands.append(StopWorkers(attempt.job_id, NOTICE_PERIOD if self._is_revoked(attempt) else 0.0))
