@@ -42,7 +42,12 @@ def main() -> None:
     parser.add_argument("--duration", type=float, default=30.0)
     parser.add_argument("--repeats", type=int, default=1)
     options = parser.parse_args()
-    sites = (Site("east", 0, (Server(SERVER_COUNT, rate=SERVER_RATE),)), Site("west", 0, (Server(),)), Site("north", 1))
+    # West is too small for a second copy, which would relieve the bottleneck.
+    sites = (
+        Site("east", 0, (Server(SERVER_COUNT, rate=SERVER_RATE),)),
+        Site("west", 0, (Server(capacity=10**8),)),
+        Site("north", 1),
+    )
     wait_fractions = []
     with start_cluster(Topology(sites, default_link=LinkConditions(rate=LINK_RATE))) as testbed:
         sizes = stage_dataset(testbed, ["east"], file_count=6, file_size=200 * 10**6)
@@ -59,9 +64,11 @@ def main() -> None:
             outcome = run_load(testbed, site, load, reserve=not options.no_reservation)
             greedy_rate = sum(call.wait_for_result(120) for call in greedy_calls) / options.duration
             first_wait = max(trace.waits[0][1] for trace in outcome.traces)
+            later_wait = max(sum(wait for end, wait in trace.waits if end > 2) for trace in outcome.traces)
             print(
                 f"{bottleneck:8}{pattern:11}slowest worker waits {outcome.max_wait_fraction:6.2%} "
-                f"(first read {first_wait:.2f} s); greedy readers get {greedy_rate / capacity:.0%} of the capacity; "
+                f"(first read {first_wait:.2f} s, after 2 s {later_wait:.2f} s in all); "
+                f"greedy readers get {greedy_rate / capacity:.0%} of the capacity; "
                 f"CPU {outcome.cpu_fraction:.0%}",
                 flush=True,
             )

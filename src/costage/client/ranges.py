@@ -2,10 +2,11 @@
 
 import threading
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 from costage.client.read_context import ReadCall
 from costage.model.layout import BLOCK_SIZE, PAGE_SIZE
+from costage.model.tags import Buffer
 from costage.transfer.parts import WHOLE_BLOCK, Part, PartKey, Read
 
 Range = tuple[int, int]
@@ -71,9 +72,10 @@ def plan_parts(fragments: list[tuple[int, int, int]], size: int) -> tuple[list[P
 def fetch_ranges(call: ReadCall, ranges: Sequence[Range]) -> list[bytes]:
     """Return the bytes of each range. The ranges lie within the file, and may be unsorted, overlapping or empty."""
     pieces: list[list[bytes]] = [[] for _ in ranges]
+    now, size, rate = time.monotonic(), sum([length for _, length in ranges]), call.context.monitor.rate
+    call.context.direct_reader.record_read(now, size)
     # A reply within the time that the reserved rate allows is not worth the extra load of a reconstruction.
-    rate = call.context.monitor.rate
-    needed_at = rate and time.monotonic() + min(sum([length for _, length in ranges]) / rate, _MAX_SLACK)
+    needed_at = rate and now + min(size / rate, _MAX_SLACK)
     for fragments in iterate_batches(ranges):
         chunks = _fetch_fragments(call, *plan_parts(fragments, call.file.source.size), needed_at)
         for (_, _, index), chunk in zip(fragments, chunks, strict=True):
@@ -85,17 +87,33 @@ def _fetch_fragments(
     call: ReadCall, keys: list[PartKey], slices: dict[int, list[slice]], needed_at: float
 ) -> list[bytes]:
     chunks: dict[int, list[bytes]] = {}
+
+    def cut_chunks(block_number: int, data: Buffer) -> None:
+        # The receiving thread copies them while they are in its core's cache.
+        chunks[block_number] = list(map(bytes, map(data.__getitem__, slices[block_number])))
+
+    is_direct = call.context.direct_reader.read_pages(call.file.source, keys, cut_chunks)
+    if not is_direct:
+        _fetch_parts(call, keys, needed_at, cut_chunks)
+    fragments = [chunk for number in slices for chunk in chunks[number]]
+    if is_direct:
+        call.context.monitor.record_bytes(sum(map(len, fragments)))
+    return fragments
+
+
+def _fetch_parts(call: ReadCall, keys: list[PartKey], needed_at: float, on_data: Callable[[int, Buffer], None]) -> None:
     # A lock that the I/O thread releases is the cheapest way to wake this thread.
     is_finished = threading.Lock()
     is_finished.acquire()
     received_size = recorded_size = 0
+    received_numbers: set[int] = set()
 
     def store_part(part: Part) -> None:
         nonlocal received_size
         received_size += part.length
-        # The I/O thread copies them while they are in its core's cache.
-        chunks[part.block_number] = list(map(bytes, map(part.data.__getitem__, slices[part.block_number])))
-        if len(chunks) == len(keys):
+        on_data(part.block_number, part.data)
+        received_numbers.add(part.block_number)
+        if len(received_numbers) == len(keys):
             is_finished.release()
 
     def poll_parts(timeout: float) -> bool:
@@ -115,4 +133,3 @@ def _fetch_fragments(
     except BaseException:
         loop.call_soon_threadsafe(reader.close_read, read)
         raise
-    return [chunk for number in slices for chunk in chunks[number]]

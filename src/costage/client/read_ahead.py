@@ -49,6 +49,10 @@ def _read_file_list() -> list[str]:
         raise UsageError(f"cannot read COSTAGE_FILE_LIST={list_path}: {error.strerror}") from None
 
 
+def _cut_chunk(data: Buffer | None, start: int, length: int) -> Buffer | None:
+    return data if data is None or (not start and len(data) <= length) else memoryview(data)[start : start + length]
+
+
 class ReadAhead:
     """The state that all streams of a process share. `lock` guards it and them."""
 
@@ -114,7 +118,8 @@ class Stream:
         """Return whether the read is sequential. One that is not releases the buffered blocks."""
         with self._read_ahead.lock:
             is_buffered = offset in self._requested
-            self._pattern.record_read(time.monotonic(), offset, length, self._file.source.size, is_buffered)
+            is_requested = is_buffered or self._context.direct_reader.has_block(self, offset // BLOCK_SIZE)
+            self._pattern.record_read(time.monotonic(), offset, length, self._file.source.size, is_requested)
             is_sequential = self._pattern.is_sequential
             if not is_sequential or (not is_buffered and self._pattern.end_offset == offset + length):
                 self.shrink_window(0)
@@ -122,9 +127,23 @@ class Stream:
 
     def get_chunk(self, call: ReadCall, offset: int, end_offset: int) -> Buffer | None:
         """Return the first bytes of a read from `offset` to `end_offset`, or None if they cannot be buffered."""
+        direct_reader, source = self._context.direct_reader, self._file.source
+        number, start = divmod(offset, BLOCK_SIZE)
+        length = min(end_offset - offset, BLOCK_SIZE - start)
+        direct_reader.record_read(time.monotonic(), length)
+        is_direct = direct_reader.select_replica(self, source) is not None
+        chunk = None
+        if offset not in self._requested and (is_direct or direct_reader.has_block(self, number)):
+            window = 1 + min(count_blocks(self._pattern.run_length), self._read_ahead.budget.capacity)
+            chunk = _cut_chunk(
+                direct_reader.read_block(self, source, number, window, length == BLOCK_SIZE), start, length
+            )
+        return chunk or self._get_buffered_chunk(call, offset, end_offset, is_draining=is_direct)
+
+    def _get_buffered_chunk(self, call: ReadCall, offset: int, end_offset: int, *, is_draining: bool) -> Buffer | None:
         with self._read_ahead.lock:
             was_requested = offset in self._requested
-            if was_requested and end_offset <= self._advance_offset:
+            if is_draining or (was_requested and end_offset <= self._advance_offset):
                 self.used_at = time.monotonic()
             elif not self._requested or offset >= self._requested.start:
                 self._advance_windows(offset, end_offset)
@@ -140,9 +159,7 @@ class Stream:
                 with self._read_ahead.lock:
                     self._awaited_offsets.remove(offset)
                     data = self._parts.get(key)
-        if data is None or (not start and len(data) <= end_offset - offset):
-            return data
-        return memoryview(data)[start : start + end_offset - offset]
+        return _cut_chunk(data, start, end_offset - offset)
 
     def shrink_window(self, block_count: int) -> None:
         self._advance_offset = 0
@@ -151,6 +168,7 @@ class Stream:
         self._set_window(requested, window, [])
 
     def close(self) -> None:
+        self._context.direct_reader.release_blocks(self)
         # The garbage collector can call this in a thread that holds the lock.
         self._context.loop.call_soon_threadsafe(self._release_blocks)
 

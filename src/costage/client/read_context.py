@@ -7,6 +7,7 @@ import weakref
 from collections.abc import Callable
 from typing import NoReturn
 
+from costage.client.direct import DirectReader
 from costage.client.io_thread import get_io_loop, run_coroutine
 from costage.client.locations import Locator, RemoteFile
 from costage.client.reservation_monitor import ReservationMonitor, get_worker_thread_count
@@ -34,6 +35,8 @@ class ReadContext:
         self.reader = run_coroutine(_create_reader(session))
         self.monitor = ReservationMonitor(session)
         self.locator = Locator(session, self.monitor, self.loop, self.reader)
+        self.direct_reader = DirectReader(self.reader, self.monitor)
+        weakref.finalize(self, self.direct_reader.close_connections).atexit = False
         weakref.finalize(self, self.monitor.close).atexit = False
         weakref.finalize(self, self.loop.call_soon_threadsafe, self.reader.pool.close).atexit = False
 

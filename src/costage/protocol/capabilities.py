@@ -16,7 +16,7 @@ import msgspec
 from costage.model.errors import AccessDeniedError, AuthenticationError, UsageError
 from costage.model.layout import count_blocks
 from costage.model.records import Capability
-from costage.protocol.block import PieceKey
+from costage.protocol.block import CONNECTION_REQUEST_ID, Operation, PieceKey, encode_request_header
 from costage.protocol.tls import CAPABILITY_KEY_FILE
 
 KEY_SIZE = 32
@@ -56,6 +56,11 @@ class Claims(msgspec.Struct, frozen=True, omit_defaults=True):
 def compute_proof(secret: bytes, server_name: str, challenge: bytes) -> bytes:
     """Return the answer to `challenge`. It is valid only at the server `server_name`."""
     return hmac.digest(secret, server_name.encode() + b"\0" + challenge, "sha256")
+
+
+def encode_authentication(capability: Capability, server_name: str, challenge: bytes) -> bytes:
+    body = compute_proof(capability.secret, server_name, challenge) + capability.claims
+    return encode_request_header(Operation.AUTHENTICATE, len(body), CONNECTION_REQUEST_ID) + body
 
 
 def select_write_grant(grants: bytes, generation: int) -> bytes:

@@ -32,7 +32,7 @@ from costage.protocol.block import (
     encode_extents,
     encode_request_header,
 )
-from costage.protocol.capabilities import compute_proof, select_write_grant
+from costage.protocol.capabilities import encode_authentication, select_write_grant
 from costage.transfer.buffers import allocate_bytes
 
 SILENCE_TIMEOUT = 6.0
@@ -203,7 +203,7 @@ class BlockConnection(asyncio.BufferedProtocol):
         """Use `capability`, which must name the same user, for all later requests."""
         self._capability = capability
         if self._challenge is not None:
-            self._send(self._encode_authentication(self._challenge))
+            self._send(encode_authentication(self._capability, self.server.name, self._challenge))
 
     def abort(self, reason: str = "closed by the client") -> None:
         """Close the connection, and fail its pending requests with a `ConnectionFailedError` that names `reason`."""
@@ -338,14 +338,10 @@ class BlockConnection(asyncio.BufferedProtocol):
             if not self._transport.is_closing():
                 self._transport.writelines(unsent if parts else [b"".join(unsent)])
 
-    def _encode_authentication(self, challenge: bytes) -> bytes:
-        body = compute_proof(self._capability.secret, self.server.name, challenge) + self._capability.claims
-        return encode_request_header(Operation.AUTHENTICATE, len(body), CONNECTION_REQUEST_ID) + body
-
     def _authenticate(self, challenge: bytes) -> None:
         self._challenge = challenge
         unsent, self._unsent = self._unsent, []
-        self._send(self._encode_authentication(challenge), *unsent)
+        self._send(encode_authentication(self._capability, self.server.name, challenge), *unsent)
 
     async def _connect(self) -> None:
         try:

@@ -1,0 +1,67 @@
+"""A blocking connection to a block server at the client's site, with a short timeout and no recovery."""
+
+import itertools
+import socket
+import struct
+
+from costage.model.config import split_address
+from costage.model.records import Capability
+from costage.protocol import block
+from costage.protocol.block import CONNECTION_REQUEST_ID, REPLY_HEADER, PieceKey
+from costage.protocol.capabilities import encode_authentication
+from costage.transfer.connection import ServerEndpoint
+
+TIMEOUT = 0.04
+
+
+class BlockingConnection:
+    """Replies arrive in the order of the requests. After an `OSError`, which every failure raises, close it."""
+
+    def __init__(self, server: ServerEndpoint) -> None:
+        self.queue_delay = 0.0
+        self._request_ids, self._reply_ids = itertools.count(1), itertools.count(CONNECTION_REQUEST_ID)
+        self._socket = socket.create_connection(split_address(server.address), TIMEOUT)
+        try:
+            # Python's own timeout would poll before each call, and disable MSG_WAITALL.
+            self._socket.settimeout(None)
+            timeout = struct.pack("ll", *divmod(int(TIMEOUT * 10**6), 10**6))
+            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, timeout)
+            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDTIMEO, timeout)
+            self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
+            self._socket.sendall(block.HELLO.pack(block.MAGIC, block.VERSION, server.site.encode()))
+            self._server_name, self._challenge = server.name, self.receive_reply(block.CHALLENGE_SIZE, 0)[0]
+        except BaseException:
+            self._socket.close()
+            raise
+        self._capability: Capability | None = None
+        self._unsent = bytearray()
+
+    def queue_request(self, operation: int, key: PieceKey, grant: bytes, number: int = 0, body: bytes = b"") -> None:
+        self._unsent += block.encode_request_header(operation, len(body), next(self._request_ids), key, number, grant)
+        self._unsent += body
+
+    def send_requests(self, capability: Capability) -> None:
+        if capability is not self._capability:
+            self._capability = capability
+            self._unsent[:0] = encode_authentication(capability, self._server_name, self._challenge)
+        if self._unsent:
+            self._socket.sendall(self._unsent, socket.MSG_NOSIGNAL)
+            self._unsent.clear()
+
+    def receive_reply(self, metadata_length: int, data_length: int) -> tuple[bytes, bytes]:
+        """Return the metadata and the data of the next reply, which must have these lengths."""
+        expected = block.STATUS_OK, metadata_length, next(self._reply_ids), data_length
+        while (header := REPLY_HEADER.unpack(self._receive(REPLY_HEADER.size)))[:4] != expected:
+            if any(header[:4]):  # A keepalive has zeros.
+                raise ConnectionError(f"reply with the header {header}: expected {expected}")
+        self.queue_delay = header[4]
+        return self._receive(metadata_length), self._receive(data_length)
+
+    def close(self) -> None:
+        self._socket.close()
+
+    def _receive(self, length: int) -> bytes:
+        data = self._socket.recv(length, socket.MSG_WAITALL)
+        if len(data) != length:
+            raise ConnectionError(f"received {len(data)} of {length} bytes")
+        return data
