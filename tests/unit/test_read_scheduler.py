@@ -57,3 +57,12 @@ def test_fills_precede_repairs_and_best_effort_reads_without_stalling_them():
 def test_link_limit_applies_only_to_unreserved_reads_from_its_site():
     flows = [(reserve_rate(0, 30e6), "west"), (Claims("a", 0), "north"), (Claims("a", 0), "east")]
     assert measure_shares(flows, {"west": 0, "north": 5e6}) == pytest.approx([0.33, 0.05, 0.62], abs=0.01)
+
+
+def test_job_behind_a_link_limit_resumes_when_its_allowance_does():
+    scheduler = ReadScheduler("east", 1e9, 1.0)
+    scheduler.set_link_rates({"west": 1e6}, minimum_rate=1)
+    scheduler.add_connection("job", reserve_rate(0, 10e6), "west")
+    for byte_count in (23_100_000, 5_000_000):
+        scheduler.charge_flow(0.0, scheduler.choose_flow(0.0)[0], byte_count)
+    assert scheduler.choose_flow(0.0) == (None, pytest.approx(0.1))

@@ -128,7 +128,8 @@ class ReadScheduler(Generic[Connection]):
             if flow.site != self._site and flow.priority != Priority.RESERVED:
                 ready_time = self._get_ready_time(now, flow.site)
                 if ready_time > now:
-                    release_time = min(release_time, ready_time)
+                    allowance = flow.allowances.get(Priority.RESERVED)
+                    release_time = min(release_time, ready_time, allowance.ready_time if allowance else math.inf)
                     continue
             rank = (0, 0, flow.last_turn) if is_aging_turn else flow.compute_rank(now)
             if rank < best_rank:
