@@ -18,7 +18,7 @@ from costage.blockserver.store import PieceStore
 from costage.model.layout import BLOCK_SIZE
 
 HARD_DISK_READ_AHEAD = 8 * BLOCK_SIZE
-WRITE_BUFFER_COUNT = 24
+WRITE_BUFFER_COUNT = 16
 HUNG_DISK_TIMEOUT = 120.0
 
 _Arguments = TypeVarTuple("_Arguments")

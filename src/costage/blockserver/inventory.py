@@ -2,6 +2,7 @@
 
 import bisect
 import secrets
+import struct
 import threading
 import time
 from collections.abc import Iterable
@@ -9,27 +10,26 @@ from collections.abc import Iterable
 from costage.protocol.block import PieceKey
 
 MAX_DAMAGE_COUNT = 10_000
-_MASK = (1 << 64) - 1
-
-
-def _pack_entry(key: PieceKey, size: int) -> int:
-    return key.content_id << 128 | key.generation << 64 | size
+_ENTRY = struct.Struct(">QQQ")
+"""Content id, generation, size. In this byte order the entries sort like their keys."""
 
 
 class Inventory:
-    """Thread-safe. A sorted list of packed integers takes 60 bytes a piece, under a third of a dictionary's."""
+    """Thread-safe. A sorted array takes 24 bytes a piece, where a dictionary would take about 200."""
 
     def __init__(self, sizes: Iterable[tuple[PieceKey, int]]) -> None:
         self.inventory_id = secrets.token_hex(8)
         self._lock = threading.Lock()
-        self._entries = sorted(_pack_entry(key, size) for key, size in sizes)
-        self.used_bytes = sum(entry & _MASK for entry in self._entries)
+        self._entries = bytearray()
+        for entry in sorted(_ENTRY.pack(*key, size) for key, size in sizes):
+            self._entries += entry
+        self.used_bytes: int = sum(size for _, _, size in _ENTRY.iter_unpack(self._entries))
         self._damage_cursors: dict[PieceKey, int] = {}
         # Starting from the clock puts the cursors of earlier inventories outside this one's range.
         self._cursor = self._reported_cursor = time.time_ns()
 
     def __len__(self) -> int:
-        return len(self._entries)
+        return len(self._entries) // _ENTRY.size
 
     def __contains__(self, key: PieceKey) -> bool:
         with self._lock:
@@ -37,19 +37,20 @@ class Inventory:
 
     def get_size(self, key: PieceKey) -> int:
         with self._lock:
-            return sum(entry & _MASK for entry in self._entries[self._find_entry(key)])
+            return sum(entry[2] for entry in _ENTRY.iter_unpack(self._entries[self._find_entry(key)]))
 
     def set_size(self, key: PieceKey, size: int | None) -> None:
         """Add or resize a piece, or remove it if `size` is None."""
         with self._lock:
             position = self._find_entry(key)
-            self.used_bytes += (size or 0) - sum(entry & _MASK for entry in self._entries[position])
-            self._entries[position] = [] if size is None else [_pack_entry(key, size)]
+            self.used_bytes += (size or 0) - sum(entry[2] for entry in _ENTRY.iter_unpack(self._entries[position]))
+            self._entries[position] = b"" if size is None else _ENTRY.pack(*key, size)
 
     def list_keys(self, after_key: PieceKey | None, limit: int) -> list[PieceKey]:
         with self._lock:
             start = 0 if after_key is None else self._find_entry(after_key).stop
-            return [PieceKey(entry >> 128, entry >> 64 & _MASK) for entry in self._entries[start : start + limit]]
+            entries = _ENTRY.iter_unpack(self._entries[start : start + limit * _ENTRY.size])
+            return [PieceKey(content_id, generation) for content_id, generation, _ in entries]
 
     def report_damage(self, key: PieceKey) -> None:
         with self._lock:
@@ -70,7 +71,9 @@ class Inventory:
             return [key for key, cursor in self._damage_cursors.items() if cursor > after_cursor], self._cursor
 
     def _find_entry(self, key: PieceKey) -> slice:
-        return slice(
-            bisect.bisect_left(self._entries, _pack_entry(key, 0)),
-            bisect.bisect_right(self._entries, _pack_entry(key, _MASK)),
-        )
+        def get_key(offset: int) -> tuple[int, ...]:
+            return _ENTRY.unpack_from(self._entries, offset)[:2]
+
+        offset = bisect.bisect_left(range(0, len(self._entries), _ENTRY.size), key, key=get_key) * _ENTRY.size
+        is_present = offset < len(self._entries) and get_key(offset) == key
+        return slice(offset, offset + _ENTRY.size * is_present)
