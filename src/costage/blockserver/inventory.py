@@ -74,6 +74,6 @@ class Inventory:
         def get_key(offset: int) -> tuple[int, ...]:
             return _ENTRY.unpack_from(self._entries, offset)[:2]
 
-        offset = bisect.bisect_left(range(0, len(self._entries), _ENTRY.size), key, key=get_key) * _ENTRY.size
+        offset = bisect.bisect_left(range(0, len(self._entries), _ENTRY.size), tuple(key), key=get_key) * _ENTRY.size
         is_present = offset < len(self._entries) and get_key(offset) == key
         return slice(offset, offset + _ENTRY.size * is_present)
