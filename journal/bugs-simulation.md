@@ -23,4 +23,4 @@ combination of fault kinds (`test_cluster_scenarios.py`), and not a seed.
 | A damaged replica without a source kept a job that could never fit from being refused, and that job's claim blocked the queue. | `unfinished job`, about 1 of 1,000 | Such a replica no longer counts as a transfer. |
 | A first form of prefetching recalled the files of a job that could not fit beside the outputs. They were evicted to make it fit, and recalled again in every window. | `unfinished job`, about 1 of 120, before the change was committed | Such a job is refused. |
 | A full block server charged a repeated write for the blocks that it already held, and so refused every retry of a recall. | `unfinished recall`, about 1 of 500 | The piece's present size is not counted twice. |
-| After servers leave, a running job's own pinned inputs fill what remains of a site. Its output, or the new replica of a lost input, then finds no space, and the job waits beyond its time limit until it is cancelled. | `unfinished job`, 2 of 10,000 | Open. An overrun should be revoked when its pins keep an eviction for an output or a pending replica from succeeding. |
+| After servers leave, a running job's own pinned inputs fill what remains of a site. Its output, or the new replica of a lost input, then finds no space, and the job waits beyond its time limit until it is cancelled. | `unfinished job`, 2 of 10,000 | An overrun is revoked when its pins keep an eviction for an output or a pending replica from succeeding. |

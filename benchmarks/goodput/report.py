@@ -23,6 +23,7 @@ class Report(msgspec.Struct, frozen=True):
     """On-rate goodput, in bytes per second."""
     job_count: int
     on_rate_count: int
+    remote_count: int
     state_counts: dict[str, int]
     tape: TapeSummary
     drive_use: float
@@ -101,6 +102,7 @@ def build_report(record: RunRecord) -> Report:
         goodput=sum(map(workload.get_requested_size, on_rate_jobs)) / makespan,
         job_count=len(record.jobs),
         on_rate_count=len(on_rate_jobs),
+        remote_count=sum(job.remote_fraction > 0 for job in record.jobs),
         state_counts=dict(Counter(job.state for job in record.jobs)),
         tape=tape,
         drive_use=(tape.mount_time + tape.seek_time + tape.streaming_time) / drive_time,
@@ -137,6 +139,7 @@ def format_report(report: Report) -> str:
         "jobs completed": str(report.state_counts.get("completed", 0)),
         "jobs on-rate": f"{report.on_rate_count} ({report.on_rate_count / report.job_count:.0%})",
         "jobs revoked": str(report.state_counts.get("revoked", 0)),
+        "jobs with remote reads": str(report.remote_count),
         "jobs an hour": f"{report.jobs_per_hour:.0f}",
         "slowest worker's wait": _format_distribution(report.wait_fractions, "{:.1%}"),
         "turnaround": _format_distribution(report.turnarounds, "{:.1f} s"),

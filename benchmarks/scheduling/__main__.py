@@ -18,7 +18,7 @@ TOPOLOGIES: dict[str, dict[str, Any]] = {
     "tape": {},
     "slots": {"slots": (80, 70, 60, 60), "drive_count": 10},
     "link": {"archive_link_rate": 10e6, "link_rate": 3.2e6, "drive_count": 10},
-    "cache": {"cache_fraction": 0.3, "drive_count": 10},
+    "cache": {"cache_fraction": 0.4},
 }
 """The main benchmark's parameters, changed so that the named resource is the scarcest."""
 
@@ -40,6 +40,7 @@ def summarize_reports(reports: list[Report]) -> dict[str, str]:
     return {
         "on-rate": f"{mean(report.on_rate_count / report.job_count for report in reports):.1%}",
         "revoked": str(sum(report.state_counts.get("revoked", 0) for report in reports)),
+        "remote": f"{mean(report.remote_count / report.job_count for report in reports):.0%}",
         "amplification": f"{mean(report.tape.amplification for report in reports):.3f}",
         "mounts": f"{mean(report.tape.mount_count / report.tape.cartridge_count for report in reports):.2f}",
         "drive use": f"{mean(report.drive_use for report in reports):.0%}",

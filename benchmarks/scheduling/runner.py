@@ -11,7 +11,7 @@ from costage.broker.scheduler.policy import Policy
 from costage.model.jobs import JobSpec, JobState
 from costage.protocol.job_api import GetJob
 
-JOB_OVERHEAD = 1.0
+JOB_OVERHEAD = 1.5
 """The time for which a job holds its slots beyond its processing: launch, interpreter start-up and saving outputs."""
 FAILOVER_TIME = 3.0
 TIMEOUT_FACTOR = 30
@@ -57,6 +57,9 @@ def _update_result(model: ClusterModel, result: JobResult) -> None:
     if result.admit_time is None:
         result.admit_time = model.now
         result.admitted_estimated_start = model.call(GetJob(str(result.job_id))).estimated_start
+    if status.state is JobState.RUNNING:
+        file_count = len(model.state.jobs[result.job_id].file_ids)
+        result.remote_fraction = len(model.state.job_plans[result.job_id].remote_sources) / file_count
     if status.state.is_final:
         result.end_time, result.are_outputs_saved = model.now, True
         if run := model.runs.get(result.job_id):

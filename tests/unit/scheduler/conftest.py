@@ -1,5 +1,6 @@
 """A cluster model that checks the scheduler's invariants after every step."""
 
+import itertools
 from collections import Counter
 
 import pytest
@@ -64,16 +65,25 @@ class CheckedModel(ClusterModel):
 
 @pytest.fixture
 def create_model():
-    """Return a factory. `file_counts` gives the number of 50 MB files of each `/data/NAME`, on its own cartridge."""
+    """Return a factory. `file_counts` gives the number of 50 MB files of each `/data/NAME`, on its own cartridge.
+
+    `cartridges` maps a name to another cartridge.
+    """
     models = []
 
-    def create(file_counts, **topology_fields):
+    def create(file_counts, policy=None, cartridges=None, **topology_fields):
+        positions = itertools.count()
         files = [
-            File(f"/data/{name}/{index:04d}", FILE_SIZE, name, index)
+            File(
+                f"/data/{name}/{index:04d}",
+                FILE_SIZE,
+                (cartridges or {}).get(name, name),
+                next(positions) if cartridges else index,
+            )
             for name, file_count in file_counts.items()
             for index in range(file_count)
         ]
-        models.append(CheckedModel(build_model_config(Topology(**{"sites": SITES} | topology_fields)), files))
+        models.append(CheckedModel(build_model_config(Topology(**{"sites": SITES} | topology_fields)), files, policy))
         return models[-1]
 
     yield create

@@ -14,9 +14,12 @@ from costage.broker.scheduler.eviction import Candidates, EvictionOrder, Tier
 from costage.broker.scheduler.replica_index import ReplicaIndex
 from costage.broker.storage.space import OUTPUT_RESERVE, Integers, compute_cell_sizes
 from costage.model.layout import BLOCK_OVERHEAD, BLOCK_SIZE, Layout
-from costage.model.records import Replica, ReplicaState
+from costage.model.records import Replica, ReplicaState, Server
+from costage.model.state import Change
 
 _NO_FILES: Integers = np.zeros(0, np.int64)
+_BULK_COUNT = 48
+_MAX_RECORD_COUNT = 50_000
 
 
 class Contents(NamedTuple):
@@ -35,6 +38,12 @@ class CacheSpace:
         self._candidates: dict[str, Candidates] = {}
         self.version = 0
         """Changes whenever the candidates for eviction are invalidated."""
+        self.work = 0.0
+        """The work of this tick outside the steps of a planning round, which shortens the slice."""
+        self._replicas: dict[tuple[int, str], Replica] = {}
+        self._capacities: dict[str, int] = {}
+        self._free_sizes: dict[str, int] = {}
+        context.state.observers.append(self._observe_change)
 
     def list_layouts(self, site: str, has_parity: bool = True) -> list[Layout]:
         """Return the layouts for new replicas: the writable ones, or all if none is writable at present."""
@@ -75,12 +84,17 @@ class CacheSpace:
         return footprints
 
     def estimate_capacity(self, site: str) -> int:
-        return sum(map(self._context.space.estimate_capacity, self._context.servers.list_active_layouts(site)))
+        if site not in self._capacities:
+            layouts = self._context.servers.list_active_layouts(site)
+            self._capacities[site] = sum(map(self._context.space.estimate_capacity, layouts))
+        return self._capacities[site]
 
     def estimate_free_size(self, site: str) -> int:
         """Return the footprint that fits without further evictions."""
-        space = self._context.space
-        return sum(space.estimate_free_size(layout, after_deletions=True) for layout in self.list_layouts(site))
+        if site not in self._free_sizes:
+            space, layouts = self._context.space, self.list_layouts(site)
+            self._free_sizes[site] = sum(space.estimate_free_size(layout, after_deletions=True) for layout in layouts)
+        return self._free_sizes[site]
 
     def compute_output_demand(self, site: str, output_size: int) -> Counter[str]:
         """Return the disk space by server that `output_size` takes beyond the reserve for small outputs."""
@@ -102,6 +116,7 @@ class CacheSpace:
     def list_evictable_files(self, now: float, site: str, urgency: float = 0) -> Integers:
         """Return the evictable replicas in order. The last replicas of jobs of `urgency` or more are excluded."""
         if site not in self._candidates:
+            self.work += 0.4
             self._candidates[site] = self.order.list_candidates(now, site)
         file_ids, tiers = self._candidates[site]
         return file_ids[(tiers < Tier.QUEUED_LAST) | (self.order.get_urgencies(file_ids) < urgency)]
@@ -123,19 +138,51 @@ class CacheSpace:
         file_ids = self.list_evictable_files(now, site, urgency)
         # The order may be stale, but whether a replica is protected is always decided on the present state.
         is_evictable = self.order.classify_replicas(now, file_ids, site) < Tier.PROTECTED
-        state, victims = self._context.state, []
-        for file_id in file_ids[is_evictable & ~np.isin(file_ids, kept_file_ids)].tolist():
-            replica = state.files.get_replica(file_id, site)
-            assert replica is not None
+        state, file_ids = self._context.state, file_ids[is_evictable & ~np.isin(file_ids, kept_file_ids)]
+        victims: list[Replica] = []
+        footprints = self.compute_footprints(site, self._index.sizes[file_ids])
+        # Most victims of a large job are certain to be needed, and are summed in bulk.
+        while (count := footprints[len(victims) :].cumsum().searchsorted(0.85 * sum(deficits.values()))) > _BULK_COUNT:
+            replicas = [self._get_replica(file_id, site) for file_id in file_ids[len(victims) :][:count].tolist()]
+            victims += replicas
+            for layout_id in sorted({replica.layout_id for replica in replicas}):
+                members = (replica for replica in replicas if replica.layout_id == layout_id)
+                deficits = Counter(deficits) - Counter(
+                    self._context.space.compute_demand(state.layouts[layout_id], members)
+                )
+        self.work += 1 + len(victims) / 400
+        for file_id in file_ids[len(victims) :].tolist():
+            if not deficits:
+                break
+            replica = self._get_replica(file_id, site)
+            if deficits.keys().isdisjoint(state.layouts[replica.layout_id].servers):
+                continue
+            self.work += 0.03
             stored_sizes = state.layouts[replica.layout_id].compute_stored_bytes(replica.content_id, replica.size)
             if not deficits.keys().isdisjoint(stored_sizes):
                 victims.append(replica)
                 deficits = {
                     name: rest for name, size in deficits.items() if (rest := size - stored_sizes.get(name, 0)) > 0
                 }
-                if not deficits:
-                    return victims
-        return None
+        return None if deficits else victims
+
+    def _get_replica(self, file_id: int, site: str) -> Replica:
+        """Every queued job examines the same first candidates, so their records are kept until one changes."""
+        if (replica := self._replicas.get((file_id, site))) is None:
+            if len(self._replicas) >= _MAX_RECORD_COUNT:
+                self._replicas.clear()
+            replica = self._context.state.files.get_replica(file_id, site)
+            assert replica is not None
+            self._replicas[file_id, site] = replica
+        return replica
+
+    def _observe_change(self, old: Change | None, new: Change | None) -> None:
+        if isinstance(old, Replica):
+            self._replicas.pop((old.file_id, old.site), None)
+        if isinstance(record := new or old, Replica | Server | Layout):
+            self._free_sizes.pop(record.site, None)
+            if not isinstance(record, Replica):
+                self._capacities.pop(record.site, None)
 
     def evict_files(self, now: float, site: str, file_ids: Integers) -> bool:
         """Evict the unprotected replicas of `file_ids` at `site`, and return whether there were any."""

@@ -137,6 +137,8 @@ class Decider:
         heads = [head.booking for head in self.heads.values()]
         reason = self._supervisor.find_start_obstacle(now, booking, heads)
         if reason is None:
+            if self._planner.has_slow_startup(booking) and (decision := self._wait_for_local_space(booking)):
+                return decision
             booking.expected_start = now
             return Decision(booking, Reason("starting", "all of its resources are free"), is_admitted=True)
         if booking.is_staged or booking.admission_order < math.inf:
@@ -160,6 +162,22 @@ class Decider:
         return Decision(
             booking, describe_shortage(resource, booking.demand[resource], free_amount, timeline.capacities[resource])
         )
+
+    def _wait_for_local_space(self, booking: Booking) -> Decision | None:
+        """Return the decision to wait, if the space to copy the remote files is released soon enough."""
+        now, resources, site = self.now, self._resources, booking.site
+        timeout = resources.policy.startup_price * resources.runtimes.predict_runtime(booking.job_input)
+        deadline = min(
+            booking.job_input.local_deadline, now + timeout, booking.start_deadline - 3 * resources.stop_time
+        )
+        for plan in self._planner.feasibility.list_idle_plans(booking.job_input):
+            if plan.source_rates.keys() == {plan.site} == {site} and now < deadline:
+                missing_size = self.sum_new_footprints(plan)[site] - resources.estimate_budgets(now).get(site, 0)
+                time, size = self.get_curve(site).find_release(now, missing_size + self.queued_sizes[site])
+                if size >= max(missing_size, 1) and time <= deadline:
+                    booking.job_input.local_deadline = deadline
+                    return self._defer_for_space(dataclasses.replace(plan), 0)
+        return None
 
     def _defer_job(self, booking: Booking, reason: Reason, earliest_admission: float) -> Decision:
         self._planner.estimate_staging(self.now, booking, self.tape, self.calendars)

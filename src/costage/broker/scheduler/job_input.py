@@ -24,6 +24,8 @@ class JobInput:
     def __init__(self, job: Job, files: Sequence[FileInfo], process_indexes: Sequence[int] | None = None) -> None:
         self.job = job
         self.allows_prefetch = True
+        self.local_deadline = float("inf")
+        """Until when the job may wait for local space although it could start with remote reads."""
         self.file_ids = np.array([file.file_id for file in files], np.int64)
         self.sizes = np.array([file.size for file in files], np.int64)
         self.content_ids = np.array([file.content_id for file in files], np.int64)

@@ -31,11 +31,8 @@ class OverrunRevoker:
                     overruns.append(booking)
         return stopping, overruns
 
-    def _revoke_job(self, now: float, booking: Booking, waiting: Booking, requirement: str) -> None:
-        text = (
-            f"overran its time limit of {format_duration(booking.job.time_limit)}, "
-            f"and job {waiting.job.job_id} needs {requirement}"
-        )
+    def _revoke_job(self, now: float, booking: Booking, cause: str) -> None:
+        text = f"overran its time limit of {format_duration(booking.job.time_limit)}, and {cause}"
         self._lifecycle.revoke_job(now, booking.job.job_id, Reason(OVERRUN_CODE, text))
 
     def revoke_for_start(self, now: float, waiting: Booking, booked_start: float) -> None:
@@ -55,7 +52,21 @@ class OverrunRevoker:
             calendars.add_booking(now, math.inf, booking.demand)
             if shortage := calendars.find_shortage(now, now, waiting.demand):
                 calendars.remove_booking(now, math.inf, booking.demand)
-                self._revoke_job(now, booking, waiting, describe_resource(shortage[0], waiting.demand[shortage[0]]))
+                requirement = describe_resource(shortage[0], waiting.demand[shortage[0]])
+                self._revoke_job(now, booking, f"job {waiting.job.job_id} needs {requirement}")
+
+    def revoke_for_shortages(self, now: float) -> None:
+        """Revoke an overrun at each site where an output or a promised replica has newly found no space."""
+        stager, site_bits = self._resources.stager, self._resources.index.site_bits
+        sites, stager.full_sites = stager.full_sites, set()
+        for site in sorted(sites):
+            stopping, overruns = (
+                [booking for booking in bookings if (booking.sources == site_bits[site]).any()]
+                for bookings in self._list_ending_jobs(now)
+            )
+            if overruns and not stopping:
+                booking = max(overruns, key=lambda booking: booking.job.total_size)
+                self._revoke_job(now, booking, f"it pins cache space that outputs or lost replicas need at {site}")
 
     def _sum_released_size(self, now: float, site: str, released: list[Booking]) -> int:
         """Return the footprint that becomes evictable at `site` when the jobs of `released` end."""
@@ -77,4 +88,5 @@ class OverrunRevoker:
             overruns.remove(booking)
             if self._sum_released_size(now, site, stopping + overruns) < missing_size:
                 stopping.append(booking)
-                self._revoke_job(now, booking, waiting, f"{format_size(waiting.job.total_size)} of cache at {site}")
+                size = format_size(waiting.job.total_size)
+                self._revoke_job(now, booking, f"job {waiting.job.job_id} needs {size} of cache at {site}")

@@ -46,6 +46,19 @@ class Plan(NamedTuple):
     """By cartridge, the bits of the jobs whose files are read whenever it is mounted for another job."""
 
 
+class FileGroup(NamedTuple):
+    """Files that the same jobs need. They take cache space until the last of those jobs ends."""
+
+    weight: float
+    job_indexes: list[int]
+
+
+class _SiteCost(NamedTuple):
+    power_sum: float
+    weighted_sum: float
+    end_times: dict[int, float]
+
+
 class _Mount(NamedTuple):
     duration: float
     end_offsets: list[tuple[int, float]]
@@ -58,12 +71,12 @@ class PlanSearch:
         jobs: Sequence[ModelJob],
         tape: TapeModel,
         sites: Mapping[str, SiteSlots],
+        file_groups: Sequence[FileGroup],
         plan: Plan,
-        turnaround_weight: float,
     ) -> None:
         self.jobs, self._tape, self._sites = jobs, tape, sites
-        self._weight_scale = turnaround_weight / sum(job.weight for job in jobs)
         self._mounts: dict[tuple[str, int, int, int | None], _Mount] = {}
+        self._file_groups = file_groups
         self.plan = plan
         self._ready_times = self._simulate_tape(plan)
         self._site_costs = self._simulate_sites(self._ready_times)
@@ -114,11 +127,12 @@ class PlanSearch:
                     ready_times[index] = start + offset
         return ready_times
 
-    def _simulate_site(self, site: str, order: list[int], ready_times: list[float]) -> tuple[float, float]:
-        """Start each job, in `order`, as soon as it is ready and fits. Return the two sums of the cost."""
+    def _simulate_site(self, site: str, order: list[int], ready_times: list[float]) -> _SiteCost:
+        """Start each job, in `order`, as soon as it is ready and fits."""
         jobs, (free_count, releases) = self.jobs, self._sites[site]
         events = sorted([*releases, *((ready_times[index], 0) for index in order)])
         waiting, power_sum, weighted_sum = order, 0.0, 0.0
+        end_times = dict.fromkeys(order, 0.0)
         while waiting and events:
             time, slot_count = heapq.heappop(events)
             free_count += slot_count
@@ -129,17 +143,24 @@ class PlanSearch:
                     continue
                 free_count -= job.slot_count
                 heapq.heappush(events, (end := time + job.runtime, job.slot_count))
+                end_times[index] = end
                 power_sum += end**_END_EXPONENT
                 weighted_sum += end * job.weight
             waiting = remaining
-        return power_sum, weighted_sum
+        return _SiteCost(power_sum, weighted_sum, end_times)
 
-    def _simulate_sites(self, ready_times: list[float]) -> dict[str, tuple[float, float]]:
+    def _simulate_sites(self, ready_times: list[float]) -> dict[str, _SiteCost]:
         return {site: self._simulate_site(site, order, ready_times) for site, order in self.plan.start_orders.items()}
 
-    def _sum_costs(self, site_costs: Mapping[str, tuple[float, float]]) -> float:
-        power_sum, weighted_sum = map(math.fsum, zip(*site_costs.values(), strict=True))
-        return math.pow(power_sum, 1 / _END_EXPONENT) + self._weight_scale * weighted_sum
+    def _sum_costs(self, site_costs: Mapping[str, _SiteCost]) -> float:
+        power_sum, weighted_sum, end_times = 0.0, 0.0, {}
+        for cost in site_costs.values():
+            power_sum += cost.power_sum
+            weighted_sum += cost.weighted_sum
+            end_times.update(cost.end_times)
+        for weight, indexes in self._file_groups:
+            weighted_sum += weight * max(map(end_times.__getitem__, indexes))
+        return math.pow(power_sum, 1 / _END_EXPONENT) + weighted_sum
 
     def try_move(self, generator: random.Random) -> bool:
         """Change one order at random, and keep the change unless it costs more. Return whether it costs less."""

@@ -16,12 +16,16 @@ from costage.broker.scheduler.replica_index import Booleans, SiteMasks
 from costage.broker.scheduler.resources import Resources
 from costage.broker.scheduler.tape_queue import TapeEstimate
 from costage.broker.storage.space import Integers
+from costage.model.layout import BLOCK_SIZE, MAX_DATA_COUNT
 from costage.model.records import Replica
 
 _STAGING_LATENCY = 0.3
 """The commits and reports between a plan and its first transfer, and between its last transfer and the launch."""
 _REPLANNING_GAIN = 0.05
 """An admitted job gets another plan only if that gains this fraction of its run time."""
+_STARTUP_ROUND_TRIPS = 15
+"""Measured on a shared link: connecting, authenticating, slow start, and all workers' first requests at once."""
+_MAX_STARTUP_FRACTION = 0.02
 _MIN_FILL_FRACTION = 0.05
 """The fraction of a link that fills get even when reads have booked all of it."""
 
@@ -64,6 +68,8 @@ class Planner:
         sizes = sizes * (index.in_backlog[job_input.file_ids[missing]] & destinations == 0)
         origins = index.sealed[job_input.file_ids[missing]]
         origins &= ~origins + 1  # Keep one site of each mask.
+        # A mover also sends the parity.
+        sizes = sizes + (origins == 0) * np.maximum(sizes // MAX_DATA_COUNT, np.minimum(sizes, BLOCK_SIZE))
         origins[origins == 0] = index.site_bits.get(self._tape_site or "", 0)
         transfers: Counter[Resource] = Counter()
         for origin in index.list_sites(origins):
@@ -122,6 +128,15 @@ class Planner:
                 costs[booking] -= runtime * _REPLANNING_GAIN * (booking.admission_order < math.inf)
         return sorted(options, key=costs.__getitem__)
 
+    def has_slow_startup(self, booking: Booking) -> bool:
+        """Return whether the first remote reads would keep the workers waiting for much of their run time."""
+        links = (
+            self._resources.context.config.get_link(source, booking.site)
+            for source in booking.source_rates.keys() - {booking.site}
+        )
+        startup_time = _STARTUP_ROUND_TRIPS * max((link.round_trip for link in links if link), default=0)
+        return startup_time > _MAX_STARTUP_FRACTION * self._resources.runtimes.predict_runtime(booking.job_input)
+
     def _compute_link_cost(self, booking: Booking) -> float:
         is_remote = booking.sources != self._index.site_bits[booking.site]
         if not is_remote.any():
@@ -130,7 +145,7 @@ class Planner:
         # Another queued job would pull a shared file over the link again.
         is_shared = self._resources.space.order.find_shared_files(booking.job_input.file_ids[is_remote], booking.site)
         weighted_size = policy.link_price * int(sizes.sum()) + policy.shared_price * int(sizes[is_shared].sum())
-        return weighted_size / max(booking.job.total_size, 1)
+        return weighted_size / max(booking.job.total_size, 1) + policy.startup_price * self.has_slow_startup(booking)
 
     def _compute_space_cost(self, now: float, booking: Booking) -> float:
         """Second replicas cost in proportion to the part of the available space that they take."""

@@ -10,7 +10,7 @@ class Policy:
     """A job is admitted once its expected wait after staging is at most this many of its fill or recall times."""
     tape_lead_mounts: float = 1.0
     """No job requests recalls while every drive has more work than this many mount times."""
-    shared_mounts: float = 5.0
+    shared_mounts: float = 3.0
     """Unless the search decides otherwise, a mount serves each job that needs at most this many mount times on it."""
     shares_mounts: bool = True
     uses_idle_drives: bool = True
@@ -29,7 +29,11 @@ class Policy:
     """The limit of one plan search. With 0, jobs are planned greedily in fair-share order."""
     turnaround_weight: float = 0.6
     """The weight of the mean end time in the search's cost, relative to that of the last end time."""
+    space_weight: float = 1.5
+    """The same for the mean time until which a byte is needed. It groups jobs that share data."""
     admission_overtakes: int = 32
     """How many jobs may be admitted before the first, by fair share, that waits for tape or cache space."""
     start_overtakes: int = 4
     """How many jobs may start at a site before its first job, unless that is the first of all sites."""
+    startup_price: float = 1.0
+    """How many of its run times a short job waits to avoid remote reads, whose start would take it off its rate."""

@@ -5,13 +5,14 @@ import math
 import numpy as np
 
 from costage.broker.scheduler.cache_space import Contents
+from costage.broker.scheduler.calendars import Resource
 from costage.broker.scheduler.job_input import JobInput
 from costage.broker.scheduler.planner import Planner
 from costage.broker.scheduler.replica_index import Booleans
 from costage.broker.scheduler.resources import Resources
 from costage.broker.scheduler.sequencing import Sequencer
 from costage.broker.scheduler.space_claims import SpaceClaims
-from costage.model.jobs import JobKind
+from costage.model.jobs import ANY_SITE, Job, JobKind
 
 _MAX_CACHE_FRACTION = 0.6
 
@@ -66,6 +67,14 @@ class Prefetcher:
             for plan in self._planner.feasibility.list_idle_plans(job_input)
         )
 
+    def _is_near(self, job: Job, site: str) -> bool:
+        """Return whether the job gets files from `site` at least half as fast as directly from a mover."""
+        if job.site in (site, ANY_SITE) or job.spec.kind is JobKind.STAGE:
+            return site == job.site or job.spec.kind is not JobKind.STAGE
+        ceilings, movers = self._resources.forecast.get_ceilings(), self._resources.context.config.movers
+        direct_rate = ceilings.get(Resource("link", movers[0].site, job.site), math.inf)
+        return 2 * ceilings[Resource("link", site, job.site)] >= min(direct_rate, job.worker_count * job.rate)
+
     def _recall_files(self, now: float, job_input: JobInput, selection: Booleans, claims: SpaceClaims) -> bool:
         resources, space, job = self._resources, self._resources.space, job_input.job
         # A damaged replica is restored in place when its job is admitted.
@@ -81,7 +90,7 @@ class Prefetcher:
             return site == job.site, int(np.count_nonzero(held & self._index.site_bits[site])), budgets[site]
 
         for site in sorted(budgets, key=rank_site, reverse=True):
-            if budgets[site] >= size and (job.spec.kind is not JobKind.STAGE or site == job.site):
+            if budgets[site] >= size and self._is_near(job, site):
                 demand = space.compute_demand(site, contents) + resources.stager.compute_pending_demand(site)
                 if (victims := space.select_victims(now, site, demand, 0)) is not None:
                     space.evict_replicas(victims)

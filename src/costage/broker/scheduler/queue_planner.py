@@ -14,12 +14,13 @@ from costage.model.errors import JobRefusedError
 
 SEARCH_INTERVAL = 2.0
 """How often the plan search gets a new model of the cluster."""
-SLICE_WORK = 45.0
+SLICE_WORK = 28.0
 """The work of one slice, in planned jobs. A sans-I/O core has no clock, so it counts work and not time."""
 
 
 class QueuePlanner:
     def __init__(self, resources: Resources, planner: Planner, lifecycle: JobLifecycle, supervisor: Supervisor) -> None:
+        self._space = resources.space
         self._sequencer = Sequencer(resources, lifecycle)
         self._parts = (resources, planner, lifecycle, supervisor, self._sequencer)
         self._next_search_time = 0.0
@@ -43,7 +44,7 @@ class QueuePlanner:
         planning_round.decider.now, work = now, 0.0
         for step_work in steps:
             work += step_work
-            if work >= SLICE_WORK:
+            if work + self._space.work >= SLICE_WORK:
                 self._active = (planning_round, steps)
                 return
         self.complete_round = planning_round

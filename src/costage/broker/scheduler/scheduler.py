@@ -67,7 +67,7 @@ class Scheduler:
                 self._next_round_time = 0.0
         elif isinstance(new, Replica) and new.state is ReplicaState.SEALED:
             self._has_sealed_replica = True
-        elif isinstance(new, Replica | Server):
+        elif isinstance(new, Server) or (isinstance(new, Replica) and new.state is ReplicaState.DAMAGED):
             self._next_supervision_time = min(self._next_supervision_time, self._supervised_at + SUPERVISION_INTERVAL)
 
     def handle_agent_report(self, now: float, report: AgentReport) -> None:
@@ -82,6 +82,7 @@ class Scheduler:
         # Every step is level-triggered, so the next tick repeats one that a loading catalog interrupts.
         with contextlib.suppress(UnavailableError):
             self.resources.table.load_plans()
+            self.resources.space.work = 0.0
             self.resources.space.order.scan_chunk(now)
             self.resources.stager.handle_tick(now)
             if self._has_sealed_replica and self._supervisor.has_staging_ended():

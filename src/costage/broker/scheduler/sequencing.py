@@ -8,9 +8,10 @@ import numpy as np
 
 from costage.broker.scheduler.job_input import JobInput
 from costage.broker.scheduler.lifecycle import JobLifecycle
-from costage.broker.scheduler.plan_search import ModelJob, Plan, PlanSearch, SiteSlots, TapeModel
+from costage.broker.scheduler.plan_search import FileGroup, ModelJob, Plan, PlanSearch, SiteSlots, TapeModel
 from costage.broker.scheduler.resources import Resources
 from costage.broker.scheduler.tape_queue import TapeEstimate
+from costage.broker.storage.space import Integers
 from costage.model.jobs import JobKind
 
 WINDOW_JOB_COUNT = 96
@@ -104,11 +105,13 @@ class Sequencer:
         tape, self._search = resources.tape.build_estimate(now), None
         if len(job_ids) < 2 or not resources.policy.search_moves or tape.next_free_time == math.inf:
             return
-        jobs = self._build_jobs(now, [resources.inputs.get_input(job_id) for job_id in job_ids], tape)
+        inputs = list(map(resources.inputs.get_input, job_ids))
+        group_keys = self._compute_group_keys(inputs)
+        jobs, file_groups = self._build_jobs(now, inputs, group_keys, tape), self._build_file_groups(inputs, group_keys)
         mounts = {cartridge: (tape.drive_indexes[cartridge], end - now) for cartridge, end in tape.end_times.items()}
         model = TapeModel([time - now for time in tape.free_times], resources.tape.positioning_time, mounts)
-        plan, weight = self._build_plan(job_ids, jobs), resources.policy.turnaround_weight
-        self._search = PlanSearch(jobs, model, self._build_sites(now), plan, weight), job_ids
+        plan = self._build_plan(job_ids, jobs)
+        self._search = PlanSearch(jobs, model, self._build_sites(now), file_groups, plan), job_ids
         self._remaining_move_count, self._failed_move_count = resources.policy.search_moves, 0
 
     def _build_plan(self, job_ids: list[int], jobs: list[ModelJob]) -> Plan:
@@ -130,33 +133,46 @@ class Sequencer:
         is_short = read_time <= self._resources.policy.shared_mounts * self._resources.tape.positioning_time
         return self._sharing.get((job_id, cartridge), is_short)
 
-    def _build_loads(self, inputs: list[JobInput]) -> list[dict[str, dict[int, float]]]:
-        """Return `ModelJob.loads` for each job. A group holds the files that the same jobs need."""
-        selections = [self._resources.index.find_cold_files(job_input.file_ids) for job_input in inputs]
-        cold_ids = [job_input.file_ids[selection] for job_input, selection in zip(inputs, selections, strict=True)]
-        all_ids = np.sort(np.concatenate(cold_ids))
-        keys, positions = np.zeros(len(all_ids), np.int64), [all_ids.searchsorted(file_ids) for file_ids in cold_ids]
+    def _compute_group_keys(self, inputs: list[JobInput]) -> list[Integers]:
+        """Return a key for each file of each job. Files have equal keys if the same jobs need them."""
+        all_ids = np.sort(np.concatenate([job_input.file_ids for job_input in inputs]))
+        keys, positions = np.zeros(len(all_ids), np.int64), [all_ids.searchsorted(item.file_ids) for item in inputs]
         for job_positions in positions:
             keys[job_positions] ^= self._generator.getrandbits(62)
-        rate = self._resources.context.config.tape.drive_rate
-        return [
-            job_input.sum_read_times(selection, keys[job_positions], rate)
-            for job_input, selection, job_positions in zip(inputs, selections, positions, strict=True)
-        ]
+        return [keys[job_positions] for job_positions in positions]
 
-    def _build_jobs(self, now: float, inputs: list[JobInput], tape: TapeEstimate) -> list[ModelJob]:
-        resources, loads = self._resources, self._build_loads(inputs)
+    def _build_file_groups(self, inputs: list[JobInput], group_keys: list[Integers]) -> list[FileGroup]:
+        sizes: dict[int, float] = {}
+        members = defaultdict(list)
+        for index, job_input in enumerate(inputs):
+            keys, positions = np.unique(group_keys[index], return_inverse=True)
+            for key, size in zip(keys.tolist(), np.bincount(positions, job_input.sizes).tolist(), strict=True):
+                sizes[key] = size
+                members[key].append(index)
+        scale = self._resources.policy.space_weight / max(sum(sizes.values()), 1)
+        largest_keys = sorted(sizes, key=sizes.__getitem__)[-WINDOW_JOB_COUNT:]
+        return [FileGroup(scale * sizes[key], members[key]) for key in largest_keys]
+
+    def _build_jobs(
+        self, now: float, inputs: list[JobInput], group_keys: list[Integers], tape: TapeEstimate
+    ) -> list[ModelJob]:
+        resources, loads = self._resources, []
+        for job_input, keys in zip(inputs, group_keys, strict=True):
+            is_cold = resources.index.find_cold_files(job_input.file_ids)
+            loads.append(job_input.sum_read_times(is_cold, keys[is_cold], resources.context.config.tape.drive_rate))
         ready_times = [
             tape.estimate_end(job_input.sum_by_cartridge(resources.index.is_recalling[job_input.file_ids]), {})
             for job_input in inputs
         ]
+        weights = [1 / math.sqrt(1 + rank) for rank in range(len(inputs))]
+        scale = resources.policy.turnaround_weight / sum(weights)
         return [
             ModelJob(
                 site=str(self._lifecycle.assessments[job_input.job.job_id].site),
                 slot_count=job_input.worker_count * (job_input.job.spec.kind is JobKind.COMPUTE),
                 runtime=resources.runtimes.predict_runtime(job_input) * bool(job_input.worker_count),
                 ready_time=max(ready_times[index] - now, 0),
-                weight=(1 + index) ** -0.5,
+                weight=scale * weights[index],
                 loads=loads[index],
             )
             for index, job_input in enumerate(inputs)

@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 import numpy as np
@@ -12,10 +12,14 @@ from costage.broker.context import BrokerContext
 from costage.broker.scheduler.cache_space import CacheSpace, Contents
 from costage.broker.scheduler.replica_index import ReplicaIndex
 from costage.broker.storage.space import Integers
+from costage.model.layout import Layout
 from costage.model.paths import is_output_path
 from costage.model.records import FileInfo, Recall, RecallCause, Replica, ReplicaState
 
 _REBUILD_CHECK_INTERVAL = 2.0
+
+_MAX_REPLICAS_PER_TICK = 256
+_CREATION_COST = 0.05
 
 
 class PendingReplica(NamedTuple):
@@ -36,6 +40,11 @@ class Stager:
         self._context = context
         self._index = index
         self._space = space
+        self.full_sites: set[str] = set()
+        """Where an output or a promised replica has found no space, even by eviction."""
+        self._pending_sizes: Counter[str] = Counter()
+        self._demands: dict[str, tuple[list[Layout], Counter[str]]] = {}
+        self._remaining_count = _MAX_REPLICAS_PER_TICK
         self._pending: dict[str, dict[int, PendingReplica]] = {site: {} for site in index.site_bits}
         self._next_rebuild_check_time = 0.0
 
@@ -43,20 +52,25 @@ class Stager:
         return [pending.file for pending in self._pending[site].values() if pending.has_parity == has_parity]
 
     def compute_pending_demand(self, site: str) -> Counter[str]:
-        demand: Counter[str] = Counter()
-        for has_parity in (True, False):
-            if files := self._list_pending_files(site, has_parity):
-                demand += self._space.compute_demand(site, list_contents(files, has_parity))
-        return demand
+        layouts = self._space.list_layouts(site)
+        if site not in self._demands or self._demands[site][0] != layouts:
+            demand: Counter[str] = Counter()
+            for has_parity in (True, False):
+                if files := self._list_pending_files(site, has_parity):
+                    demand += self._space.compute_demand(site, list_contents(files, has_parity))
+            self._demands[site] = layouts, demand
+        return self._demands[site][1].copy()
 
     def get_pending_size(self, site: str) -> int:
-        return sum(pending.file.size for pending in self._pending[site].values())
+        return self._pending_sizes[site]
 
     def request_replicas(self, now: float, site: str, files: Iterable[FileInfo], has_parity: bool = True) -> None:
         """Make each of `files` become sealed at `site`. The caller has made space, or `handle_tick` will."""
         for file in files:
             replica = self._context.state.files.get_replica(file.file_id, site)
             if replica is None or replica.state is ReplicaState.DELETING:
+                self._pending_sizes[site] += file.size * (file.file_id not in self._pending[site])
+                self._demands.pop(site, None)
                 self._pending[site].setdefault(file.file_id, PendingReplica(file, has_parity, now))
                 self._index.pending[file.file_id] |= self._index.site_bits[site]
             elif replica.state is not ReplicaState.SEALED:
@@ -65,10 +79,14 @@ class Stager:
 
     def _remove_pending(self, file_id: int, site: str) -> PendingReplica:
         self._index.pending[file_id] ^= self._index.site_bits[site]
+        self._pending_sizes[site] -= self._pending[site][file_id].file.size
+        self._demands.pop(site, None)
         return self._pending[site].pop(file_id)
 
     def _create_replicas(self, now: float, site: str) -> None:
         context = self._context
+        if not self._remaining_count:
+            return
         output_ids = [file_id for file_id, pending in self._pending[site].items() if is_output_path(pending.file.path)]
         for file_id in sorted(output_ids - context.namespace.get_files(output_ids).keys()) if output_ids else ():
             self._remove_pending(file_id, site)
@@ -82,8 +100,10 @@ class Stager:
                     if context.state.files.get_replica(file.file_id, site):
                         continue  # The deletion of an earlier generation is not yet confirmed.
                     stored_sizes = layout.compute_stored_bytes(file.content_id, file.size)
-                    if any(size > free_sizes[name] for name, size in stored_sizes.items()):
+                    if not self._remaining_count or any(size > free_sizes[name] for name, size in stored_sizes.items()):
                         break
+                    self._remaining_count -= 1
+                    self._space.work += _CREATION_COST
                     free_sizes.subtract(stored_sizes)
                     context.create_replica(file, layout)
                     self._provide_source(now, file, site, self._remove_pending(file.file_id, site).requested_at)
@@ -139,12 +159,17 @@ class Stager:
                 self._context.remove_record(Recall, file_id)
                 self.discard_incomplete_replicas(file_id)
 
+    def _evict_for_demand(self, now: float, site: str, demand: Mapping[str, int]) -> None:
+        if (victims := self._space.select_victims(now, site, demand, math.inf)) is None:
+            self.full_sites.add(site)
+        self._space.evict_replicas(victims or [])
+
     def _evict_for_outputs(self, now: float) -> None:
         while self._context.space_requests:
             layout_id, outputs = self._context.space_requests.popitem()
             if layout := self._context.state.layouts.get(layout_id):
                 demand = self._context.space.compute_demand(layout, outputs)
-                self._space.evict_replicas(self._space.select_victims(now, layout.site, demand, math.inf) or [])
+                self._evict_for_demand(now, layout.site, demand)
 
     def _evict_for_rebuilds(self, now: float) -> None:
         """A server that took over another's cells may lack the space to rebuild their blocks."""
@@ -156,6 +181,7 @@ class Stager:
                         self._space.evict_replicas(self._space.select_victims(now, site, {name: 1}, math.inf) or [])
 
     def handle_tick(self, now: float) -> None:
+        self._remaining_count = _MAX_REPLICAS_PER_TICK
         self._evict_for_outputs(now)
         if now >= self._next_rebuild_check_time:
             self._next_rebuild_check_time = now + _REBUILD_CHECK_INTERVAL
@@ -168,6 +194,8 @@ class Stager:
                     self._remove_pending(file_id, site)
                 continue
             self._create_replicas(now, site)
+            if not self._remaining_count:
+                continue
             # An output or a rebuild may have taken the space that was freed for these replicas.
             demand = self.compute_pending_demand(site)
-            self._space.evict_replicas(self._space.select_victims(now, site, demand, math.inf) or [])
+            self._evict_for_demand(now, site, demand)

@@ -16,6 +16,7 @@ from costage.broker.scheduler.resources import Resources
 from costage.model.jobs import JobKind, JobState, RevokePolicy
 from costage.model.units import format_duration, format_rate, format_size
 
+_FILE_COST = 4e-5
 STARVATION_FRACTION = 0.5
 """Jobs that share a link starve when it delivers less than this fraction of their bookings."""
 CONGESTION_TIMEOUT = 6.0
@@ -39,6 +40,8 @@ class Supervisor:
                 self._enforce_time_limit(now, booking, booking.started_at)
         for booking in list(self._bookings.values()):
             self._repair_staging(now, booking)
+        self.overruns.revoke_for_shortages(now)
+        self._resources.space.work += _FILE_COST * sum(len(booking.sources) for booking in self._bookings.values())
         self._relieve_overbooking(now)
         self._estimate_staging(now)
         for booking in self._resources.get_timeline(now).waiting:

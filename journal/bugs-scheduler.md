@@ -1,0 +1,17 @@
+# Bugs in the scheduler
+
+| Bug | Found by | Fix |
+| --- | --- | --- |
+| A job past its time limit kept its pins forever, while another job queued for that cache space. | Reading promise 3 against the code, then a model test. | Overruns are revoked for space too, the fewest that suffice. |
+| An overrun was expected to hold its slots for the stop time. A job with a shorter staging time was therefore never admitted, so nothing ever revoked the overrun. | The same. | An overrun is expected to end on demand. |
+| A job whose site was cut off just before its launch stayed `running` until its time limit, an hour by default, although it never started. | The same. | It is revoked at its start deadline unless the agent has confirmed the launch. |
+| A worker on a link that delivered 75% of its rate was revoked as starved. The link carried 37 MB in the time in which the worker got 22 MB: read-ahead competed with the awaited block. | `test_rate_replacement.py`, on its first run. | In the read path: the awaited part goes first. |
+| Unfinished replicas at a destroyed site protected the other copy of each file forever, as the source of a fill. Jobs queued with "0 B pinned, 0 B retained". | The seeded simulator. | Only sites with a server that is not lost count. |
+| An abandoned replica kept a site from counting as settled, so a job that could never fit beside outputs was never refused. | The seeded simulator. | Only replicas that have a source count as transfers. |
+| Prefetch recalled a job's files to places where they blocked that job; they were evicted after the window and prefetched again, forever. 3 of 200 seeds. | The seeded simulator, before the change landed. | No prefetch for a job above 60% of a cache, or after such an eviction. |
+| With a searched order, small jobs were planned before the job that had claimed the cache, and starved it. | A model test, before the change landed. | A claim lasts until its job is admitted. |
+| The first queued job waited for an admitted job's deadline, and that job waited because it would delay the first one. The slots stayed idle. | The demo's log, before the change landed. | A job that must wait for admitted jobs is not protected from them. |
+| Files in a mover's spool counted as drive work, so a congested link made idle drives look busy. | Reading the code. | The estimate leaves them out. |
+
+One test was wrong. It cut a site off in the first second of a worker's life and expected the notice 7 s later, but
+starvation is defined over 10 s. It now cuts the site off after 5 s, with the same limit.
