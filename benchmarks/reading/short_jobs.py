@@ -82,8 +82,9 @@ def main() -> None:
             site = "remote" if condition == "remote" else "east"
             if condition in FAULTS:
                 FAULTS[condition][0](testbed.faults, "server-east-3")
+            job = worker.JobFile(pattern, PARAMETERS.worker_rate, sizes, request_size=PARAMETERS.request_size)
             initial_cpu_time = measure_cpu_time()
-            results = testbed.run_function(site, run_job, worker.JobFile(pattern, PARAMETERS.worker_rate, sizes), site)
+            results = testbed.run_function(site, run_job, job, site)
             cpu_time = measure_cpu_time() - initial_cpu_time
             if condition in FAULTS:
                 FAULTS[condition][1](testbed.faults, "server-east-3")

@@ -83,7 +83,7 @@ class MockSession:
             raise UnavailableError("LocateFiles to agent-east: connection refused")
         for path in set(request.paths) - set(self.files):
             raise PathNotFoundError(f"{path}: no such file")
-        servers = {name: Server(name, "east", each.address, 1, 1, "") for name, each in self.servers.servers.items()}
+        servers = {name: Server(name, "east", each.address, 1, 1e9, "") for name, each in self.servers.servers.items()}
         capability = self.servers.issue_capability("demo", self.capability_lifetime)
         return Locations([self.files[path] for path in request.paths], ClusterMap({1: LAYOUT}, servers), capability)
 
