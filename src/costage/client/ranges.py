@@ -14,7 +14,7 @@ Range = tuple[int, int]
 
 MAX_BATCH_SIZE = 16 * BLOCK_SIZE
 """Bounds the receive buffers of one call, which exist in addition to its results."""
-_MAX_SLACK = 0.5
+_MAX_SLACK = 2.0
 
 
 def iterate_batches(ranges: Sequence[Range]) -> Iterator[list[tuple[int, int, int]]]:

@@ -17,6 +17,8 @@ _EXTRA_LOAD_WEIGHT = 0.5
 """The cost of a second of extra service time on servers, in seconds of this reader's latency."""
 _EXTRA_LINK_LOAD_COST = 1 / 50e6
 """The same for an extra byte on a link."""
+_LINK_RECONSTRUCTION_PENALTY = 0.3
+"""A lost packet delays one connection for about this long, and the operands would cross the same link."""
 _SLOW_SERVER_FACTOR = 4
 """A sequential reader avoids a slow server without extra bytes, so it leaves that server to the other readers."""
 _TIE_BREAKING_COST = 0.002
@@ -83,14 +85,12 @@ class RouteFinder:
             may_gain = step.duration > STEERING_FACTOR * common_time or is_mirrored(part.read.file, replica.layout)
             if replica.layout.parity_count and (may_gain or part.reconstructions):
                 steps = self._list_reconstruction_steps(now, part, replica)
-                # A healthy server's queue is transient, and avoiding it lengthens the queues of all the others.
-                is_transient = step.duration < math.inf and not self.estimates[step.server_name].is_slow
-                routes.append(
-                    self._build_route(part, steps, replica_index, site.delay if site and is_transient else 0.0)
-                )
+                is_optional = step.duration < math.inf and not self.estimates[step.server_name].is_slow
+                routes.append(self._build_route(part, steps, replica_index, is_optional=is_optional))
         return routes
 
-    def _build_route(self, part: Part, steps: list[Step], replica_index: int, queueing_cost: float = 0.0) -> Route:
+    def _build_route(self, part: Part, steps: list[Step], replica_index: int, *, is_optional: bool = False) -> Route:
+        """`is_optional` marks a reconstruction that avoids a server which is not known to be slow or failed."""
         cost = duration = max([step.duration for step in steps])
         if duration == math.inf:
             return Route(steps, duration, cost, replica_index)
@@ -102,9 +102,10 @@ class RouteFinder:
         if replica_index and part.read.file.relayed_layout:
             cost += _RELAYED_FILE_PENALTY
         estimate = self.estimates[steps[-1].server_name]
-        if len(steps) > 1 and estimate.site.round_trip:
-            # The connections on a busy link differ in delay by chance, and all operands would cross that link.
-            cost += duration
+        if len(steps) > 1 and estimate.site.round_trip and is_optional:
+            cost += duration + _LINK_RECONSTRUCTION_PENALTY
+        # A healthy server's queue is transient, and avoiding it lengthens the queues of all the others.
+        queueing_cost = estimate.site.delay if is_optional else 0.0
         if part.read.window and estimate.is_slow and not part.fetches:
             cost *= _SLOW_SERVER_FACTOR
         for step in list_extra_steps(part, steps):
