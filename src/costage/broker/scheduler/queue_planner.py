@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 
 from costage.broker.scheduler.admission import PlanningRound
+from costage.broker.scheduler.decisions import Decider
 from costage.broker.scheduler.job_input import JobInput
 from costage.broker.scheduler.lifecycle import JobLifecycle
 from costage.broker.scheduler.planner import Planner
@@ -57,10 +58,17 @@ class QueuePlanner:
             self._next_search_time = now + SEARCH_INTERVAL
             self._sequencer.start_search(now)
 
-    def preview_job(self, now: float, job_input: JobInput) -> Assessment:
-        """Return the plan and the estimated start of a new job. Raises JobRefusedError if it can never run."""
+    def _get_decider(self, now: float) -> Decider:
         decider = (self.complete_round or PlanningRound(now, *self._parts)).decider
         decider.now = now
-        if reason := decider.find_refusal(job_input):
+        return decider
+
+    def check_job(self, now: float, job_input: JobInput) -> None:
+        """Raise JobRefusedError if a new job can never run."""
+        if reason := self._get_decider(now).find_refusal(job_input):
             raise JobRefusedError(f"job refused, as it can never fit: it {reason.text}")
-        return decider.preview_job(job_input)
+
+    def preview_job(self, now: float, job_input: JobInput) -> Assessment:
+        """Return the plan and the estimated start of a new job. Raises JobRefusedError if it can never run."""
+        self.check_job(now, job_input)
+        return self._get_decider(now).preview_job(job_input)
