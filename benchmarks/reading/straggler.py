@@ -7,12 +7,13 @@ import argparse
 import itertools
 import random
 from contextlib import ExitStack
+from dataclasses import replace
 from functools import partial
+from typing import NamedTuple
 
 from benchmarks.reading.cluster import FaultPlan, run_load, stage_dataset, start_cluster
-from benchmarks.reading.worker import Load
+from benchmarks.reading.worker import PATTERNS, Load
 from benchmarks.reading.xrootd_cluster import start_xrootd
-from costage.model.units import parse_rate, parse_size
 from costage.testbed import Server, Site, Testbed, Topology
 from costage.transfer.planner import ReadPolicy
 
@@ -26,7 +27,22 @@ POLICIES = {
     "both": ReadPolicy(),
 }
 XROOTD_COPY_COUNTS = {"xrootd-1": 1, "xrootd-2": 2}
-REQUEST_SIZES = {"sequential": 2**20, "random": 2**18, "sparse": 1_490_000}
+
+
+class Scale(NamedTuple):
+    server_rate: float
+    worker_count: int
+    thread_count: int
+    request_size: int
+    file_size: int
+
+
+SCALES = {
+    # The peer's published case: one worker for each server.
+    "few": Scale(25e6, 40, 1, 2**20, 42 * 10**6),
+    # The design target's ratio: ten workers for each server, with the rates scaled to fit 8 cores.
+    "many": Scale(12e6, 400, 20, 2**18, 10 * 10**6),
+}
 AMPLIFICATIONS = {"sequential": 1.0, "random": 1.016, "sparse": 1.26}
 """Servers send whole pages, and a load is the fraction of their rate that they send."""
 
@@ -44,51 +60,36 @@ def plan_faults(testbed: Testbed, stragglers: str, duration: float) -> FaultPlan
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--scale", choices=SCALES, default="many", help="of the workers")
     parser.add_argument("--loads", nargs="+", type=float, default=[0.5, 0.85])
-    parser.add_argument("--patterns", nargs="+", choices=REQUEST_SIZES, default=list(REQUEST_SIZES))
+    parser.add_argument("--patterns", nargs="+", choices=PATTERNS, default=PATTERNS)
     parser.add_argument("--policies", nargs="+", choices=[*POLICIES, *XROOTD_COPY_COUNTS], default=["both"])
     parser.add_argument("--stragglers", nargs="+", choices=["0", "1", "3", "moving"], default=["1", "moving"])
-    parser.add_argument("--request-size", type=parse_size)
     parser.add_argument("--data-count", type=int, help="data blocks in a stripe; 1 stores two copies")
-    parser.add_argument("--server-rate", type=parse_rate, default=25e6)
-    parser.add_argument("--workers", type=int, default=40)
-    parser.add_argument("--threads", type=int, default=1, help="workers in each process")
     parser.add_argument("--second-site", action="store_true", help="also cache the dataset 30 ms away")
-    parser.add_argument("--file-size", type=parse_size, default=42 * 10**6)
-    parser.add_argument("--duration", type=float, default=30.0)
+    parser.add_argument("--duration", type=float, default=40.0)
     parser.add_argument("--repeats", type=int, default=1)
     return parser.parse_args()
 
 
 def main() -> None:
     arguments = parse_arguments()
-    servers = (Server(len(SERVER_NAMES), rate=arguments.server_rate),)
+    scale = SCALES[arguments.scale]
+    servers = (Server(len(SERVER_NAMES), rate=scale.server_rate),)
     sites = (Site("east", servers=servers, data_count=arguments.data_count), Site("west", servers=(Server(2),)))
     cases = (range(arguments.repeats), arguments.patterns, arguments.loads, arguments.stragglers, arguments.policies)
     wait_fractions = []
     with start_cluster(Topology(sites)) as testbed, ExitStack() as stack:
-        sizes = stage_dataset(
-            testbed,
-            ["east", "west"] if arguments.second_site else ["east"],
-            file_count=80,
-            file_size=arguments.file_size,
-        )
+        cache_sites = ["east", "west"] if arguments.second_site else ["east"]
+        file_count = max(2 * len(SERVER_NAMES), scale.worker_count * ("sequential" in arguments.patterns))
+        sizes = stage_dataset(testbed, cache_sites, file_count, scale.file_size)
         if set(arguments.policies) & set(XROOTD_COPY_COUNTS):
             run_xrootd_load = stack.enter_context(start_xrootd(testbed, "east", sizes))
         print("pattern    load stragglers policy   slowest  median  first read  sent/requested   CPU")
         for _, pattern, fraction, stragglers, policy in itertools.product(*cases):
-            rate = fraction * len(SERVER_NAMES) * arguments.server_rate / arguments.workers / AMPLIFICATIONS[pattern]
-            request_size = arguments.request_size or REQUEST_SIZES[pattern]
-            load = Load(
-                sizes,
-                arguments.workers,
-                rate,
-                arguments.duration,
-                pattern,
-                request_size,
-                POLICIES.get(policy, ReadPolicy()),
-                thread_count=arguments.threads,
-            )
+            rate = fraction * len(SERVER_NAMES) * scale.server_rate / scale.worker_count / AMPLIFICATIONS[pattern]
+            load = Load(sizes, scale.worker_count, rate, arguments.duration, pattern, scale.request_size)
+            load = replace(load, policy=POLICIES.get(policy, ReadPolicy()), thread_count=scale.thread_count)
             faults = plan_faults(testbed, stragglers, load.duration)
             if policy in XROOTD_COPY_COUNTS:
                 outcome = run_xrootd_load(XROOTD_COPY_COUNTS[policy], load, faults)

@@ -8,7 +8,7 @@ from typing import Protocol
 from costage.blockserver.channel import Channel
 from costage.blockserver.scheduler import Flow, Priority, ReadScheduler
 from costage.model.layout import BLOCK_SIZE
-from costage.protocol.block import SLOW_RATE_FRACTION
+from costage.protocol.block import CONNECTION_REQUEST_ID, SLOW_RATE_FRACTION
 from costage.protocol.capabilities import Claims, RequestClass
 
 MIN_SEND_SIZE = 1 << 16
@@ -27,6 +27,8 @@ _RATE_LIFETIME = 5.0
 
 class Sender(Protocol):
     channel: Channel
+
+    def send_message(self, request_id: int) -> None: ...
 
     def send_reply(self, limit: int, priority: Priority) -> int:
         """Send up to `limit` bytes and return their count. A sender that cannot continue removes itself."""
@@ -149,5 +151,9 @@ class Dispatcher:
         if self._sample_time >= _RATE_SAMPLE_TIME and self._sample_bytes > 0:
             # A sample is too low if the interface was idle between two measurements, so the highest one counts.
             self._rate_samples.append(self._sample_bytes / self._sample_time)
+            was_slow = self.is_slow()
             self._measured_rate, self._rate_time = max(self._rate_samples), now
+            if self.is_slow() and not was_slow:
+                for sender in self.scheduler.list_connections():
+                    self._loop.call_soon(sender.send_message, CONNECTION_REQUEST_ID)
             self._sample_bytes, self._sample_time = 0, 0.0

@@ -119,6 +119,9 @@ class ReadScheduler(Generic[Connection]):
             if not flow.connections:
                 del self._ready_flows[flow]
 
+    def list_connections(self) -> list[Connection]:
+        return list(self._connection_flows)
+
     def choose_flow(self, now: float) -> tuple[Flow[Connection] | None, float]:
         """Return the flow that sends next, and the time when a rate limit next releases a flow."""
         best_flow, best_rank, release_time = None, (math.inf, 0.0, 0.0), math.inf

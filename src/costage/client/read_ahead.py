@@ -213,7 +213,7 @@ class Stream:
             self._part_size = self._pattern.choose_part_size(rate)
         source, part_size = self._file.source, self._part_size
         is_remote = bool(source.replicas) and source.replicas[0].layout.site != self._context.reader.pool.site
-        if is_remote or part_size < BLOCK_SIZE:
+        if is_remote or part_size < BLOCK_SIZE or self._pattern.run_length == self._pattern.last_length:
             self._read.in_flight_limit = self._pattern.compute_in_flight_limit(rate, part_size)
         else:
             self._read.in_flight_limit = math.inf
