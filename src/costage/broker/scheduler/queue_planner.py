@@ -1,5 +1,6 @@
 """Runs planning rounds in slices, so that a long queue never stalls the broker."""
 
+import math
 from collections.abc import Iterator
 
 from costage.broker.scheduler.admission import PlanningRound
@@ -53,9 +54,10 @@ class QueuePlanner:
     def improve_order(self, now: float) -> None:
         """Run a slice of the plan search."""
         if now < self._next_search_time:
+            self._next_search_time = min(self._next_search_time, now + SEARCH_INTERVAL)
             self._sequencer.run_slice()
         else:
-            self._next_search_time = now + SEARCH_INTERVAL
+            self._next_search_time = math.inf
             self._sequencer.start_search(now)
 
     def _get_decider(self, now: float) -> Decider:

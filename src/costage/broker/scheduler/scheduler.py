@@ -49,8 +49,14 @@ class Scheduler:
             request_type: self._wrap_handler(handler) for request_type, handler in handlers.items()
         }
         self._next_round_time = self._next_supervision_time = self._supervised_at = now
+        self._is_search_due = False
         self._has_sealed_replica = False
         resources.context.state.observers.append(self._observe_change)
+
+    @property
+    def is_planning(self) -> bool:
+        """Whether a planning round waits for its next slice."""
+        return self._queue.is_planning
 
     def _wrap_handler(self, handler: Callable[[float, Identity, Any], Any]) -> Callable[[float, Identity, Any], Any]:
         def handle_request(now: float, identity: Identity, request: Any) -> Any:
@@ -94,11 +100,15 @@ class Scheduler:
                 self._supervisor.supervise_jobs(now)
                 self._best_effort.redirect_recalls(now)
                 self._supervised_at, self._next_supervision_time = now, now + PLANNING_INTERVAL / 2
-            if self._queue.is_planning or now >= self._next_round_time:
+            if self._queue.is_planning or (now >= self._next_round_time and not self._is_search_due):
                 if not self._queue.is_planning:
                     self._next_round_time = now + PLANNING_INTERVAL
+                is_long_round = self._queue.is_planning
                 self._queue.run_slice(now)
+                # A long round leaves the plan search a tick, even if another round is due already.
+                self._is_search_due = is_long_round and not self._queue.is_planning
             else:
+                self._is_search_due = False
                 self._queue.improve_order(now)
             if self._queue.complete_round:
                 self._best_effort.claims = self._queue.complete_round.decider.claims
