@@ -211,6 +211,17 @@ async def test_piece_truncated_while_open_keeps_its_first_blocks(cluster, connec
     assert (await cluster.get_admin("a").get_status()).damaged_pieces == [KEY]
 
 
+async def test_blocks_that_a_recovered_disk_lists_are_served(cluster):
+    connection, path = cluster.get_connection("a"), cluster.get_piece_path("a", KEY)
+    content = path.read_bytes()
+    os.truncate(path, 100)
+    with pytest.raises(BlockMissingError):
+        await read_block(connection, KEY, 0)
+    path.write_bytes(content)
+    assert 0 in (await cluster.get_admin("a").describe_pieces([KEY]))[0].block_numbers
+    assert await read_block(connection, KEY, 0) == BLOCKS[0]
+
+
 async def test_restart_and_erasure_change_the_ids(cluster):
     admin = cluster.get_admin("a")
     first = await admin.get_status()

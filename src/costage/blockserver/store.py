@@ -341,6 +341,9 @@ class PieceStore:
             raise _convert_error(error, f"open piece {key}") from error
         if offsets := self._unsaved_quarantine.get(key):
             piece.blocks = {number: position for number, position in piece.blocks.items() if position[0] not in offsets}
+        # Reads must find the blocks that the agent is told about, also after the disk has changed by itself.
+        if self._open_pieces.get(key, piece).blocks != piece.blocks:
+            self._update_piece(key, piece.get_size())
         return piece
 
     def _save_scanned_index(self, piece: PieceFile) -> bool:
