@@ -3,7 +3,6 @@
 python -m benchmarks.reading.hot_file
 """
 
-
 from benchmarks.reading.cluster import run_load, stage_files, start_cluster
 from benchmarks.reading.worker import Load
 from costage.model.units import format_size

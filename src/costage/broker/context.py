@@ -10,7 +10,7 @@ from costage.model.config import ClusterConfig
 from costage.model.identity import Identity
 from costage.model.layout import Layout
 from costage.model.placement import ServerIndex
-from costage.model.records import FileInfo, Removal, Replica, ReplicaState, Upload
+from costage.model.records import FileInfo, Removal, Replica, ReplicaState, Upload, UserPolicy
 from costage.model.state import Change, ClusterState
 from costage.protocol.service_api import REPORT_INTERVAL, AgentReport
 from costage.store.namespace import Namespace
@@ -71,6 +71,15 @@ class BrokerContext:
     def delete_replicas(self, file_id: int) -> None:
         for replica in self.state.files.list_replicas(file_id):
             self.set_replica_state(replica, ReplicaState.DELETING)
+
+    def get_user_policy(self, user: str) -> UserPolicy:
+        """Return the user's policy, with the configuration's quotas in place of unset ones."""
+        policy, config = self.state.user_policies.get(user) or UserPolicy(user), self.config
+        return replace(
+            policy,
+            output_quota=config.output_quota if policy.output_quota is None else policy.output_quota,
+            recall_quota=config.recall_quota if policy.recall_quota is None else policy.recall_quota,
+        )
 
     def is_site_reachable(self, now: float, site: str) -> bool:
         """Return whether the site's agent has reported to this broker recently."""

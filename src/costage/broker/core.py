@@ -113,7 +113,7 @@ class BrokerCore:
             )
             for site in (agent.site for agent in context.config.agents)
         ]
-        users = sorted({user.name for user in context.config.users}.union(state.user_policies))
+        users = sorted({user.name for user in context.config.users}.union(state.user_policies, request.users))
         return ClusterStatus(
             epoch=state.epoch,
             sequence=state.sequence,

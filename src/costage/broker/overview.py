@@ -45,7 +45,7 @@ class OverviewBuilder:
         for plan in state.job_plans.values():
             if state.job_statuses[plan.job_id].state is JobState.RUNNING:
                 job = state.jobs[plan.job_id]
-                used_slot_counts[plan.site] += job.worker_count * (job.spec.kind is JobKind.COMPUTE)
+                used_slot_counts[plan.site] += job.slot_count * (job.spec.kind is JobKind.COMPUTE)
                 reserved_rates.update({(source, plan.site): round(rate) for source, rate in plan.source_rates.items()})
         if now >= self._next_scan_time:
             self._classify_replicas(now)

@@ -11,6 +11,7 @@ from costage.broker.core_runner import CoreRunner
 from costage.broker.election import Election
 from costage.broker.indexes import StateIndexes
 from costage.broker.output_recovery import recover_outputs
+from costage.model.jobs import JobState, JobStatus
 from costage.model.state import Change
 from costage.protocol.tls import CAPABILITY_KEY_FILE
 from costage.store.follower import StateFollower
@@ -31,6 +32,7 @@ class Term:
         self._tasks = asyncio.TaskGroup()
         self._checkpoint_task: asyncio.Task[None] | None = None
         self._lease_event = asyncio.Event()
+        self._logged_jobs: dict[int, tuple[JobState, int, int]] = {}
         self.runner: CoreRunner | None = None
         self.successor: str | None = None
 
@@ -108,3 +110,16 @@ class Term:
         self._follower.handle_commit()
         if checkpoint:
             self._checkpoint_task = self._tasks.create_task(self._writer.write_checkpoint(*checkpoint))
+        for change in changes:
+            if isinstance(change, JobStatus):
+                self._log_job_status(change)
+
+    def _log_job_status(self, status: JobStatus) -> None:
+        """Log a committed transition or notice, but not each update of a queued job's reason."""
+        key = status.state, status.attempt, len(status.notices)
+        if self._logged_jobs.pop(status.job_id, None) != key:
+            reason = status.reason or "".join(notice.reason for notice in status.notices[-1:])
+            fields = {"job_id": status.job_id, "state": status.state, "attempt": status.attempt}
+            _logger.info("job %d is %s%s", status.job_id, status.state, reason and f": {reason}", extra=fields)
+        if not status.state.is_final:
+            self._logged_jobs[status.job_id] = key

@@ -54,8 +54,8 @@ add_job_parameters = _combine_decorators(
     ),
     click.option("--output-size", metavar="SIZE", help="The space to reserve for all of the job's outputs."),
     click.option("--processes", type=int, metavar="N", help="Start N processes that run the workers as threads."),
-    click.option("--cpus", type=int, metavar="N", help="The CPUs of each process (Slurm)."),
-    click.option("--memory", metavar="SIZE", help="The memory of each process (Slurm), such as 2GB."),
+    click.option("--cpus", type=int, metavar="N", help="The CPUs of each worker."),
+    click.option("--memory", metavar="SIZE", help="The memory of each worker, such as 2GB."),
     click.option(
         "--on-revoke",
         type=click.Choice([policy.value for policy in RevokePolicy]),

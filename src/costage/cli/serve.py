@@ -8,6 +8,7 @@ import json
 import logging
 import resource
 import signal
+import socket
 from collections.abc import Coroutine
 from pathlib import Path
 from typing import Any
@@ -15,6 +16,9 @@ from typing import Any
 import click
 import uvloop
 
+from costage.model.config import load_config, split_address
+from costage.model.errors import UsageError
+from costage.model.roles import get_roles
 from costage.protocol.rpc_base import current_request_id
 
 SERVICE_MODULES = {
@@ -59,6 +63,26 @@ async def _run_until_signal(service: Coroutine[Any, Any, None]) -> None:
         await task
 
 
+def _is_local_host(host: str) -> bool:
+    try:
+        socket.create_server((host, 0), family=socket.getaddrinfo(host, 0)[0][0]).close()
+    except OSError:
+        return False
+    return True
+
+
+def _find_local_process(config_path: Path, role: str) -> str:
+    config = load_config(config_path)
+    roles = get_roles(config)
+    processes = [process for process in config.list_processes() if roles[process.name] == role]
+    names = [process.name for process in processes if _is_local_host(split_address(process.address)[0])]
+    if not names:
+        raise UsageError(f"no {role} in {config_path} has an address of this host")
+    if len(names) > 1:
+        raise UsageError(f"this host has {len(names)} processes of the role {role}: give --name {' or '.join(names)}")
+    return names[0]
+
+
 @click.command("serve")
 @click.argument("role", type=click.Choice(list(SERVICE_MODULES)))
 @click.option(
@@ -69,12 +93,13 @@ async def _run_until_signal(service: Coroutine[Any, Any, None]) -> None:
     required=True,
     help="The cluster's configuration file.",
 )
-@click.option("--name", required=True, help="The name of this process in the configuration file.")
+@click.option("--name", help="The process's name in the configuration file; by default this host's only one of ROLE.")
 @click.option(
     "--log-level", type=click.Choice(["debug", "info", "warning", "error"]), default="info", envvar="COSTAGE_LOG_LEVEL"
 )
-def command(role: str, config_path: Path, name: str, log_level: str) -> None:
+def command(role: str, config_path: Path, name: str | None, log_level: str) -> None:
     """Run one service process until SIGTERM. It logs JSON lines to standard error."""
+    name = name or _find_local_process(config_path, role)
     handler = logging.StreamHandler()
     handler.setFormatter(JsonFormatter(name))
     logging.basicConfig(level=log_level.upper(), handlers=[handler])

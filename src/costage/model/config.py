@@ -1,5 +1,6 @@
 """The cluster configuration file. In memory, sizes are bytes, rates bytes per second and durations seconds."""
 
+import math
 import tomllib
 from collections import Counter
 from collections.abc import Callable
@@ -10,6 +11,7 @@ import msgspec
 import msgspec.inspect
 
 from costage.model.errors import UsageError
+from costage.model.jobs import ANY_SITE
 from costage.model.layout import MAX_DATA_COUNT
 from costage.model.units import parse_duration, parse_rate, parse_size
 
@@ -21,6 +23,7 @@ Duration = Annotated[float, msgspec.Meta(ge=0, extra={"unit": "s"})]
 Name = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]*$", max_length=64)]
 Address = Annotated[str, msgspec.Meta(pattern=r"^[^\s/]+:\d{1,5}$")]
 """`host:port`"""
+AbsolutePath = Annotated[str, msgspec.Meta(pattern="^/")]
 
 _PARSERS: dict[str, Callable[[str], float]] = {"B": parse_size, "B/s": parse_rate, "s": parse_duration}
 
@@ -61,6 +64,13 @@ class SiteConfig(Section, frozen=True):
     1 stores two copies, which keep random readers on rate beside a slow server even at full load, but take 1.8 times
     the space of 8. Choose it where bandwidth is scarcer than space; see `journal/parity-or-copies.md`.
     """
+    slot_cpus: Annotated[int, msgspec.Meta(ge=1)] = 1
+    slot_memory: Size | None = None
+
+    def count_slots(self, cpu_count: int | None, memory_size: int | None) -> int:
+        """Return the number of slots that one worker with these requirements occupies."""
+        memory_ratio = memory_size / self.slot_memory if memory_size and self.slot_memory else 0
+        return math.ceil(max((cpu_count or 1) / self.slot_cpus, memory_ratio))
 
 
 class LinkConfig(Section, frozen=True):
@@ -111,6 +121,9 @@ class ClusterConfig(Section, frozen=True, kw_only=True):
     """The largest fraction of a site's capacity that outputs may use."""
     best_effort_fraction: Annotated[float, msgspec.Meta(gt=0, le=1)] = 0.5
     """The largest fraction of a site's capacity that best-effort recalls may retain."""
+    output_quota: Size | None = None
+    recall_quota: Size | None = None
+    """Like `output_quota`, the limit of each user for whom `costage admin quota` has set none."""
 
     def list_processes(self) -> list[ProcessConfig]:
         return [*self.etcd, *self.brokers, *self.agents, *self.servers, *self.movers, *self.gateways]
@@ -183,11 +196,17 @@ def validate_config(config: ClusterConfig) -> None:
     if config.version != CONFIG_VERSION:
         raise UsageError(f"unsupported configuration version {config.version}: expected {CONFIG_VERSION}")
     processes = config.list_processes()
+    addresses = [process.address for process in processes] + [member.peer_address for member in config.etcd]
+    for address in addresses:
+        if not 0 < split_address(address)[1] < 2**16:
+            raise UsageError(f"invalid address {address!r}: expected a port from 1 to 65535")
     for kind, values in {
         "site name": [site.name for site in config.sites],
         "process name": [process.name for process in processes],
-        "address": [process.address for process in processes] + [member.peer_address for member in config.etcd],
+        "address": addresses,
         "agent site": [agent.site for agent in config.agents],
+        "user name": [user.name for user in config.users],
+        "drive": [mover.drive for mover in config.movers],
         "link": [" - ".join(sorted(link.sites)) for link in config.links],
     }.items():
         for value, count in Counter(values).items():
@@ -195,6 +214,17 @@ def validate_config(config: ClusterConfig) -> None:
                 raise UsageError(f"{kind} {value!r} appears {count} times: it must be unique")
     for name in [process.site for process in processes] + [name for link in config.links for name in link.sites]:
         config.get_site(name)
+    for name in filter(None, (user.site for user in config.users)):
+        config.get_site(name)
+    if any(site.name == ANY_SITE for site in config.sites):
+        raise UsageError(f"the site name {ANY_SITE!r} is reserved")
+    for link in config.links:
+        if link.sites[0] == link.sites[1]:
+            raise UsageError(f"a link joins site {link.sites[0]!r} to itself")
+    _validate_redundancy(config)
+
+
+def _validate_redundancy(config: ClusterConfig) -> None:
     for kind, members, minimum in (
         ("etcd members", config.etcd, 3),
         ("block servers", config.servers, 2),
@@ -203,6 +233,11 @@ def validate_config(config: ClusterConfig) -> None:
         site_count = len({member.site for member in members})
         if site_count < minimum:
             raise UsageError(f"surviving a site loss takes {kind} at {minimum} sites or more, found {site_count}")
+    name, member_count = Counter(member.site for member in config.etcd).most_common(1)[0]
+    if 2 * member_count >= len(config.etcd):
+        raise UsageError(
+            f"site {name!r} has {member_count} of {len(config.etcd)} etcd members: its loss ends the quorum"
+        )
     managed_sites = {server.site for server in config.servers} | {site.name for site in config.sites if site.slots}
     for name in sorted(managed_sites - {agent.site for agent in config.agents}):
         raise UsageError(f"site {name!r} has block servers or slots but no agent")

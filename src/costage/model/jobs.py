@@ -80,6 +80,12 @@ class Job(Record, frozen=True):
     submitted_at: float
     scopes: tuple[str, ...] = ()
     """The scopes of the submitter's token, which bound those of the job's token."""
+    slots_per_worker: int = 1
+    """More than 1 if a worker needs more CPUs or memory than a slot has."""
+
+    @property
+    def slot_count(self) -> int:
+        return self.worker_count * self.slots_per_worker
 
 
 class JobPlan(Record, frozen=True):

@@ -34,7 +34,8 @@ class ClusterStatus(msgspec.Struct, frozen=True):
 
 
 class GetClusterStatus(BrokerRequest[ClusterStatus], frozen=True):
-    pass
+    users: tuple[str, ...] = ()
+    """Users to report on besides those that are configured or have a policy."""
 
 
 class SetDraining(BrokerRequest[list[str]], frozen=True):

@@ -32,6 +32,7 @@ _logger = logging.getLogger(__name__)
 
 class _Member(msgspec.Struct, frozen=True):
     member_id: str = msgspec.field(name="ID", default="")
+    name: str = ""
     peer_urls: tuple[str, ...] = msgspec.field(name="peerURLs", default=())
     is_learner: bool = msgspec.field(name="isLearner", default=False)
     client_urls: tuple[str, ...] = msgspec.field(name="clientURLs", default=())
@@ -174,8 +175,10 @@ class MemberLauncher:
 
     async def _rejoin_as_learner(self) -> None:
         _logger.info("rejoining as a learner")
-        if member := await self._find_own_member():
-            await self._others.call("cluster/member/remove", {"ID": member.member_id}, _MemberList)
+        for member in (await self._others.call("cluster/member/list", {}, _MemberList)).members:
+            # A predecessor at another address would remain as a voter that never answers.
+            if self._peer_url in member.peer_urls or member.name == self._member.name:
+                await self._others.call("cluster/member/remove", {"ID": member.member_id}, _MemberList)
         # The removal committed, so a majority of the others has everything that is on this disk.
         shutil.rmtree(self._directory / "member", ignore_errors=True)
         request = {"peerURLs": [self._peer_url], "isLearner": True}

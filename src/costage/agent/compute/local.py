@@ -11,7 +11,7 @@ from pathlib import Path
 from costage.agent.compute.accounts import Account
 from costage.agent.compute.backend import Allocation, Interruption, build_supervisor_command
 from costage.agent.compute.directories import commit_handle
-from costage.model.config import Section
+from costage.model.config import AbsolutePath, Section
 from costage.worker.job_directory import JobDirectory
 
 # Waits until the agent closes standard input or dies, and starts the supervisor only if the handle names this process.
@@ -22,7 +22,7 @@ _EXIT_POLL_INTERVAL = 0.02
 class LocalOptions(Section, frozen=True):
     python: str = sys.executable
     """An interpreter that has costage installed, and that every submitter's account can run."""
-    job_directory: str | None = None
+    job_directory: AbsolutePath | None = None
     """Holds logs and private working directories; defaults to `jobs` in the agent's data directory."""
 
 

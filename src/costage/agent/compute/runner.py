@@ -23,7 +23,7 @@ from costage.agent.compute.local import LocalBackend, LocalOptions
 from costage.agent.compute.slurm import SlurmBackend, SlurmOptions
 from costage.agent.compute.tracker import Attempt, JobTracker, RunWorkers, StopWorkers
 from costage.agent.reservations import Reservations
-from costage.model.config import ClusterConfig, ProcessConfig, SiteConfig
+from costage.model.config import ClusterConfig, ProcessConfig, SiteConfig, convert_section
 from costage.model.errors import CostageError, UsageError
 from costage.model.identity import Identity
 from costage.model.jobs import Job, JobState
@@ -45,12 +45,12 @@ def create_backend(site: SiteConfig) -> tuple[ComputeBackend, str | None]:
     """Return the site's backend, and the configured parent of its job directories."""
     try:
         if site.compute_backend == "local":
-            local_options = msgspec.convert(site.compute_options, LocalOptions)
+            local_options = convert_section(site.compute_options, LocalOptions)
             return LocalBackend(local_options), local_options.job_directory
         if site.compute_backend == "slurm":
-            slurm_options = msgspec.convert(site.compute_options, SlurmOptions)
+            slurm_options = convert_section(site.compute_options, SlurmOptions)
             return SlurmBackend(slurm_options), slurm_options.job_directory
-    except msgspec.ValidationError as error:
+    except (UsageError, msgspec.ValidationError) as error:
         raise UsageError(f"invalid compute_options of site {site.name}: {error}") from None
     raise UsageError(f"invalid compute_backend {site.compute_backend!r} of site {site.name}: expected local or slurm")
 
@@ -142,6 +142,7 @@ class JobRunner:
             self._stop_delays[attempt.job_id] = asyncio.get_running_loop().create_future()
             self._tasks.create_task(self._run_workers(attempt, self._active[attempt.job_id]))
         elif command.job_id in self._active:
+            _logger.info("stopping the workers in %g s", command.delay, extra={"job_id": command.job_id})
             self._stop_delays[command.job_id].set_result(command.delay)
 
     async def _run_workers(self, attempt: Attempt, directory: JobDirectory) -> None:
@@ -156,7 +157,8 @@ class JobRunner:
             interruption = await self._backend.wait_for_exit(directory)
             stop_task.cancel()
         results, supervisor_error = await asyncio.to_thread(directories.read_outcome, directory)
-        _logger.info("attempt %d has ended with %d results", attempt.attempt, len(results), extra={"job_id": job_id})
+        fields = {"job_id": job_id, "reason": interruption.reason if interruption else supervisor_error}
+        _logger.info("attempt %d has ended with %d results", attempt.attempt, len(results), extra=fields)
         del self._active[job_id], self._stop_delays[job_id]
         self.tracker.handle_exit(job_id, results, interruption, supervisor_error)
         self.has_work.set()

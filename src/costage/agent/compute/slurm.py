@@ -4,6 +4,7 @@ import asyncio
 import logging
 import math
 import os
+import re
 import shlex
 import subprocess
 import sys
@@ -13,16 +14,15 @@ from typing import Any
 from costage.agent.compute.accounts import Account
 from costage.agent.compute.backend import Allocation, Interruption, build_supervisor_command
 from costage.agent.compute.directories import commit_handle
-from costage.model.config import Section
+from costage.model.config import AbsolutePath, Duration, Section
 from costage.model.errors import UnavailableError
 from costage.model.jobs import JobState
-from costage.model.units import parse_duration
 from costage.worker.job_directory import JobDirectory
 
 POLL_INTERVAL = 1.0
 COMMAND_TIMEOUT = 120.0
-JOB_NAME = "costage"
 
+_CONTROLLER_OUTAGE = re.compile("Unable to contact slurm controller|Socket timed out|Zero Bytes|standby mode")
 _INTERRUPTIONS = {
     "CANCELLED": (JobState.CANCELLED, "cancelled"),
     "PREEMPTED": (JobState.REVOKED, "preempted"),
@@ -36,7 +36,7 @@ _logger = logging.getLogger(__name__)
 
 
 class SlurmOptions(Section, frozen=True):
-    job_directory: str
+    job_directory: AbsolutePath
     """A directory that the agent and every compute node share."""
     partition: str | None = None
     reservation: str | None = None
@@ -44,18 +44,19 @@ class SlurmOptions(Section, frozen=True):
     python: str = sys.executable
     """An interpreter on the compute nodes that has costage installed."""
     slurm_conf: str | None = None
-    start_timeout: str = "2m"
+    start_timeout: Duration = 120.0
     """A job that Slurm leaves pending for this long is revoked."""
 
 
 class SlurmBackend:
     def __init__(self, options: SlurmOptions) -> None:
         self._options = options
-        self._start_timeout = parse_duration(options.start_timeout)
         self._environment = {"PATH": os.environ["PATH"]}
         if options.slurm_conf:
             self._environment["SLURM_CONF"] = options.slurm_conf
-        self._next_listing: asyncio.Task[dict[str, tuple[str, str]]] | None = None
+        self._next_listing: asyncio.Task[str | None] | None = None
+        self._polled_names: set[str] = set()
+        self._listed_at = -math.inf
 
     async def _run_command(self, *arguments: str, **spawn_options: Any) -> str:
         try:
@@ -66,7 +67,7 @@ class SlurmBackend:
                     env=self._environment,
                     stdin=subprocess.DEVNULL,
                     capture_output=True,
-                    text=True,
+                    errors="replace",
                     timeout=COMMAND_TIMEOUT,
                     **spawn_options,
                 )
@@ -78,22 +79,34 @@ class SlurmBackend:
         return str(process.stdout)
 
     async def start_supervisors(self, directory: JobDirectory, account: Account, allocation: Allocation) -> None:
-        """Submit a held job, in place of any from an interrupted call. `wait_for_exit` releases it."""
-        listing = await self._run_command("squeue", "--all", "--noheader", f"--name={JOB_NAME}", "--format=%k %i")
-        held_ids = [line.split()[1] for line in listing.splitlines() if line.startswith(f"{directory.path.name} ")]
-        if held_ids:
-            await self._run_command("scancel", f"--user={account.user_id}", *held_ids)
-        output = await self._run_command(
-            *self._build_sbatch_command(directory, allocation), **account.get_spawn_options()
-        )
+        """Submit a held job, in place of any from an interrupted attempt. `wait_for_exit` releases it."""
+        deadline = time.monotonic() + self._options.start_timeout
+        sbatch_command = self._build_sbatch_command(directory, allocation)
+        while True:
+            try:
+                await self._run_command("scancel", f"--name={_get_job_name(directory)}", f"--user={account.user_id}")
+                output = await self._run_command(*sbatch_command, **account.get_spawn_options())
+                break
+            except UnavailableError as error:
+                if time.monotonic() > deadline or not _CONTROLLER_OUTAGE.search(str(error)):
+                    raise
+                _logger.warning("%s", error)
+                await asyncio.sleep(POLL_INTERVAL)
         await asyncio.to_thread(commit_handle, directory, output.strip().partition(";")[0])
 
     def _build_sbatch_command(self, directory: JobDirectory, allocation: Allocation) -> list[str]:
         memory_size = allocation.memory_size
+        # Since Slurm 22.05, srun does not inherit --cpus-per-task.
         step = ["exec", "srun", f"--cpus-per-task={allocation.cpu_count}", "--kill-on-bad-exit=0", "--wait=0"]
+        defaults = [
+            # The broker decides when an overrun ends. With --time-min, Slurm accepts a partition's lower MaxTime.
+            "--time=0",
+            f"--time-min={math.ceil(allocation.time_limit / 60)}",
+            # The agent's resource limits are not the submitter's.
+            "--propagate=NONE",
+        ]
         values = {
-            "job-name": JOB_NAME,
-            "comment": directory.path.name,
+            "job-name": _get_job_name(directory),
             "partition": self._options.partition,
             "reservation": self._options.reservation,
             "ntasks": allocation.process_count,
@@ -104,55 +117,68 @@ class SlurmBackend:
             "wrap": shlex.join(step + build_supervisor_command(self._options.python, directory)),
         }
         options = [f"--{name}={value}" for name, value in values.items() if value]
-        return ["sbatch", *self._options.sbatch_options, "--parsable", "--hold", "--no-requeue", *options]
+        return ["sbatch", *defaults, *self._options.sbatch_options, "--parsable", "--hold", "--no-requeue", *options]
 
     async def wait_for_exit(self, directory: JobDirectory) -> Interruption | None:
-        slurm_id = _read_slurm_id(directory)
-        deadline = time.monotonic() + self._start_timeout
-        state, reason = "PENDING", "JobHeldUser"
-        while state not in _INTERRUPTIONS and state not in ("COMPLETED", "FAILED"):
-            if state == "PENDING" and time.monotonic() > deadline and await self._try_command("scancel", slurm_id):
-                message = f"Slurm did not start its job {slurm_id} within {self._start_timeout:g} s: {reason}"
-                return Interruption(JobState.REVOKED, "start_deadline", message)
-            if reason == "JobHeldUser":
-                await self._try_command("scontrol", "release", slurm_id)
+        slurm_id, timeout = _read_slurm_id(directory), self._options.start_timeout
+        deadline, interruption = time.monotonic() + timeout, None
+        while True:
             # Slurm forgets a job some minutes after its end. The supervisors' results then decide.
-            state, reason = (await self._poll_jobs()).get(slurm_id, ("COMPLETED", ""))
-        if state in _INTERRUPTIONS:
-            return Interruption(*_INTERRUPTIONS[state], f"Slurm ended its job {slurm_id} as {state}")
-        return None
+            state, reason = (await self._poll_jobs(_get_job_name(directory))).get(slurm_id, ("COMPLETED", ""))
+            if state in ("COMPLETED", "FAILED"):
+                return interruption
+            if state in _INTERRUPTIONS:
+                message = f"Slurm ended its job {slurm_id} as {state}"
+                return interruption or Interruption(*_INTERRUPTIONS[state], message)
+            if state in ("PENDING", "CONFIGURING") and time.monotonic() > deadline:
+                message = f"Slurm did not start its job {slurm_id} within {timeout:g} s: {reason}"
+                interruption = Interruption(JobState.REVOKED, "start_deadline", message)
+                await self.kill_job(directory)
+            elif reason == "JobHeldUser":
+                await self._try_command("scontrol", "release", slurm_id)
 
-    async def _poll_jobs(self) -> dict[str, tuple[str, str]]:
-        """Return each job's state and reason from one `squeue`, which starts after this call and serves all callers."""
-        self._next_listing = self._next_listing or asyncio.create_task(self._list_jobs())
-        return await asyncio.shield(self._next_listing)
+    async def _poll_jobs(self, name: str) -> dict[str, tuple[str, str]]:
+        """Return the state and reason of each job with `name`, by id.
 
-    async def _list_jobs(self) -> dict[str, tuple[str, str]]:
-        await asyncio.sleep(POLL_INTERVAL)
-        self._next_listing = None
+        One `squeue`, which starts after this call, serves all callers.
+        """
+        while True:
+            self._polled_names.add(name)
+            self._next_listing = self._next_listing or asyncio.create_task(self._list_jobs())
+            if (listing := await asyncio.shield(self._next_listing)) is not None:
+                rows = (line.split(" ", 3) for line in listing.splitlines() if line.startswith(f"{name} "))
+                return {slurm_id: (state, reason) for _, slurm_id, state, reason in rows}
+
+    async def _list_jobs(self) -> str | None:
+        await asyncio.sleep(max(self._listed_at + POLL_INTERVAL - time.monotonic(), 0))
+        names, self._polled_names = ",".join(self._polled_names), set()
+        self._next_listing, self._listed_at = None, time.monotonic()
+        return await self._try_command(
+            "squeue", "--all", "--noheader", "--states=all", f"--name={names}", "--format=%j %i %T %r"
+        )
+
+    async def _try_command(self, *arguments: str) -> str | None:
         try:
-            listing = await self._run_command(
-                "squeue", "--all", "--noheader", "--states=all", f"--name={JOB_NAME}", "--format=%i %T %r"
-            )
+            return await self._run_command(*arguments)
         except UnavailableError as error:
             _logger.warning("%s", error)
-            return await self._poll_jobs()
-        rows = (line.split(" ", 2) for line in listing.splitlines())
-        return {slurm_id: (state, reason) for slurm_id, state, reason in rows}
+            return None
 
-    async def _try_command(self, *arguments: str) -> bool:
-        try:
-            await self._run_command(*arguments)
-        except UnavailableError as error:
-            _logger.warning("%s", error)
-            return False
-        return True
+    async def _run_scancel(self, directory: JobDirectory, *options: str) -> None:
+        await self._try_command("scancel", f"--name={_get_job_name(directory)}", *options)
 
     async def terminate_job(self, directory: JobDirectory) -> None:
-        await self._try_command("scancel", _read_slurm_id(directory))
+        await self._run_scancel(directory, "--state=PENDING")
+        # Without --signal, srun gets SIGTERM too, and then kills its tasks with no grace period.
+        await self._run_scancel(directory, "--state=RUNNING", "--signal=TERM")
 
     async def kill_job(self, directory: JobDirectory) -> None:
-        await self._try_command("scancel", "--signal=KILL", _read_slurm_id(directory))
+        await self._run_scancel(directory)
+
+
+def _get_job_name(directory: JobDirectory) -> str:
+    """Unlike its id, which a reset of the controller's state gives to another job, the name is unique."""
+    return f"costage-{directory.path.name}"
 
 
 def _read_slurm_id(directory: JobDirectory) -> str:

@@ -36,7 +36,7 @@ class Booking:
     def __post_init__(self) -> None:
         self.demand = {}
         if self.job.spec.kind is JobKind.COMPUTE:
-            self.demand[Resource("slots", self.site)] = self.job_input.worker_count
+            self.demand[Resource("slots", self.site)] = self.job_input.worker_count * self.job.slots_per_worker
         for source, rate in self.source_rates.items():
             self.demand[Resource("bandwidth", source)] = rate
             if source != self.site:

@@ -28,12 +28,12 @@ class FairShare:
         return usage * math.exp2(min(time - now, 0) / USAGE_HALF_LIFE)
 
     def record_usage(self, now: float, job: Job, runtime: float) -> None:
-        self._usages[job.user] = (self._get_usage(now, job.user) + job.worker_count * runtime, now)
+        self._usages[job.user] = (self._get_usage(now, job.user) + job.slot_count * runtime, now)
 
     def _predict_work(self, job: Job) -> float:
         if job.spec.kind is JobKind.STAGE:
             return job.total_size / job.rate
-        return job.worker_count * self._resources.runtimes.predict_runtime(self._resources.inputs.get_input(job.job_id))
+        return job.slot_count * self._resources.runtimes.predict_runtime(self._resources.inputs.get_input(job.job_id))
 
     def order_jobs(self, now: float, cold_fractions: Mapping[int, float]) -> list[int]:
         """Return the waiting job ids, which are the keys of `cold_fractions`, from first to last.

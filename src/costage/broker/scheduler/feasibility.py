@@ -45,7 +45,8 @@ class FeasibilityCheck:
 
     def _has_slots(self, job_input: JobInput, site: str) -> bool:
         needs_slots = job_input.job.spec.kind is JobKind.COMPUTE
-        return not needs_slots or job_input.worker_count <= self._context.config.get_site(site).slots
+        slot_count = job_input.worker_count * job_input.job.slots_per_worker
+        return not needs_slots or slot_count <= self._context.config.get_site(site).slots
 
     def find_outage(self) -> str:
         """Return why the present capacity may be temporary, so that it justifies no refusal; else the empty string."""
@@ -69,9 +70,8 @@ class FeasibilityCheck:
         if not self._has_slots(job_input, site):
             subject = f"the largest site, {site}," if job.site == ANY_SITE else site
             slot_count = self._context.config.get_site(site).slots
-            return Reason(
-                "slots", f"needs {job_input.worker_count} slots for its workers, but {subject} has {slot_count}"
-            )
+            required_count = job_input.worker_count * job.slots_per_worker
+            return Reason("slots", f"needs {required_count} slots for its workers, but {subject} has {slot_count}")
         is_stage = job.spec.kind is JobKind.STAGE
         sources = sites if is_stage else list(resources.index.site_bits)
         sizes = {

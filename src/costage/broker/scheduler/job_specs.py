@@ -72,10 +72,14 @@ def _get_default_total_rate(resources: Resources, site: str, total_size: int) ->
 def build_job(now: float, resources: Resources, identity: Identity, request: SubmitJob, files: list[FileInfo]) -> Job:
     config, spec = resources.context.config, request.spec
     site = _choose_site(resources, identity.user, request)
-    largest_site = max((item for item in config.sites if site in (item.name, ANY_SITE)), key=lambda item: item.slots)
+    sites = [item for item in config.sites if site in (item.name, ANY_SITE)]
+    largest_site = max(sites, key=lambda item: item.slots)
+    slots_per_worker = max(
+        (item.count_slots(spec.cpu_count, spec.memory_size) for item in sites if item.slots), default=1
+    )
     total_size = sum(file.size for file in files)
     total_rate = _get_default_total_rate(resources, largest_site.name, total_size)
-    slot_count = largest_site.slots if spec.kind is JobKind.COMPUTE else math.inf
+    slot_count = largest_site.slots // slots_per_worker if spec.kind is JobKind.COMPUTE else math.inf
     default_count = int(min(DEFAULT_WORKER_COUNT, len(files), slot_count, total_rate / (spec.rate or DEFAULT_RATE)))
     worker_count = spec.worker_count or max(default_count, spec.process_count or 1)
     rate = spec.rate or float(max(int(min(DEFAULT_RATE, total_rate / worker_count)), 1))
@@ -92,6 +96,7 @@ def build_job(now: float, resources: Resources, identity: Identity, request: Sub
         file_ids=tuple(file.file_id for file in files),
         total_size=total_size,
         submitted_at=now,
+        slots_per_worker=slots_per_worker,
     )
 
 
@@ -100,10 +105,9 @@ def check_output_size(resources: Resources, job: Job) -> None:
     context, size = resources.context, job.spec.output_size or 0
     capacities = sorted(map(context.space.get_data_capacity, resources.index.site_bits))
     site_limit = context.config.output_fraction * capacities[-2:][0]
-    policy = context.state.user_policies.get(job.user)
     for limit, subject in (
         (site_limit or None, "the space for outputs at two sites"),
-        (policy and policy.output_quota, f"the output quota of {job.user}"),
+        (context.get_user_policy(job.user).output_quota, f"the output quota of {job.user}"),
     ):
         if isinstance(limit, int | float) and size > limit:
             raise JobRefusedError(

@@ -28,8 +28,8 @@ class RecallQuotas:
             self._context.remove_record(RecallCharge, key)
 
     def get_quota(self, user: str) -> float:
-        policy = self._context.state.user_policies.get(user)
-        return math.inf if policy is None or policy.recall_quota is None else policy.recall_quota
+        quota = self._context.get_user_policy(user).recall_quota
+        return math.inf if quota is None else quota
 
     def _list_user_charges(self, user: str) -> list[RecallCharge]:
         return [charge for charge in self._charges.values() if charge.user == user]

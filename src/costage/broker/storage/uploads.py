@@ -90,8 +90,8 @@ class UploadManager:
         return upload
 
     def _check_quota(self, upload: Upload, replaced: Output | None) -> None:
-        policy = self._context.state.user_policies.get(upload.owner)
-        if policy is None or policy.output_quota is None:
+        policy = self._context.get_user_policy(upload.owner)
+        if policy.output_quota is None:
             return
         used_size = self._context.namespace.get_output_size(upload.owner) - (replaced.size if replaced else 0)
         used_size += sum(other.size for other in self._open_uploads.values() if other.owner == upload.owner)

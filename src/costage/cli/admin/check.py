@@ -1,10 +1,12 @@
 """`costage admin check`. Each `check_*` function yields the problems that it finds."""
 
 import datetime
+import os
 import shutil
 import socket
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from itertools import combinations
 from pathlib import Path
 
@@ -15,8 +17,10 @@ from costage.cli._output import format_count, print_message
 from costage.cli.admin._host_files import list_security_files, select_processes
 from costage.cli.admin._options import add_config_option
 from costage.model.config import ClusterConfig, ProcessConfig, ServerConfig, load_config, split_address
+from costage.model.errors import CostageError
 from costage.model.units import format_size
 from costage.protocol import pki, tls
+from costage.protocol.tokens import TokenVerifier
 
 _EXPIRY_MARGIN = datetime.timedelta(days=30)
 _CONNECT_TIMEOUT = 3.0
@@ -39,6 +43,34 @@ def check_links(config: ClusterConfig) -> Iterator[str]:
     for first_site, second_site in combinations([agent.site for agent in config.agents], 2):
         if config.get_link(first_site, second_site) is None:
             yield f"no link joins the sites {first_site} and {second_site}"
+
+
+def check_backends(config: ClusterConfig, processes: list[ProcessConfig]) -> Iterator[str]:
+    """Tape credentials and custom tape backends are checked only if `processes` has a mover: other hosts lack them."""
+    # Deferred, because `costage --help` imports every command.
+    from costage.agent.compute.runner import create_backend
+    from costage.store.etcd_install import find_etcd
+    from costage.tape.drive import open_drive, parse_options
+    from costage.tape.rest_client import RestOptions
+
+    checks: list[Callable[[], object]] = [partial(create_backend, site) for site in config.sites]
+    has_mover = any(process in config.movers for process in processes)
+    if config.tape.backend == "rest" and not has_mover:
+        checks.append(partial(parse_options, config.tape, RestOptions))
+    elif has_mover or ":" not in config.tape.backend:
+        checks.append(partial(open_drive, config.tape, "check"))
+    if any(process in config.etcd for process in processes):
+        checks.append(find_etcd)
+    if os.access(Path(config.security_directory, tls.TOKEN_KEY_FILE), os.R_OK):
+        checks.append(partial(TokenVerifier, config.security_directory))
+    for run_check in checks:
+        try:
+            run_check()
+        except CostageError as error:
+            yield str(error)
+    for agent in config.agents:
+        if agent in processes and config.get_site(agent.site).compute_backend == "slurm" and not shutil.which("sbatch"):
+            yield f"{agent.name} uses Slurm, but sbatch is not in PATH"
 
 
 def check_certificate(config: ClusterConfig) -> Iterator[str]:
@@ -91,13 +123,14 @@ def check_connections(config: ClusterConfig) -> Iterator[str]:
 def command(names: tuple[str, ...], config_path: Path, connect: bool) -> int:
     """Check the configuration, the certificate and the keys.
 
-    With arguments, check only the keys of those processes, and also their disks on this machine.
+    With arguments, check only the keys of those processes, and also their disks and programs on this machine.
     """
     config = load_config(config_path)
     processes = select_processes(config, names)
     problems = [
         *check_paths(config),
         *check_links(config),
+        *check_backends(config, processes),
         *([*check_certificate(config)] or check_keys(config, processes or config.list_processes())),
         *(problem for process in processes for problem in check_disk(process)),
         *(check_connections(config) if connect else ()),

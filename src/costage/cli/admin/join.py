@@ -2,6 +2,7 @@
 
 import io
 import os
+import shlex
 import tarfile
 import time
 from functools import partial
@@ -64,8 +65,12 @@ def command(names: tuple[str, ...], config_path: Path, output_path: Path, accoun
     content = _build_archive(config, config_path.absolute(), processes, account)
     with open(output_path, "xb", opener=partial(os.open, mode=0o600)) as file:
         file.write(content)
-    click.echo(f"Copy {output_path} to the host, and run as root:\n  tar -xpf {output_path.name} -C /")
+    commands = [f"tar -xpf {shlex.quote(output_path.name)} -C /"]
     if processes:
         units = " ".join(f"costage-{process.name}.service" for process in processes)
-        click.echo(f"  systemctl daemon-reload\n  systemctl enable --now {units}")
+        # Without the account, tar would give its files to root.
+        commands.insert(0, f"id {account} || useradd --system {account}")
+        commands += ["systemctl daemon-reload", f"systemctl enable --now {units}"]
+    click.echo("\n  ".join([f"Copy {output_path} to the host, and run as root:", *commands]))
+    if processes:
         click.echo("Then delete both copies: the archive contains private keys.")

@@ -25,8 +25,10 @@ def _parse_quota(text: str) -> int | None:
     return size
 
 
-def _format_quota(size: int | None) -> str:
-    return _DEFAULT if size is None else format_size(size)
+def _format_quota(size: int | None, default_size: int | None) -> str:
+    if size is not None:
+        return format_size(size)
+    return "unlimited" if default_size is None else f"{format_size(default_size)} ({_DEFAULT})"
 
 
 @click.command("quota")
@@ -47,20 +49,22 @@ def command(
     if changes and user is None:
         raise click.UsageError("Missing argument 'USER'.")
     session = open_admin_session(config_path)
-    status = session.call(GetClusterStatus())
-    policies = [policy for policy in status.user_policies if user in (None, policy.user)]
-    if user is not None and not policies:
-        policies = [UserPolicy(validate_name("user", user))]
-        print_message(f"note: the configuration does not list the user {user}")
+    users: tuple[str, ...] = () if user is None else (validate_name("user", user),)
+    status = session.call(GetClusterStatus(users))
+    known_policies = {policy.user: policy for policy in status.user_policies}
+    policies = [known_policies.get(name) or UserPolicy(name) for name in users or status.output_sizes]
     if changes:
+        if users[0] not in {*known_policies, *(each.name for each in session.config.users)}:
+            print_message(f"note: the configuration does not list the user {users[0]}")
         policies = [msgspec.structs.replace(policies[0], **changes)]
         session.call(SetUserPolicy(policies[0]))
-    sizes = {policy.user: status.output_sizes.get(policy.user, 0) for policy in policies}
+    sizes, config = status.output_sizes, session.config
     if as_json:
         print_json([msgspec.structs.asdict(policy) | {"output_size": sizes[policy.user]} for policy in policies])
         return
     rows = [("USER", "SHARE", "OUTPUTS", "OUTPUT QUOTA", "RECALL QUOTA")]
     for policy in policies:
-        quotas = _format_quota(policy.output_quota), _format_quota(policy.recall_quota)
-        rows.append((policy.user, f"{policy.share:g}", format_size(sizes[policy.user]), *quotas))
+        output_quota = _format_quota(policy.output_quota, config.output_quota)
+        recall_quota = _format_quota(policy.recall_quota, config.recall_quota)
+        rows.append((policy.user, f"{policy.share:g}", format_size(sizes[policy.user]), output_quota, recall_quota))
     print_table(rows)

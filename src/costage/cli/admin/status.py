@@ -32,6 +32,10 @@ def command(config_path: Path, as_json: bool) -> None:
     """Show the sites, servers, drives and jobs, as the active broker sees them."""
     session = open_admin_session(config_path)
     status = session.call(GetClusterStatus())
+    # The control state keeps the record of a server that was stopped and removed from the configuration.
+    names = {server.name for server in session.config.servers}
+    servers = [server for server in status.servers if server.name in names or server.state is not ServerState.LOST]
+    status = msgspec.structs.replace(status, servers=servers)
     warnings = list(_find_warnings(session.config, status))
     if as_json:
         print_json(msgspec.structs.asdict(status) | {"warnings": warnings})
