@@ -11,11 +11,12 @@ from tests.history.scenario import COLD_DATASET_INTERVAL
 ROLES = ("blockserver", "broker", "agent", "mover", "etcd")
 VARIANTS = (
     *itertools.product(("kill", "pause", "erase", "rollback", "full-disk"), ROLES),
-    *itertools.product(("partition", "one-way"), ("site", "link", "process")),
+    *itertools.product(("partition", "one-way"), ("site", "link", "process", "compute-host")),
     *itertools.product(("corrupt-disk",), ("flip", "swap", "truncate")),
     *itertools.product(("kill", "pause"), ("two-servers", "all-brokers", "two-members")),
     *itertools.product(("degrade",), ("--rate=1MB/s", "--round-trip=300ms", "--loss=0.05")),
     ("kill", "gateway"),
+    ("pause", "all-servers"),
     ("fail-drive", "failed"),
     ("fail-drive", "stalled"),
     ("slow", "0.2"),
@@ -52,8 +53,10 @@ def get_added_server(scenario, site):
 
 def _draw_partition(scenario, generator, variant, flags):
     site, other_site = generator.sample(list(scenario.slots), 2)
-    side = generator.choice(list(scenario.processes)) if variant == "process" else site
-    targets = [side] if variant == "process" else scenario.list_processes(site=site)
+    agents = [scenario.list_processes("agent", name)[0] for name, slot_count in scenario.slots.items() if slot_count]
+    sides = {"process": list(scenario.processes), "compute-host": agents}
+    side = generator.choice(sides.get(variant, [site]))
+    targets = [side] if variant in sides else scenario.list_processes(site=site)
     if variant == "link":
         return Fault("partition", [site, other_site, *flags], targets, scenario.list_processes(site=other_site))
     return Fault("partition", [side, *flags], targets, [name for name in scenario.processes if name not in targets])
@@ -83,6 +86,7 @@ def _draw_fault(scenario, generator, kind, variant, site, offset):
     candidates = scenario.list_processes(variant, site if kind in DISK_LOSS_KINDS else None)
     targets = {
         "two-servers": servers,
+        "all-servers": scenario.list_processes("blockserver"),
         "all-brokers": scenario.list_processes("broker"),
         "two-members": generator.sample(scenario.list_processes("etcd"), 2),
     }.get(variant, candidates and [generator.choice(candidates)])

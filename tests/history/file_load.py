@@ -7,7 +7,7 @@ from contextlib import suppress
 
 import costage
 from tests.history.content import BLOCK_SIZE, HEADER_SIZE, compute_digest, generate_content, get_size
-from tests.history.interfaces import describe_metadata
+from tests.history.interfaces import AbortedWriteError, describe_metadata
 from tests.history.scenario import EDGE_SIZES, OUTPUT_DIRECTORY
 
 SHARED_DIRECTORY = f"{OUTPUT_DIRECTORY}/shared"
@@ -16,12 +16,8 @@ SHARED_PATHS = [f"{SHARED_DIRECTORY}/output{index}" for index in range(8)]
 MAX_KEPT_COUNT = 300
 MAX_KEPT_SIZE = 30e6
 EXCLUSIVE_INTERVAL = 5.0
-RENAMING_INTERFACES = ("python", "fsspec", "mount", "https")
+FILE_INTERFACES = ("python", "fsspec", "mount", "https")
 INTERFACE_WEIGHTS = {"python": 6, "fsspec": 3, "mount": 3, "https": 3, "command": 1}
-
-
-class AbortedWriteError(Exception):
-    """Raised on purpose inside the `with` block of an output."""
 
 
 def choose_ranges(generator, size):
@@ -126,9 +122,14 @@ class FileLoad:
         """Write under a new name. The oldest outputs are read once more and removed, which bounds the space."""
         version = self._create_version(generator)
         path = f"{self._directory}/{version}"
+        if generator.random() < 0.08:
+            interface = self._choose_interface(generator, FILE_INTERFACES)
+            with self._recorder.record_operation("abort", path=path, version=version, interface=interface):
+                self._interfaces[interface].abort_write(path, generate_content(version))
+            return
         if self._write_output(path, version, self._choose_interface(generator)) and generator.random() < 0.3:
             if generator.random() < 0.5:
-                path = self._rename_output(path, version, self._choose_interface(generator, RENAMING_INTERFACES))
+                path = self._rename_output(path, version, self._choose_interface(generator, FILE_INTERFACES))
             self.read_file(path, self._choose_interface(generator))
         self._kept_paths.append(path)
         while len(self._kept_paths) > MAX_KEPT_COUNT or sum(map(get_size, self._kept_paths)) > MAX_KEPT_SIZE:

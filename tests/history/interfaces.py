@@ -10,7 +10,7 @@ import sys
 import tempfile
 import time
 import tomllib
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 
 import fsspec
@@ -22,6 +22,10 @@ COSTAGE_COMMAND = (sys.executable, "-m", "costage")
 
 class CommandError(Exception):
     """Exit status 1, with a message and no traceback."""
+
+
+class AbortedWriteError(Exception):
+    """Raised on purpose inside the `with` block of an output."""
 
 
 class GatewayError(Exception):
@@ -62,6 +66,11 @@ class FileInterface:
             file.write(bytes(len(data) // 2) + data[len(data) // 2 :])
             file.seek(0)
             file.write(data[: len(data) // 2])
+
+    def abort_write(self, path, data):
+        with suppress(AbortedWriteError), self.open_file(path, "wb") as file:
+            file.write(data)
+            raise AbortedWriteError
 
 
 class PythonInterface(FileInterface):
@@ -143,7 +152,17 @@ class MountInterface(FileInterface):
                 time.sleep(0.05)
 
     def open_file(self, path, mode):
-        return open(self._mount_point + path, mode)
+        file = open(self._mount_point + path, mode)  # noqa: SIM115
+        # A worker reads its files repeatedly, and must depend on the cluster each time.
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        return file
+
+    def abort_write(self, path, data):
+        os.makedirs(os.path.dirname(self._mount_point + path), exist_ok=True)
+        code = (
+            "import os, sys; f = open(sys.argv[1], 'wb', 0); f.write(sys.stdin.buffer.read()); os.kill(os.getpid(), 9)"
+        )
+        subprocess.run([sys.executable, "-S", "-c", code, self._mount_point + path], input=data)
 
     def write_file(self, path, data):
         os.makedirs(os.path.dirname(self._mount_point + path), exist_ok=True)
@@ -192,6 +211,13 @@ class HttpsInterface:
 
     def write_file(self, path, data):
         self._send_request("PUT", path, data)
+
+    def abort_write(self, path, data):
+        with (
+            closing(http.client.HTTPSConnection(self._address, context=self._context)) as connection,
+            suppress(OSError),
+        ):
+            connection.request("PUT", path, data, self._headers | {"Content-Length": str(len(data) + 1)})
 
     def remove_file(self, path):
         self._send_request("DELETE", path)
