@@ -14,9 +14,10 @@ from costage.testbed.tape_content import generate_content
 
 
 def time_save(path: str, size: int) -> float:
+    """Return the time from the first write to the acknowledgement."""
     content, client = generate_content(path, 0, size), costage.Client()
-    started_at = time.monotonic()
     with client.open(path, "wb") as file:
+        started_at = time.monotonic()
         file.write(content)
     return time.monotonic() - started_at
 

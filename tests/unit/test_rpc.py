@@ -2,6 +2,7 @@ import asyncio
 import contextlib
 import socket
 import sys
+import time
 
 import pytest
 
@@ -15,7 +16,7 @@ from costage.model.errors import (
 )
 from costage.model.identity import Identity
 from costage.protocol.pki import create_security_directory
-from costage.protocol.rpc_async import AsyncRpcClient, BrokerClient
+from costage.protocol.rpc_async import MAX_FORWARDED_COUNT, RETRY_INTERVAL, AsyncRpcClient, BrokerClient
 from costage.protocol.rpc_base import MAX_USER_REQUEST_SIZE, BrokerRequest, Request, list_request_types
 from costage.protocol.rpc_server import RpcServer
 from costage.protocol.rpc_sync import RpcClient
@@ -129,3 +130,24 @@ async def test_broker_client_reports_every_broker(start_server, async_client, mu
     _, standby_address = await start_server(handle_as_standby)
     with pytest.raises(UnavailableError, match=f"{mute_address} did not reply; {standby_address} is a standby"):
         await BrokerClient(async_client, [mute_address, standby_address]).call(Discard(), timeout=1)
+
+
+async def test_forwarded_requests_neither_search_nor_connect_all_at_once(start_server, async_client, token):
+    is_elected, counts = asyncio.Event(), {"refused": 0, "active": 0, "peak": 0}
+
+    async def handle_request(identity, request):
+        if not is_elected.is_set():
+            counts["refused"] += 1
+            if counts["refused"] == 5:
+                is_elected.set()
+            raise NotLeaderError("standby")
+        counts["active"] += 1
+        counts["peak"] = max(counts["peak"], counts["active"])
+        await asyncio.sleep(0.02)
+        counts["active"] -= 1
+
+    brokers = BrokerClient(async_client, [(await start_server(handle_request))[1]])
+    started_at = time.monotonic()
+    await asyncio.gather(*(brokers.call(Discard(), token=token, timeout=60) for _ in range(300)))
+    assert time.monotonic() - started_at >= 4 * RETRY_INTERVAL
+    assert counts["peak"] <= MAX_FORWARDED_COUNT

@@ -144,6 +144,7 @@ def main() -> None:
     parser.add_argument("--outputs", type=int, default=0, help="the number of saved outputs")
     parser.add_argument("--duration", type=float, default=20.0, help="of each steady phase, in seconds")
     parser.add_argument("--failovers", type=int, default=3)
+    parser.add_argument("--no-restart", action="store_true", help="skip the second cold start")
     arguments = parser.parse_args()
     scale = compute_scale(arguments.fraction)
     topology = Topology(
@@ -162,8 +163,9 @@ def main() -> None:
         run.load_state(catalog, arguments.outputs)
         run.measure_cold_start("of brokers and agents, with no state on their disks", [])
         run.measure_admissions("idle")
-        time.sleep(arguments.duration)
-        run.measure_cold_start("of etcd, brokers and agents", [member.name for member in testbed.config.etcd])
+        if not arguments.no_restart:
+            time.sleep(arguments.duration)
+            run.measure_cold_start("of etcd, brokers and agents", [member.name for member in testbed.config.etcd])
         run.start_workers()
         durations = run.submit_burst()
         run.measure_steady_state(arguments.duration)

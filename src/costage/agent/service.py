@@ -72,7 +72,7 @@ class AgentService:
         lookups: LookupService = LookupService(
             config, follower, self._broker, authority, self._jobs.reservations, self._reconciler.get_observed_rates
         )
-        uploads = UploadIssuer(config, follower, self._output_pool)
+        uploads = self._uploads = UploadIssuer(config, follower, self._output_pool)
         self._monitor = Monitor(config, follower.peers.client, self._broker, self._reconciler)
         self._handlers: dict[type, RequestHandler] = {
             **dict.fromkeys(_list_broker_requests(), lambda identity, request: self._forward_request(request)),
@@ -105,7 +105,7 @@ class AgentService:
             stack.push_async_callback(self._server.close)
             await self._server.start(self._address)
             async with asyncio.TaskGroup() as tasks:
-                for component in (self._jobs, self._storage, self._reporter, self._monitor):
+                for component in (self._jobs, self._storage, self._reporter, self._monitor, self._uploads):
                     tasks.create_task(component.run_forever())
                 await self._watch_config()
 

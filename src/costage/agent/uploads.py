@@ -35,6 +35,7 @@ from costage.transfer.pool import ConnectionPool
 from costage.transfer.writer import ReplicaWriter, StragglerSet
 
 SITE_HEDGE_DELAY = 1.0
+CONNECTION_CHECK_INTERVAL = 2.0
 CAPABILITY_LIFETIME = 900.0
 
 
@@ -47,6 +48,17 @@ class UploadIssuer:
         self._servers = ServerIndex(follower.state)
         self._key = Path(config.security_directory, CAPABILITY_KEY_FILE).read_bytes()
         self._authority = CapabilityAuthority(self._key)
+
+    async def run_forever(self) -> None:
+        """Keep the connections of the next small outputs open, since opening one takes two round trips."""
+        servers = self._follower.state.servers
+        while True:
+            layouts = self._servers.list_output_layouts(self._config, self._pool.site, 0)[:OUTPUT_SITE_COUNT]
+            sites = {layout.site for layout in layouts}
+            for server in servers.values():
+                if server.site in sites and server.name not in self._servers.unavailable:
+                    self._pool.get_connection(server)
+            await asyncio.sleep(CONNECTION_CHECK_INTERVAL)
 
     async def check_name(self, identity: Identity, request: CheckOutputName) -> None:
         arguments = (

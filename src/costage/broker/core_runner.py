@@ -9,6 +9,7 @@ from collections.abc import Awaitable, Callable, Iterable
 from typing import Any
 
 from costage.broker.core import BrokerCore
+from costage.broker.request_gate import RequestGate
 from costage.model.errors import CostageError, NotLeaderError, UnavailableError
 from costage.model.identity import Identity
 from costage.model.jobs import JobStatus
@@ -21,6 +22,10 @@ from costage.store.follower import StateFollower
 from costage.store.log_writer import LogWriter
 
 TICK_INTERVAL = 0.1
+BUSY_TICK_INTERVAL = 0.5
+"""The time between two ticks while requests queue."""
+SLICE_INTERVAL = 0.01
+"""The time for requests between two slices of one planning round."""
 IDLE_COMMIT_INTERVAL = 10.0
 """An empty delta this often advances the followers' `state.time`."""
 MAX_POLL_TIMEOUT = 60.0
@@ -36,6 +41,8 @@ class CoreRunner:
         self.follower = follower
         self.get_time = get_time
         self._writer = writer
+        self._gate = RequestGate()
+        self._ticked_at = 0.0
         self._has_changes = asyncio.Event()
         self._commit_event = asyncio.Event()
         # A burst of commits wakes only the long polls of the jobs that changed.
@@ -74,6 +81,8 @@ class CoreRunner:
     async def handle_request(self, identity: Identity, request: BrokerRequest[Any]) -> Any:
         deadline = time.monotonic() + min(request.get_poll_timeout(), MAX_POLL_TIMEOUT)
         while True:
+            if not identity.is_service:
+                await self._gate.wait_for_turn()
             self.require_leadership()
             try:
                 reply = self._call_core(identity, request)
@@ -117,6 +126,8 @@ class CoreRunner:
 
     async def run(self, commit_changes: Callable[[list[Change], float], Awaitable[None]]) -> None:
         try:
+            # The first round should see the reports and submissions that waited for this broker.
+            await asyncio.sleep(SLICE_INTERVAL)
             while not self._is_stopping or self.core.context.changes:
                 if self._failure:
                     raise self._failure
@@ -130,18 +141,21 @@ class CoreRunner:
                     self._notify_waiters(change.job_id for change in changes if isinstance(change, JobStatus))
                     continue
                 with contextlib.suppress(TimeoutError):
-                    async with asyncio.timeout(TICK_INTERVAL):
+                    async with asyncio.timeout(SLICE_INTERVAL if self.core.scheduler.is_planning else TICK_INTERVAL):
                         await self._has_changes.wait()
         finally:
             self._is_stopping = self._is_stopped = True
             self._notify_waiters(list(self._job_events))
 
     def _tick_core(self) -> None:
+        if self._gate.waiting_count > 1 and time.monotonic() - self._ticked_at < BUSY_TICK_INTERVAL:
+            return
         try:
             self.require_leadership()
             self.core.handle_tick(self.get_time())
         except UnavailableError as error:
             _logger.debug("skipping a tick: %s", error)
+        self._ticked_at = time.monotonic()
 
     def _notify_waiters(self, job_ids: Iterable[int]) -> None:
         for event in filter(None, [self._commit_event, *map(self._job_events.get, job_ids)]):

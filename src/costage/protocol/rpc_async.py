@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 import itertools
+import math
+import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
@@ -17,6 +19,9 @@ DEFAULT_TIMEOUT = 10.0
 CONNECT_TIMEOUT = 3.0
 HEDGE_DELAY = 0.5
 """How long the last known leader may stay silent before the other brokers get the request too."""
+LEADER_SILENCE = 1.0
+MAX_FORWARDED_COUNT = 32
+"""Users' requests, other than long polls, that one agent has in flight to one broker."""
 RETRY_INTERVAL = 0.2
 MAX_RETRY_INTERVAL = 1.0
 
@@ -60,6 +65,34 @@ class BrokerClient:
         self._addresses = addresses
         self._election_events = {address: asyncio.Event() for address in addresses}
         self.leader_address: str | None = None
+        self._answered_at = -math.inf
+        self._next_search_times = dict.fromkeys(addresses, -math.inf)
+        self._forwarding_slots = {address: asyncio.Semaphore(MAX_FORWARDED_COUNT) for address in addresses}
+
+    def _has_live_leader(self) -> bool:
+        return time.monotonic() - self._answered_at < LEADER_SILENCE
+
+    def _admit_attempt(self, address: str, is_forwarded: bool) -> bool:
+        # A leader that answers other calls is only busy, so the standbys are not asked.
+        if self._has_live_leader():
+            return address == self.leader_address
+        if is_forwarded:
+            if time.monotonic() < self._next_search_times[address]:
+                return False
+            self._next_search_times[address] = time.monotonic() + RETRY_INTERVAL
+        return True
+
+    async def _wait_for_attempt(self, address: str, delay: float, is_forwarded: bool) -> None:
+        """Wait for `delay`, or until any call finds that `address` is the leader.
+
+        Each concurrent attempt needs its own TLS connection. If a thousand forwarded requests all searched for the
+        leader, their handshakes would keep every broker from sending heartbeats, and so from remaining the leader.
+        """
+        while delay or not self._admit_attempt(address, is_forwarded):
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(delay or RETRY_INTERVAL):
+                    await self._election_events[address].wait()
+            delay = 0.0
 
     async def call(
         self, request: Request[ReplyT], *, token: str | None = None, timeout: float = DEFAULT_TIMEOUT
@@ -69,16 +102,14 @@ class BrokerClient:
         A slow leader's attempt stays open while the others are tried, so load causes no duplicate work.
         """
         failures: dict[str, UnavailableError] = {}
+        is_limited = token is not None and not request.get_poll_timeout()
 
         async def call_until_answered(address: str, delay: float) -> ReplyT:
             for attempt_count in itertools.count():
-                # Once any call has found a new leader, all others go there without their delay.
-                if delay:
-                    with contextlib.suppress(TimeoutError):
-                        async with asyncio.timeout(delay):
-                            await self._election_events[address].wait()
+                await self._wait_for_attempt(address, delay, is_forwarded=token is not None)
                 try:
-                    return await self._client.call(address, request, token=token, timeout=timeout)
+                    async with self._forwarding_slots[address] if is_limited else contextlib.nullcontext():
+                        return await self._client.call(address, request, token=token, timeout=timeout)
                 except UnavailableError as error:
                     failures[address] = error
                 delay = min(RETRY_INTERVAL * (attempt_count + 1), MAX_RETRY_INTERVAL)
@@ -96,16 +127,18 @@ class BrokerClient:
             if finished:
                 attempt = min(finished, key=lambda task: task.exception() is not None)
                 # An error does not identify the leader: standbys reject invalid tokens too.
-                reply = attempt.result()
-                if self.leader_address != (address := attempts[attempt]):
-                    self.leader_address = address
+                reply, address = attempt.result(), attempts[attempt]
+                is_known = self.leader_address == address and self._has_live_leader()
+                self.leader_address, self._answered_at = address, time.monotonic()
+                if not is_known:
                     self._election_events[address].set()
                     self._election_events[address].clear()
                 return reply
         finally:
             for attempt in attempts:
                 attempt.cancel()
-        self.leader_address = None
+        if not self._has_live_leader():
+            self.leader_address = None
         causes = "; ".join(_describe_failure(address, failures.get(address)) for address in self._addresses)
         raise UnavailableError(f"no broker completed {type(request).__name__} in {timeout:g} s: {causes}")
 

@@ -252,7 +252,10 @@ class Namespace:
         """
         files: dict[str, File] = {}
         scanned_count = 0
-        for pattern in dict.fromkeys(self._expand_names(specifications)):
+        patterns = list(dict.fromkeys(self._expand_names(specifications)))
+        if len(patterns) == 1 and (directory_files := self._list_archive_directory(patterns[0])):
+            return directory_files
+        for pattern in patterns:
             if identity and is_output_path(pattern):
                 identity.require_stat(posixpath.dirname(_WILDCARD.split(pattern + "/")[0]))
             has_match = False
@@ -270,6 +273,13 @@ class Namespace:
         if not files:
             raise UsageError("the dataset is empty")
         return [_convert_to_info(files[path]) for path in sorted(files)]
+
+    def _list_archive_directory(self, path: str) -> list[FileInfo]:
+        """Resolve the commonest dataset in one query, which halves a submission's time. Any other gives no files."""
+        if path == "/" or is_output_path(path) or SegmentKind.FILES in self.get_stale_kinds():
+            return []
+        files = self.catalog.scan_files(*_get_range(path), MAX_DATASET_FILE_COUNT + 1)
+        return files if len(files) <= MAX_DATASET_FILE_COUNT else []
 
     def _expand_names(self, specifications: Iterable[str]) -> Iterator[str]:
         for specification in specifications:

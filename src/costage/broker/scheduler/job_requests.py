@@ -1,5 +1,9 @@
 """Users' requests about jobs."""
 
+import contextlib
+import posixpath
+from collections import deque
+
 from msgspec.structs import replace
 
 from costage.broker.context import Handlers
@@ -9,9 +13,10 @@ from costage.broker.scheduler.lifecycle import JobLifecycle
 from costage.broker.scheduler.queue_planner import QueuePlanner
 from costage.broker.scheduler.reasons import Assessment, Reason
 from costage.broker.scheduler.resources import Resources
-from costage.model.errors import ConflictError, JobNotFoundError, QuotaExceededError, UsageError
+from costage.model.errors import AccessDeniedError, ConflictError, JobNotFoundError, QuotaExceededError, UsageError
 from costage.model.identity import Identity
 from costage.model.jobs import Job, JobKind, JobSpec, JobState, JobStatus
+from costage.model.paths import OUTPUT_ROOT
 from costage.model.records import FileFailure, FileInfo
 from costage.model.segments import SegmentKind
 from costage.model.state import Change
@@ -21,6 +26,8 @@ from costage.protocol.job_api import CancelJob, GetJob, JobView, ListJobs, Relea
 MAX_QUEUED_JOB_COUNT = 20_000
 MAX_QUEUED_JOB_COUNT_PER_USER = 5_000
 MAX_LISTED_JOB_COUNT = 100_000
+_BURST_RATE = 20
+"""Submissions a second."""
 
 
 class JobRequests:
@@ -30,6 +37,7 @@ class JobRequests:
         self._state = resources.context.state
         self._lifecycle = lifecycle
         self._queue = queue
+        self._submission_times: deque[float] = deque(maxlen=_BURST_RATE)
         self._ids_by_name: dict[tuple[str, str | None], int] = {}
         self._ids_by_submission: dict[tuple[str, str | None], int] = {}
         for job in self._state.jobs.values():
@@ -81,6 +89,12 @@ class JobRequests:
         return found
 
     def _check_access(self, identity: Identity, kind: JobKind, files: list[FileInfo]) -> None:
+        # A scope that covers the directory of all files covers each, unless some are outputs of different users.
+        directory = posixpath.commonpath([files[0].path, files[-1].path])
+        if directory not in ("/", OUTPUT_ROOT):
+            with contextlib.suppress(AccessDeniedError):
+                identity.require_read(directory)
+                return identity.require_stage(directory)
         sealed = self._resources.index.sealed
         for file in files:
             if kind is not JobKind.STAGE:
@@ -96,6 +110,14 @@ class JobRequests:
         if len(queued_ids) >= limit and sum(self._state.jobs[job_id].user == user for job_id in queued_ids) >= limit:
             raise QuotaExceededError(f"{user} is at the limit of {limit} queued jobs")
 
+    def _assess_submission(self, now: float, job_input: JobInput, is_dry_run: bool) -> Assessment:
+        """In a burst, check only that the job can ever run, and leave its estimate to the next planning round."""
+        self._submission_times.append(now)
+        if is_dry_run or len(self._submission_times) < _BURST_RATE or now - self._submission_times[0] > 1.0:
+            return self._queue.preview_job(now, job_input)
+        self._queue.check_job(now, job_input)
+        return Assessment(Reason("planning", f"waits to be planned with {len(self._lifecycle.queued_ids)} queued jobs"))
+
     def _submit_job(self, now: float, identity: Identity, request: SubmitJob) -> JobView:
         if request.spec.kind is not JobKind.STAGE:
             identity.require_jobs("create")
@@ -109,7 +131,7 @@ class JobRequests:
         self._check_access(identity, job.spec.kind, files)
         check_output_size(self._resources, job)
         job_input = JobInput(job, files)
-        assessment = self._queue.preview_job(now, job_input)
+        assessment = self._assess_submission(now, job_input, request.is_dry_run)
         status = JobStatus(job.job_id, JobState.QUEUED, *assessment.reason)
         if not request.is_dry_run:
             self._context.apply(job)

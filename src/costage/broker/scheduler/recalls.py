@@ -7,6 +7,7 @@ from costage.broker.scheduler.tape_queue import CartridgeQueue
 from costage.model.identity import Identity
 from costage.model.records import (
     FileFailure,
+    FileInfo,
     Recall,
     RecallCause,
     RecallCompletion,
@@ -35,9 +36,13 @@ class RecallDispatcher:
         """By mover, the latest cartridge that it was given, and when."""
         self._sealed_ids = list(self._recalls)
         """Files under recall that may have a sealed replica."""
+        self._orders: dict[int, RecallOrder] = {}
+        """By file id. Every report is answered with all of a mover's orders, and few of them have changed."""
         resources.context.state.observers.append(self._observe_change)
 
     def _observe_change(self, old: Change | None, new: Change | None) -> None:
+        if isinstance(record := new or old, Replica | Recall):
+            self._orders.pop(record.file_id, None)
         if isinstance(new, Replica) and new.state is ReplicaState.SEALED and new.file_id in self._recalls:
             self._sealed_ids.append(new.file_id)
 
@@ -147,18 +152,20 @@ class RecallDispatcher:
             if (recall := self._recalls[file_id]).mover is None:
                 self._context.apply(replace(recall, mover=mover))
 
+    def _build_order(self, recall: Recall, file: FileInfo) -> RecallOrder:
+        replica = self._resources.stager.get_destination(recall)
+        destination = ReplicaLocation(replica.site, replica.generation, replica.layout_id) if replica else None
+        order = RecallOrder(file, destination, recall.requested_at, recall.cause, recall.failed_read_count)
+        self._orders[recall.file_id] = order
+        return order
+
     def _list_orders(self, mover: str) -> MoverOrders:
         orders = []
         for queue in self._resources.tape.list_queues():
             for file_id, file in queue.files.items() if queue.file_counts[mover] else ():
                 if (recall := self._recalls[file_id]).mover == mover:
-                    replica = self._resources.stager.get_destination(recall)
-                    destination = (
-                        ReplicaLocation(replica.site, replica.generation, replica.layout_id) if replica else None
-                    )
-                    orders.append(
-                        RecallOrder(file, destination, recall.requested_at, recall.cause, recall.failed_read_count)
-                    )
+                    order = self._orders.get(file_id)
+                    orders.append(order if order and order.file is file else self._build_order(recall, file))
         layout_ids = sorted({order.destination.layout_id for order in orders if order.destination})
         return MoverOrders(self._context.state.epoch, orders, self._context.state.build_cluster_map(layout_ids))
 

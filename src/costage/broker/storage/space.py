@@ -8,7 +8,7 @@ import numpy as np
 import numpy.typing as npt
 
 from costage.model.layout import BLOCK_OVERHEAD, BLOCK_SIZE, MAX_DATA_COUNT, PAGE_SIZE, Layout, get_stored_size
-from costage.model.records import Replica, ReplicaState, ServerState
+from costage.model.records import Replica, ReplicaState, Server, ServerState
 from costage.model.state import Change, ClusterState
 
 OUTPUT_RESERVE = 0.02
@@ -77,6 +77,9 @@ class SpaceLedger:
         """By layout id, and by whether the replicas are being deleted."""
         self._cell_servers: dict[int, Integers] = {}
         self._used_sizes: dict[tuple[str, bool], Counter[str]] = {}
+        self._capacities: dict[int, int] = {}
+        self._cycle_sizes: dict[int, dict[str, int]] = {}
+        """By layout id, each server's disk space for one stripe on every row."""
         self.output_sizes: Counter[str] = Counter()
         """The file bytes of each site's durable replicas."""
         for site in sorted({layout.site for layout in state.layouts.values()}):
@@ -98,7 +101,10 @@ class SpaceLedger:
             self._add_replica(old, -1)
         if isinstance(new, Replica):
             self._add_replica(new, 1)
+        if isinstance(old or new, Layout | Server):
+            self._capacities.clear()
         if isinstance(old, Layout):
+            self._cycle_sizes.pop(old.layout_id, None)
             self._cell_servers.pop(old.layout_id, None)
             self._used_sizes.clear()
             if new is None:
@@ -184,10 +190,13 @@ class SpaceLedger:
 
     def estimate_capacity(self, layout: Layout) -> int:
         """Return `estimate_free_size` for empty servers."""
-        sizes = {name: int(self._state.servers[name].capacity * (1 - OUTPUT_RESERVE)) for name in layout.servers}
-        return self._convert_to_file_size(layout, sizes)
+        if layout.layout_id not in self._capacities:
+            sizes = {name: int(self._state.servers[name].capacity * (1 - OUTPUT_RESERVE)) for name in layout.servers}
+            self._capacities[layout.layout_id] = self._convert_to_file_size(layout, sizes)
+        return self._capacities[layout.layout_id]
 
     def _convert_to_file_size(self, layout: Layout, disk_sizes: dict[str, int]) -> int:
-        cycle_sizes = self.sum_by_server(layout, get_stored_size(BLOCK_SIZE))
+        if not (cycle_sizes := self._cycle_sizes.get(layout.layout_id)):
+            cycle_sizes = self._cycle_sizes[layout.layout_id] = self.sum_by_server(layout, get_stored_size(BLOCK_SIZE))
         cycle_count = min(disk_sizes[name] / size for name, size in cycle_sizes.items())
         return int(cycle_count * len(layout.rows) * layout.data_count * BLOCK_SIZE)

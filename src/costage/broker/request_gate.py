@@ -1,0 +1,24 @@
+"""Keeps a backlog of users' requests from delaying the heartbeats, whose absence would end the leader's term."""
+
+import asyncio
+
+from costage.model.errors import UnavailableError
+
+MAX_WAITING_COUNT = 2000
+
+
+class RequestGate:
+    def __init__(self) -> None:
+        self.waiting_count = 0
+        self._lock = asyncio.Lock()
+
+    async def wait_for_turn(self) -> None:
+        """Let callers pass in order of arrival, at most one in each iteration of the event loop."""
+        if self.waiting_count >= MAX_WAITING_COUNT:
+            raise UnavailableError(f"the broker is overloaded: {self.waiting_count} requests are waiting")
+        self.waiting_count += 1
+        try:
+            async with self._lock:
+                await asyncio.sleep(0)
+        finally:
+            self.waiting_count -= 1
