@@ -1,5 +1,6 @@
 """The control state of a cluster whose caches are full."""
 
+import pickle
 import random
 import sqlite3
 import time
@@ -97,11 +98,15 @@ def build_state(config: ClusterConfig, scale: Scale, catalog_directory: Path, ou
         logged.state.apply(record)
     assert logged.state.next_file_id == scale.file_count, f"the catalog has {logged.state.next_file_id} files"
     add_servers(logged.state, scale, [split_address(agent.address)[0] for agent in config.agents])
-    seeder, catalog = ReplicaSeeder(logged.state), sqlite3.connect(next(catalog_directory.glob("catalog-*.sqlite")))
-    for dataset_index in range(0, 5 * scale.cached_dataset_count, 5):
-        bounds = dataset_index * FILES_PER_DATASET, (dataset_index + 1) * FILES_PER_DATASET - 1
-        for row in catalog.execute("SELECT file_id, size, content_id FROM files WHERE file_id BETWEEN ? AND ?", bounds):
-            seeder.add_cached_file(*row)
+    seeder, saved_table = ReplicaSeeder(logged.state), catalog_directory / "cached-files.pickle"
+    if not saved_table.exists():
+        catalog = sqlite3.connect(next(catalog_directory.glob("catalog-*.sqlite")))
+        query = "SELECT file_id, size, content_id FROM files WHERE file_id >= ? AND file_id < ?"
+        for index in range(0, 5 * scale.cached_dataset_count, 5):
+            for row in catalog.execute(query, (index * FILES_PER_DATASET, (index + 1) * FILES_PER_DATASET)):
+                seeder.add_cached_file(*row)
+        saved_table.write_bytes(pickle.dumps((logged.state.files, logged.state.next_generation)))
+    logged.state.files, logged.state.next_generation = pickle.loads(saved_table.read_bytes())
     seeder.add_outputs(output_count)
     return logged
 
