@@ -8,8 +8,10 @@ from typing import NamedTuple
 
 from costage.access.entries import get_version
 from costage.access.mount import abi
+from costage.access.mount.cache_policy import CachePolicy
 from costage.access.mount.channel import Reply, Request
 from costage.access.mount.nodes import Node, NodeTable
+from costage.access.mount.runs import RunReader
 from costage.access.mount.spool import Spool
 from costage.access.mount.tree import Tree, require_output_path
 from costage.client.reading import InputFile, open_input
@@ -24,19 +26,18 @@ REVOKED_READ_DELAY = 60.0
 
 class _Handle(NamedTuple):
     node: Node
-    source: InputFile | None
+    source: RunReader | None
     """None if the node had a spool when it was opened."""
     is_writable: bool
+    is_direct: bool
     worker_id: int
 
 
 class OpenFiles:
     """A handle's id is that of the request that opened it."""
 
-    def __init__(self, session: Session, nodes: NodeTable, tree: Tree, direct_io: bool) -> None:
-        self._direct_io = direct_io
-        """Saves the kernel's copy and its 128 KiB limit a request. Off, because 8 KiB reads become ten times slower:
-        turn it on for programs that read a megabyte at a time. See journal/mount.md."""
+    def __init__(self, session: Session, nodes: NodeTable, tree: Tree, cache_policy: CachePolicy) -> None:
+        self.cache_policy = cache_policy
         self._session = session
         self._nodes = nodes
         self._tree = tree
@@ -47,21 +48,22 @@ class OpenFiles:
 
     def open_node(self, request: Request, node: Node, flags: int) -> Reply:
         is_writable = bool(flags & (os.O_ACCMODE | os.O_TRUNC))
+        is_direct = self.cache_policy.should_bypass_cache(request.thread_id)
         # Each worker of a job leads a process group.
         worker_id = os.getpgid(request.thread_id)
         current_worker.set(worker_id)
         with node.lock:
             node.handle_count += 1
-        handle = self._handles[request.id] = _Handle(node, None, is_writable, worker_id)
+        handle = self._handles[request.id] = _Handle(node, None, is_writable, is_direct, worker_id)
         try:
             if is_writable:
                 self._prepare_spool(node, flags).writers.record_open(request.thread_id)
             elif node.spool is None:
-                self._handles[request.id] = handle._replace(source=self._open_source(node))
+                self._handles[request.id] = handle._replace(source=RunReader(self._open_source(node), node.run_lengths))
         except Exception:
             self.close_handle(request.id)
             raise
-        cache_flags = abi.FOPEN_DIRECT_IO * self._direct_io | abi.FOPEN_KEEP_CACHE * (not is_output_path(node.path))
+        cache_flags = abi.FOPEN_DIRECT_IO * is_direct | abi.FOPEN_KEEP_CACHE * (not is_output_path(node.path))
         return [abi.OPEN_OUT.pack(request.id, cache_flags | abi.FOPEN_NOFLUSH * (not is_writable))]
 
     def _open_source(self, node: Node) -> InputFile:
@@ -92,13 +94,14 @@ class OpenFiles:
 
     def read_file(self, request: Request) -> Reply:
         handle_id, offset, length = abi.TRANSFER_IN.unpack_from(request.body)
-        node, source, _, worker_id = self._handles[handle_id]
+        node, source, _, is_direct, worker_id = self._handles[handle_id]
         if node.spool:
             return [node.spool.read_data(offset, length)]
         assert source is not None
+        self.cache_policy.record_read(request.thread_id, is_direct, offset, length, node.entry.size)
         current_worker.set(worker_id)
         try:
-            return source.pread_chunks(offset, length)
+            return source.read_chunks(offset, length)
         except ReservationRevokedError:
             time.sleep(REVOKED_READ_DELAY)
             raise

@@ -12,6 +12,7 @@ from pathlib import Path
 
 from costage.access.mount import abi
 from costage.access.mount.abi import Feature, Opcode
+from costage.access.mount.cache_policy import CachePolicy
 from costage.access.mount.channel import Channel, Handler, Reply, Request, open_device
 from costage.access.mount.files import OpenFiles
 from costage.access.mount.nodes import NodeTable
@@ -35,7 +36,7 @@ def serve_mount(
         tree.keep_directory(normalize_path(path))
     if identity.job_id and (list_path := os.environ.get("COSTAGE_FILE_LIST")):
         tree.load_inputs(Path(list_path).read_text(encoding="utf-8").split("\n")[:-1])
-    operations = _Operations(nodes, tree, OpenFiles(client.session, nodes, tree, direct_io))
+    operations = _Operations(nodes, tree, OpenFiles(client.session, nodes, tree, CachePolicy(direct_io)))
     with open_device(directory) as descriptor:
         Channel(descriptor, operations.handlers, operations.undo_open).serve_requests()
 
@@ -82,6 +83,7 @@ class _Operations:
     def _negotiate_features(self, request: Request) -> Reply:
         max_readahead, features = abi.INIT_IN.unpack_from(bytes(request.body).ljust(abi.INIT_IN.size, b"\0"))
         features &= sum(Feature)
+        self._files.cache_policy.can_map_direct_files = bool(features & Feature.DIRECT_IO_ALLOW_MMAP)
         high_flags, low_flags = divmod(features, 2**32)
         queue_limits = [_MAX_BACKGROUND_REQUEST_COUNT] * 2
         size_limits = abi.MAX_TRANSFER_SIZE, 1, abi.MAX_TRANSFER_SIZE // mmap.PAGESIZE

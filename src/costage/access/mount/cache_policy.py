@@ -1,0 +1,38 @@
+"""Chooses at each open between the page cache and direct I/O, from how the same thread read its earlier files.
+
+Direct I/O halves the time of megabyte reads, but makes 8 KiB reads ten times slower. A handle cannot change its mode.
+"""
+
+import enum
+
+_KERNEL_READ_AHEAD_SIZE = 1 << 17
+_MIN_DIRECT_READ_SIZE = 1 << 19
+_MAX_THREAD_COUNT = 4096
+
+
+class _ReadSize(enum.Enum):
+    LARGE = enum.auto()
+    SMALL = enum.auto()
+    """Final, so that a wrong guess slows one file at most."""
+
+
+class CachePolicy:
+    def __init__(self, is_always_direct: bool) -> None:
+        self.can_map_direct_files = False
+        self._is_always_direct = is_always_direct
+        """Also speeds up a thread's first file. Off because of small reads: turn it on for a mount whose programs all
+        read a megabyte at a time. See journal/mount.md."""
+        self._read_sizes: dict[int, _ReadSize] = {}
+
+    def should_bypass_cache(self, thread_id: int) -> bool:
+        has_large_reads = self._read_sizes.get(thread_id) is _ReadSize.LARGE
+        return self._is_always_direct or (has_large_reads and self.can_map_direct_files)
+
+    def record_read(self, thread_id: int, is_direct: bool, offset: int, length: int, file_size: int) -> None:
+        if len(self._read_sizes) > _MAX_THREAD_COUNT:
+            self._read_sizes.clear()
+        if is_direct and length < _MIN_DIRECT_READ_SIZE and offset + length < file_size:
+            self._read_sizes[thread_id] = _ReadSize.SMALL
+        elif offset == 0 and length >= _KERNEL_READ_AHEAD_SIZE:
+            # The page cache hides the size of reads, except that only a large first one gets a whole window.
+            self._read_sizes.setdefault(thread_id, _ReadSize.LARGE)
