@@ -11,7 +11,6 @@ from costage.access.mount import abi
 from costage.access.mount.cache_policy import CachePolicy
 from costage.access.mount.channel import Reply, Request
 from costage.access.mount.nodes import Node, NodeTable
-from costage.access.mount.runs import RunReader
 from costage.access.mount.spool import Spool
 from costage.access.mount.tree import Tree, require_output_path
 from costage.client.reading import InputFile, open_input
@@ -26,7 +25,7 @@ REVOKED_READ_DELAY = 60.0
 
 class _Handle(NamedTuple):
     node: Node
-    source: RunReader | None
+    source: InputFile | None
     """None if the node had a spool when it was opened."""
     is_writable: bool
     is_direct: bool
@@ -59,7 +58,7 @@ class OpenFiles:
             if is_writable:
                 self._prepare_spool(node, flags).writers.record_open(request.thread_id)
             elif node.spool is None:
-                self._handles[request.id] = handle._replace(source=RunReader(self._open_source(node), node.run_lengths))
+                self._handles[request.id] = handle._replace(source=self._open_source(node))
         except Exception:
             self.close_handle(request.id)
             raise
@@ -101,7 +100,7 @@ class OpenFiles:
         self.cache_policy.record_read(request.thread_id, is_direct, offset, length, node.entry.size)
         current_worker.set(worker_id)
         try:
-            return source.read_chunks(offset, length)
+            return source.pread_chunks(offset, length)
         except ReservationRevokedError:
             time.sleep(REVOKED_READ_DELAY)
             raise

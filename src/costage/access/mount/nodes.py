@@ -28,7 +28,6 @@ class Node:
     entry: Entry
     lookup_count: int = 0
     handle_count: int = 0
-    run_lengths: list[int] = field(default_factory=lambda: [0])
     spool: Spool | None = None
     """Holds the content from the first open for writing until the last handle is released."""
     lock: threading.Lock = field(default_factory=threading.Lock)
