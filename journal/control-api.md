@@ -31,3 +31,9 @@ cut-off site it is the only one that can still answer lookups.
 - A token from an external issuer never carries the job, administrator or service role.
 - A token file in `/tmp` must belong to the caller. Otherwise another account could plant its own token and receive the
   caller's outputs.
+
+## Command start-up
+
+`costage ls` took a median of 0.26 s and up to 0.37 s, and no single import stood out. The garbage collector did: on a
+loaded machine, importing the command and exiting took 0.166 s, 0.133 s with `gc.freeze()` before the exit, and 0.100 s
+with the collector also disabled during all imports. The command's own module is now imported that way.
