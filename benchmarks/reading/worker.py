@@ -89,6 +89,9 @@ def run_worker(load: Load, open_file: Callable[[str], InputFile], start_time: fl
     for path in paths:
         with closing(open_file(path)) as file:
             for ranges in iterate_requests(load, load.sizes[path], generator):
+                # A sequential worker finishes its share, so that no read-ahead is left over.
+                if load.pattern != "sequential" and trace.byte_count > load.rate * load.duration:
+                    break
                 issue_time = time.time()
                 parts = read_request(load, file, ranges)
                 now = time.time()

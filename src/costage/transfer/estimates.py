@@ -16,6 +16,8 @@ _MAX_LOCAL_DELAY = 0.12
 _LINK_LEAD_TIME = 0.25
 _LOCAL_LEAD_TIME = 0.75
 """Read-ahead that is needed this soon is sent however busy the site is."""
+_LONG_QUEUE_LENGTH = 24
+"""At 87% load, one request in a thousand finds more than this many ahead of it."""
 _MIN_RETRY_DELAY = 0.05
 _MAX_RETRY_DELAY = 1.0
 _SERVER_PROBE_INTERVAL = 0.25
@@ -34,6 +36,8 @@ class SiteEstimate:
 
     round_trip: float
     delay: float = 0.0
+    server_rate: float = math.inf
+    """The rate of the healthy server that replied last."""
     held_delay: float = 0.0
     probe_at: float = 0.0
     probe_end: float = math.inf
@@ -51,8 +55,11 @@ class SiteEstimate:
         if len(samples) > 1:
             self.delay = sorted(samples.values())[(len(samples) - 1) // 2]
 
-    def accepts_read_ahead(self, slack: float) -> bool:
-        lead_time = _LINK_LEAD_TIME + self.round_trip if self.round_trip else _LOCAL_LEAD_TIME
+    def accepts_read_ahead(self, slack: float, byte_count: int) -> bool:
+        if self.round_trip:
+            lead_time = _LINK_LEAD_TIME + self.round_trip + 4 * byte_count / self.server_rate
+        else:
+            lead_time = max(_LOCAL_LEAD_TIME, _LONG_QUEUE_LENGTH * byte_count / self.server_rate)
         return slack < lead_time or self.pending_bytes <= self.read_ahead_limit
 
     def adjust_read_ahead_limit(self, received_size: int) -> None:
@@ -139,6 +146,8 @@ class ServerEstimate:
             # A healthy server's queue is mostly read-ahead, which an urgent read overtakes.
             if self.is_slow:
                 self.delay = max(self.delay, queue_delay)
+            else:
+                self.site.server_rate = service_rate
 
     def record_delay(self, delay: float) -> None:
         self.delay += _DELAY_SMOOTHING * (delay - self.delay)

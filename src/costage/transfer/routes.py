@@ -94,7 +94,9 @@ class RouteFinder:
         cost = duration = max([step.duration for step in steps])
         if duration == math.inf:
             return Route(steps, duration, cost, replica_index)
-        if replica_index or len(steps) > 1:
+        if len(steps) > 1 and not replica_index and part.read.window and not is_optional:
+            cost += STEERING_MARGIN
+        elif replica_index or len(steps) > 1:
             cost = STEERING_FACTOR * duration + STEERING_MARGIN + _UNPLANNED_SITE_PENALTY * bool(replica_index)
         elif steps[0].block_number < 0:
             # The parity is an equal copy, which half of the clients prefer.
