@@ -4,10 +4,10 @@ Two simplifications bring a week down to minutes. The model's clock is `TIME_FAC
 of the control plane counts that many times. And a modelled file stands for several real ones.
 """
 
-import contextlib
 import itertools
 import math
 import random
+import sys
 from collections import Counter
 from typing import NamedTuple
 
@@ -116,7 +116,7 @@ def simulate_load(config: ClusterConfig, load: Load, seed: int) -> Result:
     datasets = sorted({dataset for *_, dataset in [*cached, *requests]})
     model = ClusterModel(_accelerate_config(config), (file for item in datasets for file in _list_files(load, item)))
     _fill_caches(model, cached)
-    start_time, statuses = model.now, model.state.job_statuses
+    start_time, statuses, refused_count = model.now, model.state.job_statuses, 0
     for request, time in zip(requests, sorted(generator.uniform(0, duration) for _ in requests), strict=True):
         model.advance(start_time + time - model.now)
         worker_count = math.ceil(load.worker_count * generator.uniform(0.5, 1.5))
@@ -130,8 +130,16 @@ def simulate_load(config: ClusterConfig, load: Load, seed: int) -> Result:
             rate=rate,
             time_limit=runtime * generator.uniform(1.5, 3),
         )
-        with contextlib.suppress(JobRefusedError):
+        try:
             model.submit_job(spec, runtime, request.user)
+        except JobRefusedError:
+            refused_count += 1
+    if refused_count:
+        print(
+            f"{refused_count} of {job_count} jobs can never fit: a dataset exceeds the cache, "
+            "or a job's workers need more bandwidth than servers and links give",
+            file=sys.stderr,
+        )
     # A cluster that needs more than another day is overloaded.
     while model.now < start_time + duration + DAY / TIME_FACTOR and not all(
         status.state.is_final for status in statuses.values()

@@ -50,6 +50,7 @@ class PlanningRound:
         self._supervisor = supervisor
         self._sequencer = sequencer
         self._prefetcher = Prefetcher(resources, planner, sequencer)
+        self._next_worker_counts: Counter[str] = Counter()
         self._blocked_sites: set[str] = set()
         self.decider = Decider(now, resources, planner, supervisor)
 
@@ -82,8 +83,7 @@ class PlanningRound:
         resources.space.invalidate_candidates()
         cold_ids &= queued_ids
         cold_inputs = [job_input for job_input in inputs if job_input.job.job_id in cold_ids]
-        if resources.policy.shares_mounts:
-            self._prefetcher.extend_mounts(self.decider.now, cold_inputs, previous_claims)
+        self._prefetcher.extend_mounts(self.decider.now, cold_inputs, previous_claims)
         for position, job_id in enumerate(job_ids):
             if self._is_waiting(job_id):
                 job_input, version = resources.inputs.get_input(job_id), resources.index.version
@@ -167,6 +167,7 @@ class PlanningRound:
             self.decider.tape.add_loads(
                 job_input.sum_by_cartridge(self._resources.index.find_cold_files(job_input.file_ids))
             )
+        self._reserve_fill_space(booking)
         if decision.reason.code == "cache":
             self._claim_space(booking, decision.urgency)
         elif decision.reason.is_start_shortage and booking.expected_start < math.inf:
@@ -177,6 +178,15 @@ class PlanningRound:
                 guaranteed = self._resources.get_timeline(self.decider.now).guaranteed
                 start = guaranteed.find_start(self.decider.now, booking.job.time_limit, booking.demand)
                 self._supervisor.overruns.revoke_for_start(self.decider.now, booking, start)
+
+    def _reserve_fill_space(self, booking: Booking) -> None:
+        resources, job_input, site = self._resources, booking.job_input, booking.site
+        slot_limit = resources.policy.fill_space_slots * self._context.config.get_site(site).slots
+        if self._next_worker_counts[site] < slot_limit and not job_input.sum_cold_size(resources.index):
+            self._next_worker_counts[site] += job_input.worker_count
+            for plan in self._planner.feasibility.list_idle_plans(job_input):
+                if plan.site == site:
+                    self.decider.claims.fill_sizes[site] += self.decider.sum_new_footprints(plan).get(site, 0)
 
     def _claim_space(self, booking: Booking, urgency: float) -> None:
         now, footprints = self.decider.now, self.decider.sum_new_footprints(booking)

@@ -77,7 +77,9 @@ class Decider:
         if obstacle := self._find_data_obstacle(job_input):
             return self._defer_job(idle_plans[0], *obstacle)
         tape = resources.tape.build_estimate(now)
-        budgets = self.claims.limit_budgets(resources.estimate_budgets(now), job_input.job.job_id)
+        needs_recalls = job_input.sum_cold_size(resources.index) > 0
+        limit_budgets = self.claims.limit_recall_budgets if needs_recalls else self.claims.limit_budgets
+        budgets = limit_budgets(resources.estimate_budgets(now), job_input.job.job_id)
         options = [option for plan in idle_plans for option in planner.iterate_options(now, plan, budgets)]
         for booking in planner.rank_options(now, options, tape, self.calendars):
             if not self.claims.find_conflict(booking) and planner.has_space(now, booking, 0):

@@ -17,6 +17,8 @@ class Policy:
     replans_admitted_jobs: bool = True
     has_look_ahead: bool = True
     """Benchmarks turn these four off to measure each mechanism. Without look-ahead, eviction is LRU."""
+    fill_space_slots: float = 1.2
+    """Recalls leave a site the space for the fills of its next jobs, up to this multiple of its slots."""
     cold_penalty: float = 1.0
     """A job without cached data ranks as if it had arrived this many of its own time limits later."""
     link_price: float = 0.25

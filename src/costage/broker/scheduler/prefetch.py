@@ -15,6 +15,8 @@ from costage.broker.scheduler.space_claims import SpaceClaims
 from costage.model.jobs import ANY_SITE, Job, JobKind
 
 _MAX_CACHE_FRACTION = 0.6
+_CHUNK_LEAD_COUNT = 1.5
+"""Above 1, so that a mount is extended before its drive counts as free."""
 
 
 class Prefetcher:
@@ -29,7 +31,7 @@ class Prefetcher:
     def extend_mounts(self, now: float, inputs: list[JobInput], claims: SpaceClaims) -> None:
         """Give each drive that is about to finish its cartridge the files that `inputs`, in order, need from it."""
         resources = self._resources
-        tape, horizon = resources.tape.build_estimate(now), now + 1.5 * resources.tape_lead
+        tape, horizon = resources.tape.build_estimate(now), now + _CHUNK_LEAD_COUNT * resources.tape_lead
         rate = resources.context.config.tape.drive_rate
         for cartridge in filter(None, resources.tape.get_drives(now).values()):
             for job_input in inputs:
@@ -40,7 +42,10 @@ class Prefetcher:
                     size = job_input.sizes[selection].sum()
                     if (
                         size
-                        and self._sequencer.should_share_mount(job_input.job.job_id, cartridge, size / rate)
+                        and (
+                            cartridge in job_input.prefetched_cartridges
+                            or self._sequencer.should_share_mount(job_input.job.job_id, cartridge, size / rate)
+                        )
                         and self._recall_files(now, job_input, selection, claims)
                     ):
                         tape.add_loads(job_input.sum_by_cartridge(selection))
@@ -79,11 +84,14 @@ class Prefetcher:
         resources, space, job = self._resources, self._resources.space, job_input.job
         # A damaged replica is restored in place when its job is admitted.
         selection = selection & (self._index.incomplete[job_input.file_ids] == 0)
+        # Space is reserved shortly before each read, and `extend_mounts` continues with the rest.
+        chunk_size = _CHUNK_LEAD_COUNT * resources.tape_lead * resources.context.config.tape.drive_rate
+        selection = job_input.select_first_files(selection, chunk_size)
         contents = Contents(job_input.content_ids[selection], job_input.sizes[selection])
         size = int(contents.sizes.sum())
         if not (size and self._fits_easily(job_input)) or resources.quotas.find_user_time(now, job.user, size) > now:
             return False
-        budgets = claims.limit_budgets(resources.estimate_budgets(now), job.job_id)
+        budgets = claims.limit_recall_budgets(resources.estimate_budgets(now), job.job_id)
         held = self._planner.find_held_replicas(now, job_input)
 
         def rank_site(site: str) -> tuple[bool, int, float]:
@@ -98,6 +106,7 @@ class Prefetcher:
                     resources.stager.request_replicas(now, site, files.values())
                     space.invalidate_candidates()
                     resources.quotas.charge_recall(now, job.user, size)
+                    job_input.prefetched_cartridges.update(job_input.sum_by_cartridge(selection))
                     claims.use_spare_size(site, size)
                     return True
         return False

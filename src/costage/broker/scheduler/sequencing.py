@@ -131,7 +131,7 @@ class Sequencer:
     def should_share_mount(self, job_id: int, cartridge: str, read_time: float) -> bool:
         """Return whether to read the job's files on `cartridge` while it is mounted for another job."""
         is_short = read_time <= self._resources.policy.shared_mounts * self._resources.tape.positioning_time
-        return self._sharing.get((job_id, cartridge), is_short)
+        return self._resources.policy.shares_mounts and self._sharing.get((job_id, cartridge), is_short)
 
     def _compute_group_keys(self, inputs: list[JobInput]) -> list[Integers]:
         """Return a key for each file of each job. Files have equal keys if the same jobs need them."""
@@ -169,7 +169,9 @@ class Sequencer:
         return [
             ModelJob(
                 site=str(self._lifecycle.assessments[job_input.job.job_id].site),
-                slot_count=job_input.worker_count * (job_input.job.spec.kind is JobKind.COMPUTE),
+                slot_count=job_input.worker_count
+                * job_input.job.slots_per_worker
+                * (job_input.job.spec.kind is JobKind.COMPUTE),
                 runtime=resources.runtimes.predict_runtime(job_input) * bool(job_input.worker_count),
                 ready_time=max(ready_times[index] - now, 0),
                 weight=scale * weights[index],
@@ -183,7 +185,7 @@ class Sequencer:
         sites = {}
         for site in self._resources.context.config.sites:
             releases = sorted(
-                (end - now, booking.job_input.worker_count)
+                (end - now, booking.job_input.worker_count * booking.job.slots_per_worker)
                 for booking, end in ends.items()
                 if booking.site == site.name and booking.job.spec.kind is JobKind.COMPUTE
             )
