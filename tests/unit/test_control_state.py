@@ -31,6 +31,7 @@ from costage.store import log
 from costage.store.catalog import Catalog, find_obsolete_segments
 from costage.store.codec import decode_value, encode_value
 from costage.store.disk_log import DiskLog
+from costage.store.log_writer import LogWriter
 from costage.store.namespace import Namespace
 from costage.store.recovery import begin_recovery
 
@@ -76,6 +77,21 @@ def test_log_replays_over_complete_and_interrupted_checkpoints(seed):
         if generator.random() < 0.2:
             follower.replace_with(loaded)
             assert dump_state(follower.state) == dump_state(leader.state)
+
+
+def test_state_from_a_peer_cannot_extend_an_older_checkpoint():
+    peer = log.LoggedState()
+    peer.apply_entry(entry := encode_next_entry(peer, [RecallCompletion(1, 1.0)]))
+    checkpoint, snapshot = peer.take_snapshot(is_full=True)
+
+    def prepare_checkpoint(image):
+        return LogWriter(None, log.load_image(image), log.LogStatus(head=peer.position), "b", 1).prepare_checkpoint()
+
+    assert list(prepare_checkpoint(log.Image(log.Checkpoint(), {}, [entry]))[1].encode_pages(0, 9, 2**30)[0]) == [
+        "File/0"
+    ]
+    with pytest.raises(IntegrityError, match="before delta 1"):
+        prepare_checkpoint(log.Image(checkpoint, snapshot.encode_pages(0, 9, 2**30)[0], []))
 
 
 def test_entry_of_another_history_is_refused():

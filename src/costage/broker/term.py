@@ -63,7 +63,7 @@ class Term:
                 self._follower.logged.position.sequence,
             )
         # An empty log is no proof of a new cluster: the block servers may have outlived all control state.
-        if self._follower.is_etcd_behind or not self._writer.head.sequence:
+        if self._follower.is_etcd_behind or not (self._writer.head.sequence and self._writer.can_extend_checkpoint()):
             await self._writer.rewrite_state()
 
     async def _send_heartbeats(self) -> None:

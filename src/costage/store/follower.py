@@ -159,6 +159,9 @@ class StateFollower:
                 return await self._catch_up()
             except (UnavailableError, CompactedError) as error:
                 _logger.warning("cannot load the control state from etcd: %s", error)
+            if not self._disk:
+                # A broker cannot lead without etcd, and its checkpoints must continue from the one in etcd.
+                continue
             # The local disk may be old or empty. Brokers are no source, because they hold uncommitted changes.
             for peer, status in (await agents.collect_statuses()).items():
                 if self.logged.position.precedes(status.position):

@@ -106,6 +106,8 @@ class LoggedState:
     def __init__(self) -> None:
         self.state = ClusterState()
         self.position = Position()
+        self.base_sequence = 0
+        """The changed pages are known only for the deltas after this one."""
         self._page_sequences: dict[PageKey, int] = {}
         self._delta_count = self._change_count = self._log_size = 0
 
@@ -149,6 +151,7 @@ class LoggedState:
         return Checkpoint(self.position, counters, page_generation), snapshot
 
     def finish_checkpoint(self, checkpoint: Checkpoint) -> None:
+        self.base_sequence = max(self.base_sequence, checkpoint.position.sequence)
         self._page_sequences = {
             key: sequence for key, sequence in self._page_sequences.items() if sequence > checkpoint.position.sequence
         }
@@ -157,6 +160,7 @@ class LoggedState:
 def load_image(image: Image) -> LoggedState:
     logged = LoggedState()
     logged.position = image.checkpoint.position
+    logged.finish_checkpoint(image.checkpoint)
     for name, value in image.checkpoint.counters.items():
         setattr(logged.state, name, value)
     for name, data in image.pages.items():

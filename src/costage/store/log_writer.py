@@ -9,7 +9,7 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from costage.model.errors import NotLeaderError, UnavailableError
+from costage.model.errors import IntegrityError, NotLeaderError, UnavailableError
 from costage.model.state import Change, Delta
 from costage.protocol.store_api import Position
 from costage.store import log
@@ -135,7 +135,13 @@ class LogWriter:
         self.head = position
         self._logged.advance_position(delta, data)
 
+    def can_extend_checkpoint(self) -> bool:
+        """A state from a peer does not tell which pages changed between etcd's checkpoint and its own position."""
+        return self._logged.base_sequence <= self._checkpoint.position.sequence
+
     def prepare_checkpoint(self) -> tuple[Checkpoint, Snapshot]:
+        if not self.can_extend_checkpoint():
+            raise IntegrityError(f"the pages that changed before delta {self._logged.base_sequence} are unknown")
         return self._logged.take_snapshot(is_full=False, page_generation=self._checkpoint.page_generation)
 
     async def write_checkpoint(self, checkpoint: Checkpoint, snapshot: Snapshot) -> None:
