@@ -70,6 +70,10 @@ def list_labelled_blocks(size):
     return [index for index in range(MAX_BLOCK_COUNT) if size - index * BLOCK_SIZE >= HEADER_SIZE]
 
 
+def is_fully_labelled(name):
+    return not 0 < get_size(name) % BLOCK_SIZE < HEADER_SIZE
+
+
 def _compute_xor(key, size, block_indexes):
     blocks = [_generate_block_range(key, size, i, 0, min(BLOCK_SIZE, size - i * BLOCK_SIZE)) for i in block_indexes]
     result = np.zeros(max(map(len, blocks)), np.uint8)

@@ -158,12 +158,13 @@ class TestbedRun:
             self._restart_exited_processes()
 
 
-def run_on_testbed(directory, create_schedule, should_audit=True, **settings):
+def run_on_testbed(directory, create_schedule, patch_names=(), should_audit=True, **settings):
     """Return the history, which is also saved in `directory` with the services' logs."""
     history_directory = directory / "history"
     history_directory.mkdir(parents=True)
     # Movers import the content function, and clients and workers this package.
-    os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [os.environ.get("PYTHONPATH"), str(REPOSITORY)]))
+    os.environ["PYTHONPATH"] = os.pathsep.join(map(str, [REPOSITORY, Path(__file__).with_name("patches")]))
+    os.environ["HISTORY_PATCHES"] = " ".join(patch_names)
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
     topology = build_topology("https" in settings["interfaces"])
     with Testbed.start(directory / "testbed", topology) as testbed:

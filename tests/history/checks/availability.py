@@ -6,6 +6,7 @@ import math
 from tests.history.checks.disks import list_complete_sites
 from tests.history.checks.durability import list_changes
 from tests.history.checks.history import CLOCK_TOLERANCE, Violation
+from tests.history.content import is_fully_labelled
 from tests.history.scenario import CORRUPT_PATH, OUTPUT_DIRECTORY
 
 MAX_DELAY = 30
@@ -53,7 +54,7 @@ def _is_copy_reachable(history, read, time):
     names = [read.path]
     if read.path.startswith(OUTPUT_DIRECTORY):
         names = [write.version for write in history.list_events("write", "job_output") if write["path"] == read.path]
-    for name in names:
+    for name in filter(is_fully_labelled, names):
         blocks = history.disks.list_blocks(name, time, time)
         if list_complete_sites(name, [b for b in blocks if b.start <= known_time and b.server not in unreachable]):
             return True

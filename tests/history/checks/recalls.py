@@ -5,7 +5,7 @@ import math
 
 from tests.history.checks.disks import list_complete_sites
 from tests.history.checks.history import CLOCK_TOLERANCE, Violation
-from tests.history.content import BLOCK_SIZE, get_size, list_labelled_blocks
+from tests.history.content import get_size, is_fully_labelled
 from tests.history.fault_schedule import DISK_LOSS_KINDS
 from tests.history.record import Event
 from tests.history.scenario import CORRUPT_PATH
@@ -82,7 +82,7 @@ def _has_lost_copies(history, reads, end):
     path, start = reads[0].path, reads[0].time
     blocks = history.disks.list_blocks(path, start, end)
     servers = {block.server for block in blocks}
-    is_observable = len(list_labelled_blocks(get_size(path))) == math.ceil(get_size(path) / BLOCK_SIZE)
+    is_observable = is_fully_labelled(path)
     if not is_observable:
         servers.update(history.scenario.list_processes("blockserver"))
     lost_intervals = {server: list_lost_intervals(history, server) for server in servers}

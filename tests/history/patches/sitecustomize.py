@@ -1,4 +1,4 @@
-"""Injects the defect that $HISTORY_DEFECT names into every Python process that has this directory on PYTHONPATH."""
+"""Applies the patches that $HISTORY_PATCHES names to every Python process that has this directory on PYTHONPATH."""
 
 import os
 import sys
@@ -39,7 +39,19 @@ def impose_read_timeout(reading):
     reading.open_input = lambda *arguments, **options: open_input(*arguments, **options | {"timeout": 5})
 
 
-DEFECTS = {
+def checkpoint_often(log):
+    assert log.CHECKPOINT_DELTA_COUNT
+    log.CHECKPOINT_DELTA_COUNT = 150
+
+
+def archive_often(archiver):
+    assert archiver.JOBS_PER_SEGMENT and archiver.OUTPUTS_PER_SEGMENT and archiver.JOB_ARCHIVAL_DELAY
+    archiver.JOBS_PER_SEGMENT, archiver.OUTPUTS_PER_SEGMENT, archiver.JOB_ARCHIVAL_DELAY = 5, 40, 60.0
+
+
+PATCHES = {
+    "checkpoints": ("costage.store.log", checkpoint_often),
+    "segments": ("costage.broker.archiver", archive_often),
     "integrity": ("costage.model.tags", skip_verification),
     "durability": ("costage.client.upload", skip_second_site),
     "reservations": ("costage.client.starvation", ignore_starvation),
@@ -69,5 +81,5 @@ class PatchingFinder:
         return spec
 
 
-if defect := os.environ.get("HISTORY_DEFECT"):
-    sys.meta_path.insert(0, PatchingFinder(*DEFECTS[defect]))
+for patch_name in os.environ.get("HISTORY_PATCHES", "").split():
+    sys.meta_path.insert(0, PatchingFinder(*PATCHES[patch_name]))

@@ -1,7 +1,6 @@
 """Break each promise on purpose in a running testbed, and require that the history checker reports it."""
 
 import argparse
-import os
 import sys
 import tempfile
 from collections import Counter
@@ -51,13 +50,12 @@ def main():
     parser.add_argument("--directory", type=Path, help="a new directory for the histories")
     options = parser.parse_args()
     directory = (options.directory or Path(tempfile.mkdtemp(prefix="costage-defects-"))).resolve()
-    os.environ["PYTHONPATH"] = str(Path(__file__).parent)
     exit_status = 0
     for promise in options.promises:
         create_schedule, expected_rule = EXPERIMENTS[promise]
-        os.environ["HISTORY_DEFECT"] = "" if options.control else promise
+        patch_names = [] if options.control else [promise]
         settings = {"seed": 1, "duration": DURATION, "interfaces": ["python"], "think_time": 0.5}
-        history = run_on_testbed(directory / promise, create_schedule, should_audit=False, **settings)
+        history = run_on_testbed(directory / promise, create_schedule, patch_names, should_audit=False, **settings)
         counts = Counter(violation.rule for _, violation in find_violations(history))
         is_expected = not counts if options.control else expected_rule in counts
         print(f"{promise}: {'as expected' if is_expected else 'UNEXPECTED'}, violations {dict(counts)}", flush=True)
