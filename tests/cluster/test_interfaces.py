@@ -133,7 +133,11 @@ def test_uproot_and_h5py_get_the_local_result_although_a_server_is_killed(testbe
         cold_sums = [list(iterate_sums(interface)) for interface in INTERFACES]
         analyses = list(map(iterate_sums, INTERFACES))
         first_sums = list(map(next, analyses))
+        files = [open_file(interface, "/data/streamed") for interface in INTERFACES]
+        heads = [file.read(BLOCK_SIZE) for file in files]
         subprocess.run(["costage", "testbed", "fault", "kill", "server-east-0"], check=True)
+        for head, file in zip(heads, files, strict=True):
+            assert head + file.read() == generate_content("/data/streamed", 0, 48 * BLOCK_SIZE)
         return cold_sums + [[first, *rest] for first, rest in zip(first_sums, analyses, strict=True)]
 
     baskets = np.random.default_rng().integers(2**30, size=(12, 100_000))
@@ -143,6 +147,7 @@ def test_uproot_and_h5py_get_the_local_result_although_a_server_is_killed(testbe
             tree.extend({"energy": basket})
     with h5py.File(tmp_path / "events.h5", "w") as file:
         file.create_dataset("energy", data=baskets, chunks=(1, 10_000))
+    testbed.archive_files([ArchiveFile("/data/streamed", 48 * BLOCK_SIZE)])
     for name in ("events.root", "events.h5"):
         archive_copies(testbed, tmp_path / name)
     try:

@@ -253,6 +253,17 @@ def test_killed_writer_leaves_no_complete_output(testbed, run_script, shell):
     )
 
 
+def test_refused_save_fails_a_job_whose_shell_ignores_it(testbed):
+    testbed.run_command("east", ["costage", "admin", "quota", "other", "--outputs", "1kB"], user="admin", check=True)
+    script = "cat {file} > $COSTAGE_MOUNT$COSTAGE_OUTPUT_DIRECTORY/copy; true"
+    testbed.archive_files([ArchiveFile("/data/above-quota", 2000)])
+    result = testbed.run_command(
+        "east", ["costage", "run", "/data/above-quota", "--", "sh", "-c", script], user="other"
+    )
+    assert result.returncode == 1
+    assert "quota" in result.stderr.splitlines()[-1]
+
+
 def test_blocked_read_ends_only_at_a_termination_signal_and_delays_no_other(testbed, mount, run_script):
     def start_reader(directory):
         command = [sys.executable, "-c", script, directory / "data/held"]

@@ -14,14 +14,16 @@ INCIDENT_FILE_VARIABLE = "COSTAGE_INCIDENT_FILE"
 _FILE_SIZE_MAX = 64 * 1024
 _MESSAGE_LENGTH_MAX = 2000
 
+IncidentKind = Literal["revoked", "read_error", "output_failed"]
+
 
 class Incident(msgspec.Struct, frozen=True):
-    kind: Literal["revoked", "read_error"]
+    kind: IncidentKind
     message: str
     version: int = 1
 
 
-def record_incident(kind: Literal["revoked", "read_error"], message: str) -> None:
+def record_incident(kind: IncidentKind, message: str) -> None:
     """Append an incident; call it before raising the error. Does nothing outside a supervised job."""
     if path := os.environ.get(INCIDENT_FILE_VARIABLE):
         with open(path, "ab") as file:

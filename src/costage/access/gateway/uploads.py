@@ -3,6 +3,8 @@
 import asyncio
 import shutil
 import tempfile
+import threading
+import weakref
 from pathlib import Path
 from typing import BinaryIO
 
@@ -22,6 +24,9 @@ SPOOL_RESERVE_SIZE = 2**28
 _MIN_SAVE_TIMEOUT = 300.0
 _MIN_SAVE_RATE = 1e6
 
+_save_locks: "weakref.WeakValueDictionary[str, threading.Lock]" = weakref.WeakValueDictionary()
+"""By path. A save continues after its client has given up, and must not overtake that client's next PUT."""
+
 
 async def handle_put(spool_directory: Path, request: web.Request) -> web.Response:
     """The reply is the acknowledgement: it follows the save at two sites."""
@@ -33,9 +38,10 @@ async def handle_put(spool_directory: Path, request: web.Request) -> web.Respons
     expected_checksums = parse_digest_headers(request.headers)
     _check_space(spool_directory, path, request.content_length or 0)
     session, overwrite = request[CLIENT].session, "If-None-Match" not in request.headers
+    save_lock = _save_locks.setdefault(path, threading.Lock())
 
     def save_spool(spool: BinaryIO) -> Output:
-        with spool:
+        with spool, save_lock:
             spool.flush()
             timeout = _MIN_SAVE_TIMEOUT + spool.tell() / _MIN_SAVE_RATE
             return Uploader(session, path, overwrite=overwrite, timeout=timeout).save_file(spool.fileno())

@@ -16,8 +16,9 @@ from costage.access.mount.tree import Tree, require_output_path
 from costage.client.reading import InputFile, open_input
 from costage.client.reservation_monitor import current_worker
 from costage.client.session import Session
-from costage.model.errors import ReservationRevokedError
+from costage.model.errors import CostageError, ReservationRevokedError
 from costage.model.paths import is_output_path
+from costage.protocol.incidents import record_incident
 
 REVOKED_READ_DELAY = 60.0
 """After a revocation a read blocks until the job's SIGTERM. It fails after this long, in case no signal comes."""
@@ -138,7 +139,12 @@ class OpenFiles:
     def flush_file(self, request: Request) -> Reply:
         """Save here and not in RELEASE, whose result the kernel discards."""
         if spool := self._find_spool(request):
-            spool.handle_close(request.thread_id, request.node_id)
+            try:
+                spool.handle_close(request.thread_id, request.node_id)
+            except CostageError as error:
+                # Shells ignore the result of `close`, and an exiting process cannot receive it.
+                record_incident("output_failed", str(error))
+                raise
         return []
 
     def release_file(self, request: Request) -> Reply:

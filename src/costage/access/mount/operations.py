@@ -127,7 +127,7 @@ class _Operations:
         prefix, _, name = _decode_names(request.body[abi.GETXATTR_IN.size :])[0].rpartition(".")
         if prefix != "user.costage" or name not in ("checksum", "sites"):
             raise OSError(errno.ENODATA, f"no attribute {prefix}.{name}")
-        entry = self._tree.stat_path(self._nodes.get_node(request.node_id).path)
+        entry = self._tree.fetch_entry(self._nodes.get_node(request.node_id).path)
         value = (",".join(entry.sites) if name == "sites" else entry.checksum or "").encode()
         if 0 < size_limit < len(value):
             raise OSError(errno.ERANGE, f"the attribute has {len(value)} bytes")

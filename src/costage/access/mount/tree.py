@@ -58,11 +58,14 @@ class Tree:
     def _send_request(self, request: Request[_ResultT]) -> _ResultT:
         return _retry_while_unavailable(partial(self._client.session.call, request))
 
+    def fetch_entry(self, path: str) -> Entry:
+        return _retry_while_unavailable(partial(self._client.stat, path))
+
     def stat_path(self, path: str) -> Entry:
         if (node := self._nodes.find_node(path)) and node.is_being_written:
             return node.entry
         try:
-            return self._input_entries.get(path) or _retry_while_unavailable(partial(self._client.stat, path))
+            return self._input_entries.get(path) or self.fetch_entry(path)
         except PathNotFoundError:
             if path not in self._local_directories:
                 raise
