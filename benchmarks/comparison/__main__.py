@@ -26,12 +26,14 @@ RUNNERS = {
     "xcache-large-origin-stage-then-run": partial(run_on_xcache, staging="before-slots", origin_fraction=0.5),
     "costage-stage-then-run": partial(run_workload, submit=submit_after_staging),
 }
+DEFAULT_SYSTEMS = ["costage", "xcache-stage-then-run", "xcache-large-origin"]
+"""The fastest variant of each peer (journal/comparison.md)."""
 
 
 def main() -> int:
     parser = argparse.ArgumentParser("python -m benchmarks.comparison", description=__doc__)
     add_workload_options(parser)
-    parser.add_argument("--systems", nargs="+", choices=RUNNERS, default=["costage", "xcache-stage-then-run", "xcache"])
+    parser.add_argument("--systems", nargs="+", choices=RUNNERS, default=DEFAULT_SYSTEMS)
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--events", type=Path, default=Path(".scratch/comparison"), help="directory for the raw events")
     options = parser.parse_args()

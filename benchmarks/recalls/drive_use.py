@@ -55,4 +55,5 @@ def compute_figures(record: RunRecord, report: Report) -> scenario.Figures:
 
 
 if __name__ == "__main__":
-    scenario.run_scenario(scenario.parse_options("drive_use", __doc__), "drive use", generate_workload, compute_figures)
+    options = scenario.build_parser("drive_use", __doc__).parse_args()
+    scenario.run_scenario(options, "drive use", generate_workload, compute_figures)

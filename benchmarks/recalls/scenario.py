@@ -46,12 +46,12 @@ def build_workload(topology: Topology, files: list[File], jobs: list[tuple[float
     return workload
 
 
-def parse_options(module: str, description: str | None) -> argparse.Namespace:
+def build_parser(module: str, description: str | None) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(f"python -m benchmarks.recalls.{module}", description=description)
     parser.add_argument("--systems", nargs="+", choices=RUNNERS, default=list(RUNNERS))
     parser.add_argument("--seeds", nargs="+", type=int, default=[1, 2, 3])
     parser.add_argument("--events", type=Path, default=Path(".scratch", module), help="directory for the raw events")
-    return parser.parse_args()
+    return parser
 
 
 def run_scenario(

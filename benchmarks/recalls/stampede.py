@@ -49,4 +49,5 @@ def compute_figures(record: RunRecord, report: Report) -> scenario.Figures:
 
 
 if __name__ == "__main__":
-    scenario.run_scenario(scenario.parse_options("stampede", __doc__), "stampede", generate_workload, compute_figures)
+    options = scenario.build_parser("stampede", __doc__).parse_args()
+    scenario.run_scenario(options, "stampede", generate_workload, compute_figures)

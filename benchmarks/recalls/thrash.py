@@ -46,8 +46,10 @@ def compute_figures(record: RunRecord, report: Report) -> scenario.Figures:
 
 
 if __name__ == "__main__":
-    options = scenario.parse_options("thrash", __doc__)
+    parser = scenario.build_parser("thrash", __doc__)
+    parser.add_argument("--fractions", nargs="*", type=float, default=[0.5, 0.7, 0.95, 2.0])
+    options = parser.parse_args()
     scenario.run_scenario(options, "one job of 90%", partial(generate_workload, 0.9, 1, 1), compute_figures)
-    for fraction in (0.5, 0.7, 0.95, 2.0):
+    for fraction in options.fractions:
         generate = partial(generate_workload, fraction, BACKLOG_JOB_COUNT, 3 * BACKLOG_JOB_COUNT)
         scenario.run_scenario(options, f"working sets of {fraction:.0%}", generate, compute_figures)

@@ -166,3 +166,23 @@ def test_fill_starts_while_later_files_are_on_tape(testbed, dataset):
     finally:
         testbed.faults.repair_drive(reads[0]["drive"])
     assert dataset.finish_load().repeated_paths == []
+
+
+def test_disk_copy_that_returns_overtakes_a_held_recall(testbed, dataset):
+    paths = dataset.paths[:1]
+    dataset.submit_jobs((paths, "east"))
+    dataset.finish_load()
+    servers = [server.name for server in testbed.list_processes("blockserver", "east")]
+    for name in servers:
+        testbed.faults.kill_process(name)
+    testbed.run_function("west", wait_until, lambda: not costage.Client().stat(paths[0]).sites)
+    for mover in testbed.config.movers:
+        testbed.faults.pause_process(mover.name)
+    reader = testbed.start_function("west", read_files, paths)
+    with pytest.raises(costage.CostageError, match="tape"):
+        testbed.run_function("west", lambda: costage.open(paths[0], timeout=2).read())
+    for name in servers:
+        testbed.faults.restart_process(name)
+    reader.wait_for_result(JOB_TIMEOUT)
+    dataset.submit_jobs((paths, "west"))
+    assert dataset.finish_load().read_size == FILE_SIZE
