@@ -152,3 +152,29 @@ def test_starved_worker_raises_the_revocation_itself_and_reports_it_later(testbe
     stall_time, state = call.wait_for_result(90)
     assert 4.5 < stall_time < 5 + 2
     assert state == "revoked"
+
+
+def test_launched_worker_reads_its_first_file_while_no_agent_answers(testbed, tmp_path):
+    script = f"""
+import pathlib, time, costage
+directory = pathlib.Path({str(tmp_path)!r})
+(directory / "started").touch()
+while not (directory / "paused").exists():
+    time.sleep(0.05)
+(directory / "data").write_bytes(costage.open({PATH!r}, timeout=10).read(1000))
+(directory / "finished").touch()
+"""
+    command = [sys.executable, "-c", script]
+    testbed.wait_until_ready()
+    testbed.run_function("east", lambda: costage.Client().submit(PATH, command, workers=1, rate="1MB/s").id)
+    wait_until((tmp_path / "started").exists)
+    agents = testbed.list_processes("agent")
+    for agent in agents:
+        testbed.faults.pause_process(agent.name)
+    try:
+        (tmp_path / "paused").touch()
+        wait_until((tmp_path / "finished").exists)
+    finally:
+        for agent in agents:
+            testbed.faults.resume_process(agent.name)
+    assert (tmp_path / "data").read_bytes() == generate_content(PATH, 0, 1000)

@@ -20,7 +20,7 @@ from tests.striping import stripe_content
 CONTENT_ID = 12345
 CONTENT = random.Random(0).randbytes(20 * BLOCK_SIZE + 5000)
 ERROR_TYPES = {"erased": BlockMissingError, "denying": AccessDeniedError}
-ROUND_TRIPS = {"east": 0.0002, "west": 0.03}
+ROUND_TRIPS = {"east": 0.0002, "west": 0.03, "north": 0.045}
 
 
 @dataclass
@@ -51,7 +51,7 @@ def get_expected_data(block_number, runs):
 class ReadSimulator:
     def __init__(self, server_counts, **policy):
         self.now = 0.0
-        self.planner = ReadPlanner({"west": ROUND_TRIPS["west"]})
+        self.planner = ReadPlanner({site: ROUND_TRIPS[site] for site in ("west", "north")})
         self.planner.policy = ReadPolicy(**policy)
         self.servers = {}
         self.file = SourceFile(CONTENT_ID, len(CONTENT), b"", [], self.servers)
@@ -59,6 +59,8 @@ class ReadSimulator:
             layout, pieces = build_replica(site, server_count)
             self.servers |= {name: SimulatedServer(name, site, pieces.get(name, {})) for name in layout.servers}
             self.file.replicas.append(SourceReplica(generation, layout))
+        self.link_rates = {}
+        self._link_idle_times = {}
         self.active_fetches = set()
         self._events = []
         self._sequence = itertools.count()
@@ -136,5 +138,9 @@ class ReadSimulator:
             data[-1] ^= 1
         server.sent_bytes += len(data)
         server.idle_at = max(server.idle_at, self.now) + len(data) / server.rate
-        delay += server.idle_at - self.now
+        sent_at = server.idle_at
+        if link_rate := self.link_rates.get(server.site):
+            sent_at = max(self._link_idle_times.get(server.site, 0.0), sent_at) + len(data) / link_rate
+            self._link_idle_times[server.site] = sent_at
+        delay += sent_at - self.now
         self._schedule_event(delay, fetch, self.planner.handle_reply, memoryview(data), tags, 0.0, server.rate)

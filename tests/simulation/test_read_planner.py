@@ -74,6 +74,37 @@ def test_uniform_slowdown_does_not_multiply_the_load():
     assert sum(server.sent_bytes for server in simulator.servers.values()) < 1.2 * 300 * BLOCK_SIZE
 
 
+def test_reads_leave_a_congested_link_stay_away_and_return_after_its_recovery():
+    def count_fallback_bytes():
+        return sum(server.sent_bytes for server in simulator.servers.values() if server.site == "north")
+
+    simulator = ReadSimulator({"west": 9, "north": 4})
+    keys = [(number, ((0, 64 * PAGE_SIZE),)) for number in range(8)]
+    assert max(simulator.read_parts(keys) for _ in range(5)) < 0.15
+    assert not count_fallback_bytes()
+    simulator.link_rates["west"] = 1e6
+    durations = [simulator.read_parts(keys) for _ in range(300)]
+    assert durations[0] < 1 and max(durations[2:]) < 0.15
+    simulator.link_rates.clear()
+    simulator.run_until(lambda: False, timeout=20)
+    for _ in range(60):
+        simulator.read_parts(keys)
+    byte_count = count_fallback_bytes()
+    simulator.read_parts(keys)
+    assert count_fallback_bytes() == byte_count
+
+
+def test_read_ahead_on_a_saturated_link_wastes_no_bytes_and_obeys_the_in_flight_limit():
+    simulator = ReadSimulator({"west": 9})
+    simulator.link_rates["west"] = 2e6
+    read, delivered = simulator.create_read()
+    read.in_flight_limit = 2
+    simulator.planner.set_window(read, range(len(ALL_BLOCKS)))
+    simulator.planner.request_parts(0.0, read, [(key, 0.4 * key[0]) for key in ALL_BLOCKS])
+    assert not simulator.run_until(lambda: len(simulator.active_fetches) > 2, timeout=0.2)
+    assert simulator.run_until(lambda: len(delivered) == len(ALL_BLOCKS), timeout=1.1 * len(CONTENT) / 2e6)
+
+
 def draw_keys(generator):
     if generator.random() < 0.3:
         first = generator.randrange(len(ALL_BLOCKS))

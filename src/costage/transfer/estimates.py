@@ -74,13 +74,14 @@ class SiteEstimate:
         A congested link that its readers have left answers a few requests quickly. So its delay is held until it has
         carried duplicates of all requests for a while.
         """
+        measured_at = min(now, self.probe_end)
         if self.probe_end <= now and not self.pending_bytes:
             self.probe_end, self.held_delay = math.inf, 0.0
         if self.probe_end < math.inf:
             return now < self.probe_end and self.pending_bytes < _MAX_SITE_PROBE_SIZE
         if self.round_trip and self.delay > max(self.held_delay, _MIN_HELD_DELAY):
             self.held_delay = self.delay
-            self.probe_at = now + min(20 * self.delay, _SITE_PROBE_INTERVALS[1])
+            self.probe_at = measured_at + min(20 * self.delay, _SITE_PROBE_INTERVALS[1])
         if now < self.probe_at or max(self.delay, self.held_delay) < _MAX_LINK_DELAY:
             return False
         self.probe_at, self.probe_end = now + _SITE_PROBE_INTERVALS[0], now + _SITE_PROBE_DURATION
