@@ -84,13 +84,16 @@ def run_worker(history_directory, behavior, file_list=None):
     signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
     logging.getLogger("costage").addHandler(NoticeHandler(recorder))
     job_id, index = int(os.environ["COSTAGE_JOB_ID"]), int(os.environ["COSTAGE_WORKER_INDEX"])
-    paths = Scenario.load(history_directory).list_files(behavior["dataset"])
+    scenario = Scenario.load(history_directory)
+    # Jobs that are still queued when the load ends must not use up the time that recovery may take.
+    duration = min(behavior["duration"], max(1, scenario.end - time.time()))
+    paths = scenario.list_files(behavior["dataset"])
     paths = paths[index % len(paths) :] + paths[: index % len(paths)]
     name, rate = behavior["interface"], behavior["rate"]
     interface = MountInterface(find_mount_point(file_list)) if file_list else INTERFACES[name]()
     exit_status = 1
     with recorder.record_operation("worker", job=job_id, index=index, rate=rate) as result:
-        if not read_at_rate(recorder, name, interface, paths, rate, behavior["duration"]):
+        if not read_at_rate(recorder, name, interface, paths, rate, duration):
             exit_status = 0  # Like a framework that skips unreadable files. The job must not count as completed.
         elif behavior.get("should_crash") and index == 0:
             os.kill(os.getpid(), signal.SIGKILL)
