@@ -116,7 +116,7 @@ def list_share(load: Load, worker_index: int) -> list[str]:
     """Return files for about `load.duration`. At any time the workers read different files, if there are enough."""
     paths = sorted(load.sizes)
     file_count = max(1, round(load.rate * load.duration / load.sizes[paths[0]]))
-    return [paths[(worker_index + 7 * index) % len(paths)] for index in range(file_count)]
+    return [paths[(worker_index + 41 * index) % len(paths)] for index in range(file_count)]
 
 
 def _run_process(load: Load, options: dict[str, str], start_time: float, first_index: int) -> list[Trace]:

@@ -189,13 +189,9 @@ class Locator:
             estimate.rate = observed_rate or server.rate
             if is_new and (server.state is not ServerState.UP or not observed_rate):
                 estimate.error = UnavailableError(f"block server {server.name} at {server.address} is unreachable")
-        # Otherwise a remote worker would wait for one TLS handshake after another.
         reserved_files = [file.location for file in locations.files if file.is_reserved and file.location.replicas]
         for layout_id in {location.replicas[0].layout_id for location in reserved_files}:
-            for name in servers.keys() & locations.cluster_map.layouts[layout_id].servers:
-                if servers[name].site != self._session.site and routes.estimates[name].connected_at == math.inf:
-                    self._reader.pool.get_connection(servers[name])
-                    routes.estimates[name].record_connection_start(time.monotonic())
+            self._reader.connect_layout(locations.cluster_map.layouts[layout_id], servers)
 
     def _update_file(self, file: RemoteFile, located: LocatedFile, locations: Locations) -> CostageError | None:
         location, servers, layouts = located.location, locations.cluster_map.servers, locations.cluster_map.layouts

@@ -50,9 +50,9 @@ class Read:
     def has_startable_part(self) -> bool:
         return bool(self.deferred_parts) and self.requested_count - len(self.deferred_parts) < self.in_flight_limit
 
-    def expects_part(self, block_number: int, runs: PageRuns) -> bool:
+    def is_part_requested(self, block_number: int, runs: PageRuns) -> bool:
         part = self.parts.get((block_number, runs))
-        return (part is not None and part.is_requested) or block_number in self.window
+        return part is not None and part.is_requested
 
 
 @dataclass(slots=True, eq=False)

@@ -241,16 +241,18 @@ class ReadPlanner:
         return best.duration
 
     def _authorize_hedge(self, now: float, part: Part, route: Route, remaining_time: float) -> bool:
-        slack = part.needed_at - now
-        if not self.policy.hedging or remaining_time < max(MIN_HEDGE_DELAY, slack / 2):
-            return False
-        if slack > max(_HEDGE_LEAD_TIME, 2 * route.duration, remaining_time):
+        if not self.policy.hedging or remaining_time < MIN_HEDGE_DELAY:
             return False
         site = self.routes.find_preferred_site(part.read.file)
-        if route.replica_index and site is not None and site.delay > route.cost:
-            return True  # Leaving a congested site adds nothing to its load.
+        if route.replica_index and site is not None and site.round_trip and site.delay > route.cost:
+            return True  # Leaving a congested link adds nothing to its load.
+        slack = part.needed_at - now
+        if remaining_time < slack / 2 or slack > max(_HEDGE_LEAD_TIME, 2 * route.duration, remaining_time):
+            return False
         if remaining_time < max(_FAILOVER_DELAY, _FAILOVER_FACTOR * route.duration):
-            if self._hedge_credit < (part_count := 1 + len(list_extra_steps(part, route.steps))):
+            extra_steps = list_extra_steps(part, route.steps)
+            part_count = 1 + sum(step.block_number not in part.read.window for step in extra_steps)
+            if self._hedge_credit < part_count:
                 return False
             self._hedge_credit -= part_count
         return True

@@ -8,10 +8,10 @@ from collections import defaultdict
 from collections.abc import AsyncGenerator, Iterable, Mapping, Sequence
 
 from costage.model.errors import UnavailableError
-from costage.model.layout import BLOCK_SIZE, MAX_DATA_COUNT
+from costage.model.layout import BLOCK_SIZE, MAX_DATA_COUNT, Layout
 from costage.model.tags import TaggedBlock
 from costage.protocol.block import PieceKey
-from costage.transfer.connection import PendingRequest
+from costage.transfer.connection import PendingRequest, ServerEndpoint
 from costage.transfer.parts import WHOLE_BLOCK, Fetch, Part, PartKey, Read
 from costage.transfer.planner import ReadPlanner
 from costage.transfer.pool import ConnectionPool
@@ -34,6 +34,7 @@ class BlockReader:
         self._timer: asyncio.TimerHandle | None = None
         self._timer_at = math.inf
         self._is_tick_postponed = False
+        self._connected_sites = {pool.site}
 
     def request_parts(self, read: Read, window: range, requests: Iterable[tuple[PartKey, float]]) -> None:
         """Release the blocks of `read` outside `window`, and obtain each part by the time paired with it."""
@@ -51,6 +52,14 @@ class BlockReader:
         for requests in groups.values():
             self.planner.request_parts(time.monotonic(), read, requests)
             self._execute_commands()
+
+    def connect_layout(self, layout: Layout, servers: Mapping[str, ServerEndpoint]) -> None:
+        """Connect to the servers of a remote layout, so that reads do not wait for one TLS handshake after another."""
+        for name in servers.keys() & layout.servers if layout.site != self.pool.site else ():
+            estimate = self.planner.routes.get_estimate(servers[name])
+            if estimate.connected_at == math.inf:
+                estimate.record_connection_start(time.monotonic())
+                self.pool.get_connection(servers[name])
 
     def close_read(self, read: Read) -> None:
         self.planner.close_read(read)
@@ -113,6 +122,11 @@ class BlockReader:
             self._start_timer(self.planner.next_tick_at)
 
     def _send_fetch(self, fetch: Fetch) -> PendingRequest:
+        if fetch.server.site not in self._connected_sites and fetch.file.size > MAX_DATA_COUNT * BLOCK_SIZE:
+            self._connected_sites.add(fetch.server.site)
+            for layout in (replica.layout for replica in fetch.file.replicas):
+                if layout.site == fetch.server.site:
+                    self.connect_layout(layout, fetch.file.servers)
         connection = self.pool.get_connection(fetch.server)
         key = PieceKey(fetch.file.content_id, fetch.generation)
         slack = fetch.needed_at - fetch.sent_at

@@ -111,6 +111,9 @@ class RouteFinder:
         if part.read.window and estimate.is_slow and not part.fetches:
             cost *= _SLOW_SERVER_FACTOR
         for step in list_extra_steps(part, steps):
+            # The reader needs this block later, but fetching it now competes with more urgent reads.
+            if step.block_number in part.read.window and not is_optional:
+                continue
             estimate = self.estimates[step.server_name]
             link_cost = _EXTRA_LINK_LOAD_COST if estimate.site.round_trip else 0.0
             cost += step.length * (_EXTRA_LOAD_WEIGHT / estimate.rate + link_cost) + queueing_cost
@@ -161,9 +164,11 @@ def is_mirrored(file: SourceFile, layout: Layout) -> bool:
 
 
 def list_extra_steps(part: Part, steps: list[Step]) -> list[Step]:
-    """Return the steps of a route that it takes beyond a direct read, and that the reader does not need anyway."""
+    """Return the steps of a route that it takes beyond a direct read, and that the reader has not requested."""
     return [
-        step for step in steps[:-1] if not step.is_started and not part.read.expects_part(step.block_number, step.runs)
+        step
+        for step in steps[:-1]
+        if not step.is_started and not part.read.is_part_requested(step.block_number, step.runs)
     ]
 
 
