@@ -75,7 +75,9 @@ class ScaleRun:
         testbed.run_function(SITES[0], seed_etcd, self._config, self._scale, catalog, output_count, testbed.directory)
         for site in SITES:
             inventory_path = testbed.directory / f"{site}.inventory"
-            self._background_calls.append(testbed.start_function(site, emulators.emulate_servers, inventory_path))
+            self._background_calls.append(
+                testbed.start_function(site, emulators.emulate_servers, self._config, inventory_path)
+            )
         self._background_calls.append(testbed.start_function(SITES[0], emulators.emulate_movers, self._config))
 
     def measure_cold_start(self, description: str, names: list[str]) -> None:

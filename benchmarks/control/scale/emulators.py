@@ -22,7 +22,7 @@ from costage.protocol.block import PieceKey
 from costage.protocol.capabilities import load_authority
 from costage.protocol.mover_api import MoverReport, RecallResult
 from costage.protocol.rpc_async import BrokerClient
-from costage.protocol.tls import create_client_context
+from costage.protocol.tls import create_client_context, create_server_context
 from costage.store.peers import connect_peers
 from costage.transfer.admin import ServerAdmin
 from costage.transfer.pool import ConnectionPool
@@ -39,7 +39,8 @@ def save_inventory(state: ClusterState, site: str, path: Path) -> None:
 
 
 class SiteEmulator:
-    def __init__(self, inventory_path: Path) -> None:
+    def __init__(self, config: ClusterConfig, inventory_path: Path) -> None:
+        self._tls_context = create_server_context(config.security_directory)
         self._servers, self._layouts, self._rows = pickle.loads(inventory_path.read_bytes())
         self._content_ids = self._rows["content_id"].astype(np.int64)
         self._copied: dict[PieceKey, tuple[int, int]] = {}
@@ -123,6 +124,8 @@ class SiteEmulator:
 
         status = msgspec.msgpack.encode(await self._handle_request(server, block_admin.GetStatus()))
         try:
+            if writer.get_extra_info("peername")[0] != split_address(server.address)[0]:
+                await writer.start_tls(self._tls_context)
             if (await reader.readexactly(block.HELLO.size)).startswith(block.MAGIC):
                 send_reply(block.CONNECTION_REQUEST_ID, bytes(block.CHALLENGE_SIZE))
                 async with asyncio.TaskGroup() as tasks:
@@ -132,7 +135,7 @@ class SiteEmulator:
                         body = await reader.readexactly(length)
                         if operation == block.Operation.MANAGE:
                             tasks.create_task(answer_request(request_id, body))
-        except* (EOFError, ConnectionError):
+        except* (EOFError, OSError):
             pass
         finally:
             writer.close()
@@ -143,11 +146,11 @@ class SiteEmulator:
         await asyncio.Event().wait()
 
 
-def emulate_servers(inventory_path: Path) -> None:
-    uvloop.run(SiteEmulator(inventory_path).serve_forever())
+def emulate_servers(config: ClusterConfig, inventory_path: Path) -> None:
+    uvloop.run(SiteEmulator(config, inventory_path).serve_forever())
 
 
-async def _emulate_mover(broker: BrokerClient, pools: dict[str, ConnectionPool], name: str) -> None:
+async def _emulate_mover(broker: BrokerClient, pool: ConnectionPool, name: str) -> None:
     results: tuple[RecallResult, ...] = ()
     cartridge = None
     while True:
@@ -158,7 +161,7 @@ async def _emulate_mover(broker: BrokerClient, pools: dict[str, ConnectionPool],
             for order in [order for order in reply.orders if order.destination][:1]:
                 layout, cartridge = reply.cluster_map.layouts[order.destination.layout_id], order.file.cartridge
                 destination = block_admin.CopyReplica(order.destination.generation, layout)
-                admin = ServerAdmin(pools[layout.site], reply.cluster_map.servers[layout.servers[0]])
+                admin = ServerAdmin(pool, reply.cluster_map.servers[layout.servers[0]])
                 request = block_admin.CopyFile(order.file.content_id, order.file.size, [], destination, [])
                 copy = asyncio.create_task(admin.copy_file(request))
                 while not (await asyncio.wait([copy], timeout=1.0))[0]:
@@ -173,9 +176,9 @@ def emulate_movers(config: ClusterConfig) -> None:
     async def run_movers() -> None:
         capability = load_authority(config.security_directory).issue_service_capability("mover")
         context = create_client_context(config.security_directory)
-        pools = {site.name: ConnectionPool(site.name, capability, context) for site in config.sites}
+        pool = ConnectionPool(config.movers[0].site, capability, context)
         async with connect_peers(config) as peers:
             broker = BrokerClient(peers.client, [broker.address for broker in config.brokers])
-            await asyncio.gather(*(_emulate_mover(broker, pools, mover.name) for mover in config.movers))
+            await asyncio.gather(*(_emulate_mover(broker, pool, mover.name) for mover in config.movers))
 
     uvloop.run(run_movers())

@@ -116,6 +116,15 @@ class FileTable:
             is_irregular = is_unsealed | ((counts > 0) & (counts != replica_count))
             yield (np.flatnonzero(is_irregular) + page_index * FILES_PER_PAGE).tolist()
 
+    def get_rows(self, file_ids: npt.NDArray[np.int64], site: str) -> npt.NDArray[Any]:
+        """Return the row of each of `file_ids`, which must have a replica at `site`."""
+        rows, site_number = np.zeros(len(file_ids), _OPAQUE_ROW), self._get_site_number(site)
+        for page_index, selection in _group_by_page(file_ids):
+            page, row_indexes = self._replica_pages[page_index], file_ids[selection] % FILES_PER_PAGE
+            layers = np.argmax(page["site_number"][:, row_indexes] == site_number, axis=0)
+            rows[selection] = page.view(_OPAQUE_ROW)[layers, row_indexes]
+        return rows.view(_REPLICA_ROW)
+
     def get_recall_times(self, file_ids: npt.NDArray[np.int64]) -> npt.NDArray[np.float64]:
         """Return when each file's latest recall completed, or 0."""
         recall_times = np.zeros(len(file_ids))

@@ -8,7 +8,7 @@ import numpy.typing as npt
 
 from costage.broker.context import BrokerContext
 from costage.broker.storage.space import Integers
-from costage.model.layout import Layout
+from costage.model.layout import BLOCK_SIZE, Layout
 from costage.model.records import Recall, RecallCompletion, Replica, ReplicaState, Server
 from costage.model.state import Change
 
@@ -43,6 +43,8 @@ class ReplicaIndex:
         """Changes with every change of the control state."""
         self._live_mask: int | None = None
         self._impaired_sites: dict[str, bool] | None = None
+        self._bad_row_counts: dict[int, Integers] = {}
+        """By layout id, prefix sums over two cycles of the rows that lack more servers than parity replaces."""
         self._load_state()
         self._retained_ids = [np.flatnonzero(self.retention_ends > context.started_at)]
         self._completed_ids: list[int] = []
@@ -92,6 +94,7 @@ class ReplicaIndex:
                     self.list_retained_files(completed_at)
             case Server() | Layout():
                 self._impaired_sites = self._live_mask = None
+                self._bad_row_counts.clear()
 
     def _toggle_replica(self, replica: Replica) -> None:
         file_id, bit = replica.file_id, self.site_bits[replica.site]
@@ -147,11 +150,30 @@ class ReplicaIndex:
             if is_down:
                 masks ^= masks & bit
                 continue
-            for position in np.flatnonzero(masks & bit).tolist():
-                replica = self._context.state.files.get_replica(int(file_ids[position]), site)
-                if replica and not self._context.servers.is_replica_reachable(replica):
-                    masks[position] ^= bit
+            if len(positions := np.flatnonzero(masks & bit)):
+                masks[positions[self._find_unreadable(file_ids[positions], site)]] ^= bit
         return masks
+
+    def _find_unreadable(self, file_ids: Integers, site: str) -> Booleans:
+        """`ServerIndex.is_replica_reachable`, negated, for many files."""
+        state, servers = self._context.state, self._context.servers
+        rows, is_unreadable = state.files.get_rows(file_ids, site), np.zeros(len(file_ids), np.bool_)
+        for layout_id in np.unique(rows["layout_id"]).tolist():
+            if servers.is_layout_writable(layout := state.layouts[layout_id]):
+                continue
+            if layout_id not in self._bad_row_counts:
+                is_bad = [len(servers.unavailable.intersection(row)) > layout.parity_count for row in layout.rows]
+                self._bad_row_counts[layout_id] = np.cumsum([0, *is_bad, *is_bad])
+            counts, members = self._bad_row_counts[layout_id], np.flatnonzero(rows["layout_id"] == layout_id)
+            starts = rows["content_id"][members].astype(np.int64) % len(layout.rows)
+            full_counts = rows["size"][members].astype(np.int64) // (layout.data_count * BLOCK_SIZE)
+            ends = starts + np.minimum(full_counts, len(layout.rows))
+            is_unreadable[members] = counts[ends] > counts[starts]
+            # A partial last stripe may not use the missing servers of its row.
+            for position in members[~is_unreadable[members] & (counts[ends + 1] > counts[ends])].tolist():
+                replica = state.files.get_replica(int(file_ids[position]), site)
+                is_unreadable[position] = replica is None or not servers.is_replica_reachable(replica)
+        return is_unreadable
 
     def find_cold_files(self, file_ids: Integers) -> Booleans:
         """Return which files have no sealed replica, and no recall under way or about to start."""

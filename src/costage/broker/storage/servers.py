@@ -15,6 +15,7 @@ class ServerMonitor:
 
     def __init__(self, context: BrokerContext) -> None:
         self._context = context
+        self._report_times: dict[str, float] = {}
         self._heartbeat_times: dict[str, float] = {}
         self._contact_times: dict[str, float] = {}
         """The latest heartbeat or successful probe."""
@@ -40,8 +41,11 @@ class ServerMonitor:
         for heartbeat in report.servers:
             self._record_heartbeat(now, report.site, heartbeat)
         probe_servers = []
+        # After a stall of the broker every heartbeat is old, which is no reason for all agents to probe all servers.
+        due_at = min(now, self._report_times.get(report.site, self._context.started_at) + REPORT_INTERVAL)
+        self._report_times[report.site] = now
         for name, server in self._context.state.servers.items():
-            if now - self._heartbeat_times.get(name, self._context.started_at) < _PROBE_DELAY:
+            if due_at - self._heartbeat_times.get(name, self._context.started_at) < _PROBE_DELAY:
                 continue
             is_reached = report.probe_results.get(name)
             if is_reached:
