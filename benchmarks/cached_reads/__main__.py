@@ -231,7 +231,6 @@ def main() -> None:
     parser.add_argument("--duration", type=float, default=3.0, help="seconds a run")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--peers", action=argparse.BooleanOptionalAction, default=True)
-    parser.add_argument("--prototypes", action="store_true", help="also run the client designs of prototypes.py")
     options = parser.parse_args()
     if options.peers:
         get_executable("xrootd")
@@ -257,12 +256,8 @@ def main() -> None:
         processes = testbed.list_processes("blockserver")
         pieces = [path for process in processes for path in Path(process.data_directory).glob("pieces/*")]
         systems = {"costage": System("costage", "", [process.pid for process in processes], pieces), **peers}
-        for name in ("caller", "threads") if options.prototypes else ():
-            systems[name] = systems["costage"]._replace(name=name)
         # Sparse readers keep one request outstanding.
-        sparse_systems = {
-            label: system for label, system in systems.items() if label in ("costage", "XCache", "caller")
-        }
+        sparse_systems = {label: system for label, system in systems.items() if label in ("costage", "XCache")}
         os.sync()
         summaries = []
         for name in options.scenarios:

@@ -33,7 +33,7 @@ def main() -> None:
             "block: one page cache probe": lambda: is_cached(file.fileno(), 0),
             "block: the benchmark's check": lambda: xxh3_128_digest(data),
             "extent: read from the page cache": lambda: os.preadv(file.fileno(), [extent], 0, os.RWF_NOWAIT),
-            "extent: verify": lambda: verify_pages(1, 0, [(0, len(extent))], extent, page_tags),
+            "extent: verify": lambda: verify_pages(1, [(0, [(0, len(extent))])], extent, page_tags),
             "extent: the benchmark's check": lambda: xxh3_128_digest(extent),
         }
         for name, step in steps.items():

@@ -18,7 +18,6 @@ import msgspec
 from xxhash import xxh3_128_digest
 
 import costage
-from benchmarks.cached_reads.prototypes import read_in_caller, read_in_threads
 from costage.testbed.tape_content import generate_content
 
 REQUEST_SIZE = 2**20
@@ -131,13 +130,7 @@ def check_replies(digests: dict[tuple[int, int], bytes], replies: Replies, durat
 
 
 def run_worker(spec: WorkerSpec) -> None:
-    read_requests = {
-        "costage": read_costage,
-        "xcache": read_xcache,
-        "socket": read_socket,
-        "caller": lambda spec, requests: read_in_caller(spec.path, spec.is_sparse, requests),
-        "threads": lambda spec, requests: read_in_threads(spec.path, requests),
-    }[spec.system]
+    read_requests = {"costage": read_costage, "xcache": read_xcache, "socket": read_socket}[spec.system]
     requests = list_requests(spec)
     # Comparing the bytes themselves would take as long as receiving them, and hide the difference between systems.
     digests = {each: xxh3_128_digest(generate_content(spec.path, *each)) for ranges in requests for each in ranges}

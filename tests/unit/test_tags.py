@@ -58,12 +58,12 @@ def test_any_change_of_a_data_or_parity_block_fails_verification(length, index):
 def test_equal_pages_at_other_positions_fail_verification():
     data, tags = select_pages(tag_block(CONTENT_ID, 3, bytes(BLOCK_SIZE)), PAGE_SIZE, PAGE_SIZE)
     run = PAGE_SIZE, PAGE_SIZE
-    assert verify_pages(CONTENT_ID, 3, [run], data, tags)
-    assert not verify_pages(1, 3, [run], data, tags)
-    assert not verify_pages(CONTENT_ID, 4, [run], data, tags)
-    assert not verify_pages(CONTENT_ID, 3, [run], data[:-1], tags)
-    assert not verify_pages(CONTENT_ID, 3, [run], data + b"\0", tags)
-    assert not verify_pages(CONTENT_ID, 3, [(0, PAGE_SIZE), run], data * 2, tags * 2)
+    assert verify_pages(CONTENT_ID, [(3, [run])], data, tags)
+    assert not verify_pages(1, [(3, [run])], data, tags)
+    assert not verify_pages(CONTENT_ID, [(4, [run])], data, tags)
+    assert not verify_pages(CONTENT_ID, [(3, [run])], data[:-1], tags)
+    assert not verify_pages(CONTENT_ID, [(3, [run])], data + b"\0", tags)
+    assert not verify_pages(CONTENT_ID, [(3, [(0, PAGE_SIZE), run])], data * 2, tags * 2)
 
 
 @settings(deadline=None, max_examples=30)

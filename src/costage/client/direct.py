@@ -4,6 +4,7 @@ Read-ahead has no idle time to use in such a process, and passing each block bet
 cost; see `journal/read-efficiency.md`. This path handles no fault: after any error or delay, the planner takes over.
 """
 
+import itertools
 import math
 import threading
 import time
@@ -18,7 +19,7 @@ from costage.model.layout import BLOCK_SIZE, count_blocks
 from costage.model.tags import TAG_SIZE, TAGS_SIZE, Buffer, TaggedBlock, count_pages, verify_block, verify_pages
 from costage.protocol.block import MAX_READ_SIZE, Operation, PieceKey, encode_extents
 from costage.transfer.blocking import BlockingConnection
-from costage.transfer.parts import PageRuns, PartKey, get_part_length
+from costage.transfer.parts import PartKey, get_part_length
 from costage.transfer.reader import BlockReader
 from costage.transfer.routes import STEERING_MARGIN
 from costage.transfer.sources import ReplicaDescription, SourceFile
@@ -40,9 +41,9 @@ _Result = TypeVar("_Result")
 @dataclass(slots=True)
 class _PageRequest:
     connection: BlockingConnection
-    parts: list[tuple[int, PageRuns, int]]
-    """Each block's number, runs and their total length."""
-    length: int = 0
+    keys: list[PartKey]
+    offsets: list[int]
+    """Where each part starts in the reply, and where the last ends."""
 
 
 class DirectReader:
@@ -179,25 +180,24 @@ class DirectReader:
         for number, page_runs in keys:
             runs = page_runs or ((0, replica.layout.get_block_length(file.size, number)),)
             connection, length = self._get_connection(file, replica, number), get_part_length(runs, 0)
-            if (request := open_requests.get(connection)) is None or request.length + length > MAX_READ_SIZE:
-                request = open_requests[connection] = _PageRequest(connection, [])
+            if (request := open_requests.get(connection)) is None or request.offsets[-1] + length > MAX_READ_SIZE:
+                request = open_requests[connection] = _PageRequest(connection, [], [0])
                 requests.append(request)
-            request.parts.append((number, runs, length))
-            request.length += length
+            request.keys.append((number, runs))
+            request.offsets.append(request.offsets[-1] + length)
         key = PieceKey(file.content_id, replica.generation)
         for request in requests:
-            body = encode_extents([(number, *run) for number, runs, _ in request.parts for run in runs])
+            body = encode_extents([(number, *run) for number, runs in request.keys for run in runs])
             request.connection.queue_request(Operation.READ_PAGES, key, file.grant, body=body)
             request.connection.send_requests(self._pool.capability)
         for request in requests:
-            tags, data = self._receive_reply(request.connection, count_pages(request.length) * TAG_SIZE, request.length)
+            length = request.offsets[-1]
+            tags, data = self._receive_reply(request.connection, count_pages(length) * TAG_SIZE, length)
+            if not verify_pages(file.content_id, request.keys, data, tags):
+                raise IntegrityError("pages do not match their checksums")
             view = memoryview(data)
-            for number, runs, length in request.parts:
-                tags_length = count_pages(length) * TAG_SIZE
-                if not verify_pages(file.content_id, number, runs, view[:length], tags[:tags_length]):
-                    raise IntegrityError(f"pages of block {number} do not match their checksums")
-                store_part(number, view[:length])
-                view, tags = view[length:], tags[tags_length:]
+            for (number, _), (start, end) in zip(request.keys, itertools.pairwise(request.offsets), strict=True):
+                store_part(number, view[start:end])
         return True
 
     def _receive_reply(self, connection: BlockingConnection, tags_length: int, length: int) -> tuple[bytes, bytes]:

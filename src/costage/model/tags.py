@@ -12,11 +12,11 @@ The seeds derive from the content id, the block number and the page index, and x
 from another file or offset fail like a flipped bit, and a reconstruction is verified against the original tags.
 """
 
-import functools
+import itertools
 import operator
 import struct
 from collections.abc import Callable, Iterable, Sequence
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from xxhash import xxh3_64_intdigest
 
@@ -31,9 +31,10 @@ PAGE_TAGS_SIZE = PAGES_PER_BLOCK * TAG_SIZE
 TAGS_SIZE = PAGE_TAGS_SIZE + 2 * TAG_SIZE
 
 _pack_identity = struct.Struct("<Qq").pack
-# These tables let `map` hash a run of pages without executing bytecode for each page.
-_PAGE_SLICES = [slice(offset, offset + PAGE_SIZE) for offset in range(0, BLOCK_SIZE, PAGE_SIZE)]
-_TAG_PACKERS = [struct.Struct(f"<{count}Q").pack for count in range(PAGES_PER_BLOCK + 1)]
+# This lets `map` hash the pages of the largest reply without executing bytecode for each page.
+_PAGE_SLICES = [slice(offset, offset + PAGE_SIZE) for offset in range(0, 4 * BLOCK_SIZE, PAGE_SIZE)]
+
+_slice_view: Callable[[memoryview, slice], Any] = operator.getitem
 
 
 class TaggedBlock(NamedTuple):
@@ -56,15 +57,9 @@ def _compute_seed(content_id: int, block_number: int) -> int:
     return xxh3_64_intdigest(_pack_identity(content_id, block_number)) >> 1
 
 
-@functools.cache
-def _build_page_splitter(count: int) -> Callable[[memoryview], tuple[memoryview, ...]]:
-    # With the empty slice at the end, the result is a tuple also for one page.
-    return operator.itemgetter(*_PAGE_SLICES[:count], slice(0))
-
-
 def _compute_page_tags(seeds: Sequence[int], data: Buffer) -> bytes:
-    pages = _build_page_splitter(len(seeds))(memoryview(data))
-    return _TAG_PACKERS[len(seeds)](*map(xxh3_64_intdigest, pages, seeds))
+    pages = map(_slice_view, itertools.repeat(memoryview(data)), _PAGE_SLICES)
+    return struct.pack(f"<{len(seeds)}Q", *map(xxh3_64_intdigest, pages, seeds))
 
 
 def _compute_block_tag(content_id: int, block_number: int, data: Buffer, other_tags: bytes) -> bytes:
@@ -87,19 +82,20 @@ def verify_block(content_id: int, block: TaggedBlock) -> bool:
 
 
 def verify_pages(
-    content_id: int, block_number: int, runs: Iterable[tuple[int, int]], data: Buffer, page_tags: Buffer
+    content_id: int, parts: Iterable[tuple[int, Iterable[tuple[int, int]]]], data: Buffer, page_tags: Buffer
 ) -> bool:
-    """Return whether `data` is the ascending `(offset, length)` runs of pages of a data block, concatenated.
+    """Return whether `data` is the concatenated `parts`: ascending data block numbers with `(offset, length)` runs.
 
     Parity pages have no tags of their own.
     """
-    block_seed = _compute_seed(content_id, block_number)
     seeds: list[int] = []
     total_length = 0
-    for offset, length in runs:
-        first_seed = block_seed + offset // PAGE_SIZE
-        seeds += range(first_seed, first_seed - (-length // PAGE_SIZE))
-        total_length += length
+    for block_number, runs in parts:
+        block_seed = _compute_seed(content_id, block_number)
+        for offset, length in runs:
+            first_seed = block_seed + offset // PAGE_SIZE
+            seeds += range(first_seed, first_seed - (-length // PAGE_SIZE))
+            total_length += length
     return len(data) == total_length and _compute_page_tags(seeds, data) == page_tags
 
 
@@ -146,6 +142,6 @@ def reconstruct_pages(content_id: int, extent: Extent, others: Sequence[tuple[Bu
     block_number, offset, length = extent
     data = xor_buffers([data for data, _ in others], length)
     page_tags = xor_buffers([page_tags for _, page_tags in others], count_pages(length) * TAG_SIZE)
-    if not verify_pages(content_id, block_number, [(offset, length)], data, page_tags):
+    if not verify_pages(content_id, [(block_number, [(offset, length)])], data, page_tags):
         raise IntegrityError(f"reconstructed extent {extent} of content {content_id:016x} does not match its tags")
     return data

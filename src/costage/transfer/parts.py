@@ -88,7 +88,7 @@ class Part:
         content_id = self.read.file.content_id
         if not self.runs:
             return verify_block(content_id, TaggedBlock(self.block_number, data, tags))
-        return self.block_number < 0 or verify_pages(content_id, self.block_number, self.runs, data, tags)
+        return self.block_number < 0 or verify_pages(content_id, [(self.block_number, self.runs)], data, tags)
 
     def reconstruct_data(self, operands: list["Part"]) -> tuple[Buffer, bytes]:
         """Return the verified data and, for a whole block, its original tags. Raises IntegrityError."""
