@@ -67,7 +67,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--stragglers", nargs="+", choices=["0", "1", "3", "moving"], default=["1", "moving"])
     parser.add_argument("--data-count", type=int, help="data blocks in a stripe; 1 stores two copies")
     parser.add_argument("--second-site", action="store_true", help="also cache the dataset 30 ms away")
-    parser.add_argument("--duration", type=float, default=40.0)
+    parser.add_argument("--duration", type=float, default=60.0)
     parser.add_argument("--repeats", type=int, default=1)
     return parser.parse_args()
 

@@ -46,6 +46,11 @@ def _get_subnet(address: str) -> str:
     return address.rpartition(".")[0] + ".0/24"
 
 
+def _compute_queue_size(rate: float) -> int:
+    """Return the buffer of a router's port. A server's own queue needs no such bound, since TCP limits it."""
+    return max(round(rate * _QUEUE_DURATION), _MIN_LINK_QUEUE_SIZE)
+
+
 def _open_current_namespace() -> int:
     return os.open("/proc/thread-self/ns/net", os.O_RDONLY)
 
@@ -155,7 +160,7 @@ class Network:
         linux.fork_child("forwarder", partial(run_forwarder, *directions), [each.fileno() for each in sockets])
 
     def set_link(self, link: Link) -> None:
-        queue_size = max(round(link.rate * _QUEUE_DURATION), _MIN_LINK_QUEUE_SIZE)
+        queue_size = _compute_queue_size(link.rate)
         for source, destination in (link.sites, link.sites[::-1]):
             self._directions[source, destination].set_conditions(link.round_trip / 2, link.loss, link.rate)
             router = self._routers[self._subnets[source]]
@@ -164,7 +169,7 @@ class Network:
     def set_host_rate(self, address: str, rate: float) -> None:
         host = self._hosts[address]
         host.namespace.set_rate(host.interface_index, rate, _SERVER_QUEUE_SIZE)
-        host.router.set_rate(host.router_interface_index, rate, _SERVER_QUEUE_SIZE)
+        host.router.set_rate(host.router_interface_index, rate, _compute_queue_size(rate))
 
     def get_site_prefix(self, site: str) -> str:
         return self._subnets[site]
