@@ -11,6 +11,7 @@
 | Prefetch recalled a job's files to places where they blocked that job; they were evicted after the window and prefetched again, forever. 3 of 200 seeds. | The seeded simulator, before the change landed. | No prefetch for a job above 60% of a cache, or after such an eviction. |
 | With a searched order, small jobs were planned before the job that had claimed the cache, and starved it. | A model test, before the change landed. | A claim lasts until its job is admitted. |
 | The first queued job waited for an admitted job's deadline, and that job waited because it would delay the first one. The slots stayed idle. | The demo's log, before the change landed. | A job that must wait for admitted jobs is not protected from them. |
+| A link that was observed at 0 B/s for one interval gave an admitted job an estimate 8 years ahead, and a later deadline. | The estimate error of the main benchmark. | Fills are expected to get at least the headroom of the configured rate. |
 | Files in a mover's spool counted as drive work, so a congested link made idle drives look busy. | Reading the code. | The estimate leaves them out. |
 
 One test was wrong. It cut a site off in the first second of a worker's life and expected the notice 7 s later, but

@@ -132,6 +132,11 @@ def test_launch_that_never_reaches_its_site_is_revoked_at_the_start_deadline(mod
     assert view.reason_code == "start_deadline" and deadline <= view.ended_at < deadline + 1
 
 
+def test_stalled_link_does_not_postpone_the_start_deadline_indefinitely(model):
+    model.call(AgentReport("archive", 0, link_rates={"east": 0.0}))
+    assert model.wait_for_state(model.submit("/data/cold"), "admitted").start_deadline < model.now + 600
+
+
 def test_job_that_misses_its_start_deadline_is_revoked(model):
     job_id = model.submit("/data/cold")
     deadline = model.wait_for_state(job_id, "admitted").start_deadline

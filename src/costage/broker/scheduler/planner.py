@@ -95,7 +95,8 @@ class Planner:
         end = max(now, tape.estimate_end(queued_loads, job_input.sum_by_cartridge(is_on_tape & ~is_recalling)))
         spare_fraction = max(self._resources.context.config.headroom, _MIN_FILL_FRACTION)
         for link, size in self._sum_transfers(booking, missing).items():
-            spare_rate = spare_fraction * max(calendars[link].capacity, 1)
+            # A forecast can be 0 for a few seconds, which must not put the start deadline years ahead.
+            spare_rate = spare_fraction * self._resources.forecast.get_ceilings()[link]
             end = max(end, calendars[link].find_transfer_end(now, self._link_backlogs[link] + size, spare_rate))
         booking.ready_at = end + _STAGING_LATENCY
 

@@ -29,13 +29,13 @@ class Policy:
     """The price, per second, of second replicas that take all of a site's available space."""
     search_moves: int = 900
     """The limit of one plan search. With 0, jobs are planned greedily in fair-share order."""
-    turnaround_weight: float = 0.6
+    turnaround_weight: float = 0.3
     """The weight of the mean end time in the search's cost, relative to that of the last end time."""
-    space_weight: float = 1.5
+    space_weight: float = 0.3
     """The same for the mean time until which a byte is needed. It groups jobs that share data."""
     admission_overtakes: int = 32
     """How many jobs may be admitted before the first, by fair share, that waits for tape or cache space."""
     start_overtakes: int = 4
     """How many jobs may start at a site before its first job, unless that is the first of all sites."""
-    startup_price: float = 1.0
+    startup_price: float = 0.4
     """How many of its run times a short job waits to avoid remote reads, whose start would take it off its rate."""
