@@ -7,13 +7,13 @@ import time
 
 import costage
 from benchmarks.reading.cluster import START_DELAY, run_load, stage_dataset, start_cluster
-from benchmarks.reading.straggler import REQUEST_SIZES
 from benchmarks.reading.worker import Load
 from costage.testbed import LinkConditions, Server, Site, Topology
 from costage.testbed.tape_content import matches_content
 
 SERVER_COUNT, SERVER_RATE = 9, 50e6
 LINK_RATE = 200e6
+REQUEST_SIZES = {"sequential": 2**20, "random": 2**18, "sparse": 1_490_000}
 BOTTLENECKS = {"servers": ("east", SERVER_COUNT * SERVER_RATE), "link": ("north", LINK_RATE)}
 """The site of all readers, and the capacity that they share. North has no cache."""
 # The greedy readers start this long before the reservation.
