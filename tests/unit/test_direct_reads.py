@@ -108,3 +108,13 @@ def test_interrupt_inside_a_reply_leaves_the_file_usable(session, monkeypatch, t
             patch.setattr(BlockingConnection, "_receive", interrupt_data)
             check_read(file)
         check_read(file)
+
+
+def test_server_that_stops_with_pending_requests_loses_no_bytes(session, tolerate_delays):
+    with open_input(session, "/data/large", timeout=20) as file:
+        assert file.read(8 * BLOCK_SIZE) == CONTENT[: 8 * BLOCK_SIZE]
+        session.run_coroutine(session.servers.stop_server(LAYOUT.servers[2]))
+        try:
+            assert file.read() == CONTENT[8 * BLOCK_SIZE :]
+        finally:
+            session.start_servers([LAYOUT.servers[2]])

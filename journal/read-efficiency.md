@@ -1,0 +1,74 @@
+# The cost of a cached read
+
+The first run of `python -m benchmarks.cached_reads` missed every target: one reader got 1.35 GB/s against xrdcp's 1.97,
+eight readers cost 1.97 CPU-s/GB against 0.62, and sparse reads reached 282 requests/s against 453.
+
+All figures are from virtual machines whose speed varies by about 30% between runs, on loopback, with five block servers.
+
+## Roofline
+
+| Term for one 1 MiB block | Alone, in the CPU's cache | In the profile of a reader with an I/O thread |
+| --- | --- | --- |
+| Server kernel: `sendfile`, and loopback delivery | 60 to 90 µs (raw socket) | 190 µs |
+| Server interpreter | | 80 to 140 µs |
+| Three page cache probes | 4 µs | |
+| Socket copy in the client | 30 µs (`memcpy`) | 140 µs |
+| Verification | 22 µs | 38 µs |
+| Client interpreter | | 190 µs |
+| Clearing a buffer, and joining it into the result | 14 and 30 µs | removed |
+
+`python -m benchmarks.cached_reads.roofline` gives the first column; `perf` gave the second. Code runs several times
+slower than in a loop, because each copy of a megabyte empties the L2 cache and each sleep costs an interrupt to end.
+A raw socket with the benchmark's check costs 0.22 to 0.35 CPU-s/GB in all, which is the floor.
+
+For a 20 KiB extent, `preadv` takes 1.5 µs and verification 4 µs, of which 1 µs is hashing.
+
+## Which thread receives
+
+Three designs against the same servers, three alternating runs on 16 idle cores. Commit a11765b has the prototypes.
+
+| Design | One reader, GB/s | Eight readers, CPU-s/GB | Sparse, requests/s |
+| --- | --- | --- | --- |
+| Baseline: an I/O thread | 1.1 to 1.7 | 1.74 to 2.02 | 157 to 340 |
+| The same with the changes below (8 cores) | 2.1 to 2.5 | 0.78 to 0.87 | 401 |
+| Prototype: a receiving thread for each server | 2.5 to 2.7 | 1.24 to 1.43 | |
+| Prototype: the calling thread receives | 4.2 to 4.8 | 0.45 to 0.51 | 434 to 536 |
+| **Chosen: the calling thread when unpaced, else the I/O thread** | 4.0 to 4.6 | 0.51 to 0.58 | 367 to 508 |
+
+We had expected parallel receivers to win, since receiving and hashing release the GIL. They lose to the wake-ups, and
+the consumer then reads each block from another core's cache.
+
+Receiving in the caller cannot be the only path: a paced worker needs blocks to arrive while it computes, and hedging
+needs timers. So `client/direct.py` serves only a process that reads above 200 MB/s from healthy local servers, and
+handles no fault: it closes its connections and lets the planner repeat the read. The price is a second path of about
+300 lines, a second connection to each server, and up to 40 ms and 24 wasted blocks at a fault. **A worker at 50 MB/s
+does not gain from it.** Running the event loop in the waiting thread was rejected without a prototype: a
+`KeyboardInterrupt` would arrive inside the planner, and notebooks already run a loop in that thread.
+
+## Smaller changes
+
+These are one or two runs each, so gains below 20% are uncertain.
+
+| Change | Gain |
+| --- | --- |
+| Receive into the uninitialized `bytes` that the read returns, allocated when the reply starts | Eight readers' client: 1.61 to 0.67 CPU-s/GB, measured together with `SO_RCVLOWAT` |
+| A 48 MiB window for fast readers | With 32 or 64 MiB the same clients cost 0.51 to 0.58, against 0.65 to 0.92 with 128 MiB, which caused page faults and 2 to 3% of extra bytes. 8 MiB was worse again. |
+| Move the window in batches | One reader: 1.75 to about 2.1 GB/s. Nothing for eight. |
+| The kernel's read-ahead instead of `POSIX_FADV_WILLNEED` | Server, data not in the page cache: 1.2 to between 0.3 and 0.6 CPU-s/GB |
+| Queue reads in the server's read callback | Not separable from the noise |
+| Plan and send page requests one server at a time | Overlaps 370 µs of planning with a 400 µs wait; not timed alone |
+| Verify all pages of a reply in one call | 40 to 25 µs for 90 pages |
+| Cutting pages with `struct.unpack`; CRC-32 instead of xxh3 | Slower by 7x and 2x for a block; not kept |
+
+## The remaining gaps
+
+**One reader against xrdcp.** Twice xrdcp's rate is 6.7 to 8.5 GB/s, more than a raw socket carries (5.6 to 6.2).
+
+**Sparse reads.** Through the planner, a request of 96 extents took 3.2 ms: ranges to pages 0.26, two thread wake-ups
+0.23, planning 0.37, five sends 0.30, waiting for the first reply 0.41, receiving 0.40, verifying and cutting 0.85,
+assembling 0.12, and the benchmark's check 0.28. The direct path drops the wake-ups and the planner, and takes 2.0 to
+2.7 ms; XCache takes 1.5 to 2.0. The difference is work that XCache omits: verifying 460 pages (0.35 ms), 27% more bytes,
+and waking five servers instead of one. The bare prototype misses the target too.
+
+**Servers in the main benchmark.** Their profile is flat: 35% interpreter, 14% allocating page cache for writes (the
+hypervisor faults each new page in), 12% TLS, 13% scheduling and soft interrupts. We found no single large term.
