@@ -14,6 +14,7 @@ class StoredBlock:
 
     server: str
     site: str
+    file: str
     indexes: frozenset
     start: float
     end: float = math.inf
@@ -36,6 +37,8 @@ class Disks:
     def __init__(self, events):
         self._blocks = defaultdict(list)
         self._scans = defaultdict(list)
+        self.first_keys = {}
+        """The content that each file name was first seen with. The fault `swap` moves blocks into other files."""
         observed_servers = {}
         current = defaultdict(dict)
         for event in sorted(events, key=lambda event: event.end):
@@ -48,8 +51,9 @@ class Disks:
             else:
                 ended = current[event.server].pop(event.file, [])
                 for key, indexes in event.blocks:
-                    block = StoredBlock(event.server, event.site, frozenset(indexes), event.start)
+                    block = StoredBlock(event.server, event.site, event.file, frozenset(indexes), event.start)
                     self._blocks[key].append(block)
+                    self.first_keys.setdefault(event.file, key)
                     current[event.server].setdefault(event.file, []).append(block)
             for block in ended:
                 block.end = event.end
