@@ -93,6 +93,7 @@ class Catalog:
         """Add files that belong to no segment, as a simulation does."""
         with self._connect() as connection:
             connection.executemany("INSERT INTO files VALUES (?,?,?,?,?,?,?)", map(msgspec.structs.astuple, files))
+        self.segments = dict(self.segments)
 
     def load_segment(self, record: CatalogSegment, segment: Segment) -> None:
         with self._connect() as connection:

@@ -30,6 +30,8 @@ MAX_DATASET_FILE_COUNT = 100_000
 MAX_SCANNED_ENTRY_COUNT = 300_000
 """Bounds the time for which one dataset's resolution blocks the broker to about a second."""
 
+_RECENT_DIRECTORY_COUNT = 500
+_RECENT_FILE_COUNT = 500_000
 _WILDCARD = re.compile(r"[*?\[]")
 _MAX_CHARACTER = "\U0010ffff"
 _get_path = attrgetter("path")
@@ -78,6 +80,7 @@ class Namespace:
         self._compared_segments: object = None
         self._stale_kinds: set[SegmentKind] = set()
         self._has_foreign_files = False
+        self._recent_directories: dict[str, list[FileInfo]] = {}
         self._output_sizes: Counter[str] | None = None
         state.observers.append(self._observe_change)
 
@@ -118,6 +121,7 @@ class Namespace:
             self._stale_kinds = {segment.kind for segment in loaded ^ committed}
             self._has_foreign_files = any(segment.kind is SegmentKind.FILES for segment in loaded - committed)
             self._compared_segments, self._output_sizes = segments, None
+            self._recent_directories.clear()
         return self._stale_kinds
 
     def require_segments(self, kind: SegmentKind) -> None:
@@ -278,8 +282,17 @@ class Namespace:
         """Resolve the commonest dataset in one query, which halves a submission's time. Any other gives no files."""
         if path == "/" or is_output_path(path) or SegmentKind.FILES in self.get_stale_kinds():
             return []
-        files = self.catalog.scan_files(*_get_range(path), MAX_DATASET_FILE_COUNT + 1)
-        return files if len(files) <= MAX_DATASET_FILE_COUNT else []
+        files = self._recent_directories.pop(path, None)
+        files = files or self.catalog.scan_files(*_get_range(path), MAX_DATASET_FILE_COUNT + 1)
+        if not 0 < len(files) <= MAX_DATASET_FILE_COUNT:
+            return []
+        self._recent_directories[path] = files
+        while (
+            len(self._recent_directories) > _RECENT_DIRECTORY_COUNT
+            or sum(map(len, self._recent_directories.values())) > _RECENT_FILE_COUNT
+        ):
+            del self._recent_directories[next(iter(self._recent_directories))]
+        return list(files)
 
     def _expand_names(self, specifications: Iterable[str]) -> Iterator[str]:
         for specification in specifications:

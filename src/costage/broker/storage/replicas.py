@@ -76,7 +76,13 @@ class ReplicaTracker:
         return is_settled and has_up_layout and context.is_site_reachable(now, site)
 
     def _continue_scan(self, site: str) -> None:
-        replicas = list(itertools.islice(self._scans[site], _SCAN_BATCH_SIZE))
+        context = self._context
+        may_be_damaged = any(
+            len(context.servers.lost.intersection(layout.servers)) > layout.parity_count
+            for layout in context.state.layouts.values()
+            if layout.site == site and context.space.count_replicas(layout.layout_id)
+        )
+        replicas = list(itertools.islice(self._scans[site], _SCAN_BATCH_SIZE)) if may_be_damaged else []
         if len(replicas) < _SCAN_BATCH_SIZE:
             del self._scans[site]
         for replica in replicas:

@@ -77,6 +77,7 @@ class SpaceLedger:
         """By layout id, and by whether the replicas are being deleted."""
         self._cell_servers: dict[int, Integers] = {}
         self._used_sizes: dict[tuple[str, bool], Counter[str]] = {}
+        self._server_capacities: dict[tuple[str, bool], list[int]] = {}
         self._capacities: dict[int, int] = {}
         self._cycle_sizes: dict[int, dict[str, int]] = {}
         """By layout id, each server's disk space for one stripe on every row."""
@@ -103,6 +104,7 @@ class SpaceLedger:
             self._add_replica(new, 1)
         if isinstance(old or new, Layout | Server):
             self._capacities.clear()
+            self._server_capacities.clear()
         if isinstance(old, Layout):
             self._cycle_sizes.pop(old.layout_id, None)
             self._cell_servers.pop(old.layout_id, None)
@@ -148,11 +150,12 @@ class SpaceLedger:
 
     def get_data_capacity(self, site: str, *, with_lost_servers: bool = False) -> int:
         """Return the site's disk space less that of parity, which takes half of it on two servers."""
-        capacities = [
-            server.capacity
-            for server in self._state.servers.values()
-            if server.site == site and (with_lost_servers or server.state is not ServerState.LOST)
-        ]
+        if (capacities := self._server_capacities.get((site, with_lost_servers))) is None:
+            capacities = self._server_capacities[site, with_lost_servers] = [
+                server.capacity
+                for server in self._state.servers.values()
+                if server.site == site and (with_lost_servers or server.state is not ServerState.LOST)
+            ]
         if len(capacities) < 2:
             return sum(capacities)
         # A row names each server once, so the others must hold a block for each one of the largest.
