@@ -131,9 +131,10 @@ class Fetch:
         return now - max(self.sent_at, estimate.connected_at) - estimate.site.round_trip - transfer_time
 
     def predict_remaining_time(self, now: float) -> float:
-        lateness = self.compute_delay(now) - max(self.estimate.delay, self.estimate.site.delay)
-        # In a general slowdown no request is late, but each is as unlikely to end soon as its delay is long.
-        return max(-lateness, 2 * lateness, min(self.estimate.site.delay, self.compute_delay(now)))
+        estimate, delay = self.estimate, self.compute_delay(now)
+        lateness = delay - max(estimate.delay, estimate.site.delay)
+        # A delay that is expected, at a slow server or in a general slowdown, still makes an early reply unlikely.
+        return max(-lateness, 2 * lateness, 2 * delay if estimate.is_slow else min(estimate.site.delay, delay))
 
 
 def clip_runs(runs: PageRuns, block_length: int) -> PageRuns:
