@@ -47,10 +47,10 @@ class BrokerCore:
         self._layouts = LayoutManager(context)
         self._replicas = ReplicaTracker(context)
         self._repairer = OutputRepairer(context, self._replicas)
-        self._drains = DrainMonitor(context, self._layouts)
         names = OutputNames(context, content_key)
         self._uploads = UploadManager(context, names, content_key)
         self.scheduler = Scheduler(indexes, now)
+        self._drains = DrainMonitor(context, self._layouts, self.scheduler.best_effort.copy_replicas)
         self._overview = OverviewBuilder(context, self.scheduler.resources.index, self._repairer)
         self.handlers: Handlers = {
             **names.handlers,

@@ -1,5 +1,6 @@
 """Places the recalls of readers without a job, and the recalls that lost their destination."""
 
+import itertools
 import math
 
 import numpy as np
@@ -17,6 +18,8 @@ from costage.model.state import Change
 from costage.model.units import format_duration, format_size
 from costage.protocol.stage_api import StageFiles, StagingEstimate
 from costage.protocol.user_api import MAX_LOCATE_PATH_COUNT
+
+_COPY_BATCH_SIZE = 100
 
 
 class BestEffortStager:
@@ -84,6 +87,13 @@ class BestEffortStager:
         stager.request_replicas(now, site, [file])
         return True
 
+    def _request_spare_replica(self, now: float, site: str, file: FileInfo) -> bool:
+        """Like `_request_replica`, but only in space that no queued job has claimed."""
+        if file.size > self.claims.get_spare_size(site) or not self._request_replica(now, site, file):
+            return False
+        self.claims.use_spare_size(site, file.size)
+        return True
+
     def _recall_file(self, now: float, user: str, file: FileInfo, reader_site: str | None) -> StagingEstimate | None:
         """Start the recall of a cold file, or return what it waits for."""
         resources, config = self._resources, self._context.config
@@ -92,8 +102,7 @@ class BestEffortStager:
             limit = config.best_effort_fraction * resources.space.estimate_capacity(site)
             if (time := resources.quotas.find_best_effort_time(now, site, file.size, limit)) > now:
                 limit_times.append(time)
-            elif file.size <= self.claims.get_spare_size(site) and self._request_replica(now, site, file):
-                self.claims.use_spare_size(site, file.size)
+            elif self._request_spare_replica(now, site, file):
                 resources.quotas.charge_recall(now, user, file.size, site)
                 return None
         capacities = [
@@ -120,6 +129,21 @@ class BestEffortStager:
             )
         end = tape.estimate_end([get_cartridge(file)], {})
         return StagingEstimate(f"a recall of {format_size(file.size)} from tape", max(end - now, 0))
+
+    def copy_replicas(self, now: float, source_site: str, file_ids: list[int]) -> None:
+        """Request a replica at another site for the next batch of those files that have no transfer under way."""
+        index = self._index
+        idle_ids = (
+            file_id
+            for file_id in file_ids
+            if not (index.incomplete[file_id] | index.pending[file_id]) & index.get_live_mask()
+        )
+        sites = self._list_sites(now, source_site)
+        for file in self._context.namespace.get_files(itertools.islice(idle_ids, _COPY_BATCH_SIZE)).values():
+            for site in sites:
+                is_candidate = not index.sealed[file.file_id] & index.site_bits[site]
+                if is_candidate and self._request_spare_replica(now, site, file):
+                    break
 
     def redirect_recalls(self, now: float) -> None:
         """Give a new destination to each recall whose replica was discarded or cannot be sealed at present."""

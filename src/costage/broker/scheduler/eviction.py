@@ -18,7 +18,7 @@ _POOL_JOB_COUNT = 4
 
 
 class Tier(enum.IntEnum):
-    """Lower tiers are evicted first. A replica is surplus while another one is sealed and reachable."""
+    """Lower tiers are evicted first. A replica is surplus while another one is reachable and not being drained."""
 
     SURPLUS = 0
     LAST = 1
@@ -74,7 +74,7 @@ class EvictionOrder:
 
     def find_surplus_replicas(self, file_ids: Integers, site: str) -> Booleans:
         bit = self._index.site_bits[site]
-        return (self._index.get_reachable(file_ids) | bit) > bit
+        return (self._index.get_reachable(file_ids) & self._index.get_undrained_mask() | bit) > bit
 
     def classify_replicas(self, now: float, file_ids: Integers, site: str) -> Integers:
         """Return the tier of each file's replica at `site`; PROTECTED if there is none."""

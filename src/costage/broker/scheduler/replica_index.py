@@ -42,6 +42,7 @@ class ReplicaIndex:
         self.version = 0
         """Changes with every change of the control state."""
         self._live_mask: int | None = None
+        self._undrained_mask: int | None = None
         self._impaired_sites: dict[str, bool] | None = None
         self._bad_row_counts: dict[int, Integers] = {}
         """By layout id, prefix sums over two cycles of the rows that lack more servers than parity replaces."""
@@ -93,7 +94,7 @@ class ReplicaIndex:
                 if len(self._completed_ids) > _MAX_COMPLETED_COUNT:
                     self.list_retained_files(completed_at)
             case Server() | Layout():
-                self._impaired_sites = self._live_mask = None
+                self._impaired_sites = self._live_mask = self._undrained_mask = None
                 self._bad_row_counts.clear()
 
     def _toggle_replica(self, replica: Replica) -> None:
@@ -127,6 +128,20 @@ class ReplicaIndex:
             sites = {server.site for name, server in servers.items() if name not in lost}
             self._live_mask = self.build_mask(sites & self.site_bits.keys())
         return self._live_mask
+
+    def get_undrained_mask(self) -> int:
+        """Return the sites where stopping the draining servers would make no replica unreadable."""
+        if self._undrained_mask is None:
+            servers = self._context.servers
+            running, stopped = servers.draining - servers.unavailable, servers.draining | servers.unavailable
+            sites = {
+                layout.site
+                for layout in self._context.state.layouts.values()
+                if running.intersection(layout.servers)
+                and len(stopped.intersection(layout.servers)) > layout.parity_count
+            }
+            self._undrained_mask = self.build_mask(self.site_bits.keys() - sites)
+        return self._undrained_mask
 
     def _get_impaired_sites(self) -> dict[str, bool]:
         """Return the sites where a sealed replica may be unreadable, each with whether all its servers are down."""

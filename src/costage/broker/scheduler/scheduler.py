@@ -39,11 +39,11 @@ class Scheduler:
         self._supervisor = Supervisor(resources, planner, self._lifecycle)
         self._queue = QueuePlanner(resources, planner, self._lifecycle, self._supervisor)
         self._dispatcher = RecallDispatcher(resources)
-        self._best_effort = BestEffortStager(resources)
+        self.best_effort = BestEffortStager(resources)
         handlers: Handlers = {
             **JobRequests(resources, self._lifecycle, self._queue).handlers,
             MoverReport: self._dispatcher.handle_mover_report,
-            StageFiles: self._best_effort.stage_files,
+            StageFiles: self.best_effort.stage_files,
         }
         self.handlers: Handlers = {
             request_type: self._wrap_handler(handler) for request_type, handler in handlers.items()
@@ -98,7 +98,7 @@ class Scheduler:
                 self._dispatcher.expire_records(now)
                 self.resources.quotas.remove_expired_charges(now)
                 self._supervisor.supervise_jobs(now)
-                self._best_effort.redirect_recalls(now)
+                self.best_effort.redirect_recalls(now)
                 self._supervised_at, self._next_supervision_time = now, now + PLANNING_INTERVAL / 2
             if self._queue.is_planning or (now >= self._next_round_time and not self._is_search_due):
                 if not self._queue.is_planning:
@@ -111,4 +111,4 @@ class Scheduler:
                 self._is_search_due = False
                 self._queue.improve_order(now)
             if self._queue.complete_round:
-                self._best_effort.claims = self._queue.complete_round.decider.claims
+                self.best_effort.claims = self._queue.complete_round.decider.claims

@@ -1,6 +1,7 @@
 """Draining: whether stopping some block servers is safe."""
 
-from collections import Counter
+from collections import defaultdict
+from collections.abc import Callable
 
 from msgspec.structs import replace
 
@@ -12,12 +13,17 @@ from costage.model.records import Replica, ReplicaState
 from costage.model.state import Change
 from costage.protocol.admin_api import SetDraining
 
+_LAST_COPIES = "last copies within their recall window"
 _INSPECTION_TIMEOUT = 5.0
 """An agent inspects a replica 2 s after its seal, and then counts it among its pending repairs."""
 
 
 class DrainMonitor:
-    def __init__(self, context: BrokerContext, layouts: LayoutManager) -> None:
+    def __init__(
+        self, context: BrokerContext, layouts: LayoutManager, copy_replicas: Callable[[float, str, list[int]], None]
+    ) -> None:
+        """`copy_replicas(now, site, file_ids)` copies last replicas whose rows have no spare server to other sites."""
+        self._copy_replicas = copy_replicas
         self._context = context
         self._layouts = layouts
         self._changed_at = context.started_at
@@ -75,12 +81,12 @@ class DrainMonitor:
         input_file_ids = {
             file_id for job_id in context.state.job_plans for file_id in context.state.jobs[job_id].file_ids
         }
-        counts = Counter(
-            self._classify_replica(now, replica, stopped, input_file_ids)
-            for replica in context.state.files.iterate_replicas(site)
-            if replica.layout_id in layout_ids and self._is_at_risk(replica, stopped)
-        )
-        return [f"{count} {kind} would be unreadable at {site}" for kind, count in counts.items() if kind]
+        file_ids: defaultdict[str, list[int]] = defaultdict(list)
+        for replica in context.state.files.iterate_replicas(site):
+            if replica.layout_id in layout_ids and self._is_at_risk(replica, stopped):
+                file_ids[self._classify_replica(now, replica, stopped, input_file_ids)].append(replica.file_id)
+        self._copy_replicas(now, site, file_ids.get(_LAST_COPIES, []))
+        return [f"{len(ids)} {kind} would be unreadable at {site}" for kind, ids in file_ids.items() if kind]
 
     def _is_at_risk(self, replica: Replica, stopped: set[str]) -> bool:
         # A writer seals a replica without any one of its servers, so it may come to depend on a draining one.
@@ -103,4 +109,4 @@ class DrainMonitor:
         if replica.state is ReplicaState.FILLING:
             return "files in transfer" if has_other_copy or replica.file_id in context.state.recalls else ""
         is_retained = recall_time is not None and now < recall_time + context.config.recall_window
-        return "last copies within their recall window" if is_retained and not has_other_copy else ""
+        return _LAST_COPIES if is_retained and not has_other_copy else ""
