@@ -19,7 +19,7 @@ StateSaveLocation={directory}/state
 SlurmdSpoolDir={directory}/spool-%n
 SlurmctldPidFile={directory}/slurmctld.pid
 SlurmdPidFile={directory}/%n.pid
-SlurmdLogFile={logs}/slurmd-%n.txt
+SlurmdDebug=error
 MailProg=/bin/true
 ProctrackType=proctrack/linuxproc
 SelectType=select/cons_tres
@@ -28,7 +28,6 @@ DefMemPerCPU=100
 SchedulerParameters=batch_sched_delay=0,sched_interval=1
 SlurmdParameters=config_overrides
 MessageTimeout=5
-ReturnToService=2
 KillOnBadExit=1
 NodeName=node[1-2] NodeHostname=localhost NodeAddr=127.0.0.1 Port=[26818-26819] CPUs={cpu_count} RealMemory=4000
 PartitionName=other Nodes=ALL Default=YES
@@ -45,9 +44,7 @@ class SlurmCluster:
     def start_daemons(self):
         directory = self._directory
         directory.mkdir(mode=0o755)
-        text = _CONFIGURATION.format(
-            directory=directory, logs=self._testbed.directory / "logs", cpu_count=NODE_CPU_COUNT
-        )
+        text = _CONFIGURATION.format(directory=directory, cpu_count=NODE_CPU_COUNT)
         (directory / "slurm.conf").write_text(text)
         (directory / "munge.key-file").write_bytes(os.urandom(128))
         (directory / "munge.key-file").chmod(0o600)

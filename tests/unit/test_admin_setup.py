@@ -69,7 +69,7 @@ def test_example_is_valid_also_as_windows_saves_it(run_costage):
         ('"slurm"', '"pbs"', 1, "compute_backend 'pbs'"),
         ("partition =", "queue =", 1, "compute_options of site east"),
         ('"/shared/costage/jobs"', '"jobs"', 1, "job_directory"),
-        ("partition =", "start_timeout =", 1, "invalid duration"),
+        ("partition =", "start_timeout = 5, partition =", 1, "invalid duration"),
         ('backend = "command"', 'backend = "hpss"', 1, "tape backend 'hpss'"),
         ('backend = "command"', 'backend = "rest"', 1, "tape.options for the rest backend"),
         ("{path}", "{file}", 1, "invalid placeholder"),

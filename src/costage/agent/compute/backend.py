@@ -14,7 +14,6 @@ class Allocation(msgspec.Struct, frozen=True):
     cpu_count: int
     """For each process, like `memory_size`."""
     memory_size: int | None
-    time_limit: float
 
 
 class Interruption(msgspec.Struct, frozen=True):

@@ -38,7 +38,7 @@ _logger = logging.getLogger(__name__)
 class SlurmOptions(Section, frozen=True):
     job_directory: AbsolutePath
     """A directory that the agent and every compute node share."""
-    partition: str | None = None
+    partition: str
     reservation: str | None = None
     sbatch_options: tuple[str, ...] = ()
     python: str = sys.executable
@@ -81,10 +81,10 @@ class SlurmBackend:
     async def start_supervisors(self, directory: JobDirectory, account: Account, allocation: Allocation) -> None:
         """Submit a held job, in place of any from an interrupted attempt. `wait_for_exit` releases it."""
         deadline = time.monotonic() + self._options.start_timeout
-        sbatch_command = self._build_sbatch_command(directory, allocation)
         while True:
             try:
                 await self._run_command("scancel", f"--name={_get_job_name(directory)}", f"--user={account.user_id}")
+                sbatch_command = self._build_sbatch_command(directory, allocation, await self._fetch_max_time())
                 output = await self._run_command(*sbatch_command, **account.get_spawn_options())
                 break
             except UnavailableError as error:
@@ -94,17 +94,19 @@ class SlurmBackend:
                 await asyncio.sleep(POLL_INTERVAL)
         await asyncio.to_thread(commit_handle, directory, output.strip().partition(";")[0])
 
-    def _build_sbatch_command(self, directory: JobDirectory, allocation: Allocation) -> list[str]:
+    async def _fetch_max_time(self) -> str:
+        partition = self._options.partition
+        output = await self._run_command("sinfo", "--noheader", f"--partition={partition}", "--format=%l")
+        if not output.strip():
+            raise UnavailableError(f"Slurm has no partition {partition!r}")
+        return output.split()[0]
+
+    def _build_sbatch_command(self, directory: JobDirectory, allocation: Allocation, max_time: str) -> list[str]:
         memory_size = allocation.memory_size
         # Since Slurm 22.05, srun does not inherit --cpus-per-task.
         step = ["exec", "srun", f"--cpus-per-task={allocation.cpu_count}", "--kill-on-bad-exit=0", "--wait=0"]
-        defaults = [
-            # The broker decides when an overrun ends. With --time-min, Slurm accepts a partition's lower MaxTime.
-            "--time=0",
-            f"--time-min={math.ceil(allocation.time_limit / 60)}",
-            # The agent's resource limits are not the submitter's.
-            "--propagate=NONE",
-        ]
+        # The broker decides when an overrun ends, not DefaultTime. Jobs inherit no rlimit of the agent.
+        defaults = [f"--time={max_time}", "--propagate=NONE"]
         values = {
             "job-name": _get_job_name(directory),
             "partition": self._options.partition,
@@ -133,6 +135,11 @@ class SlurmBackend:
             if state in ("PENDING", "CONFIGURING") and time.monotonic() > deadline:
                 message = f"Slurm did not start its job {slurm_id} within {timeout:g} s: {reason}"
                 interruption = Interruption(JobState.REVOKED, "start_deadline", message)
+                await self.kill_job(directory)
+            elif (state, reason) == ("PENDING", "BadConstraints"):
+                # Slurm compares a held job with the nodes only at its release.
+                message = f"no nodes have the resources that Slurm's job {slurm_id} requires: check --cpus and --memory"
+                interruption = Interruption(JobState.FAILED, "launch_failed", message)
                 await self.kill_job(directory)
             elif reason == "JobHeldUser":
                 await self._try_command("scontrol", "release", slurm_id)

@@ -112,14 +112,15 @@ def check_connections(config: ClusterConfig) -> Iterator[str]:
             return f"cannot connect to {process.name} at {process.address}: {error.strerror or error}"
         return None
 
+    listeners = [process for process in config.list_processes() if process not in config.movers]
     with ThreadPoolExecutor(_CONNECT_THREAD_COUNT) as executor:
-        yield from filter(None, executor.map(try_connection, config.list_processes()))
+        yield from filter(None, executor.map(try_connection, listeners))
 
 
 @click.command("check")
 @click.argument("names", metavar="[HOST|PROCESS]...", nargs=-1)
 @add_config_option
-@click.option("--connect", is_flag=True, help="Also connect to the port of every process.")
+@click.option("--connect", is_flag=True, help="Also connect to every process that listens.")
 def command(names: tuple[str, ...], config_path: Path, connect: bool) -> int:
     """Check the configuration, the certificate and the keys.
 

@@ -19,6 +19,8 @@ def _find_warnings(config: ClusterConfig, status: ClusterStatus) -> Iterator[str
     yield from (f"{server.name} is {server.state}" for server in status.servers if server.state is not ServerState.UP)
     yield from (f"{server.name} is draining" for server in status.servers if server.is_draining)
     known_names = {server.name for server in status.servers}
+    for name in sorted(known_names - {server.name for server in config.servers}):
+        yield f"{name} is not in the configuration, but does not yet count as lost"
     yield from (f"{server.name} has never reported" for server in config.servers if server.name not in known_names)
     yield from (f"{mover.name} is unavailable" for mover in config.movers if mover.name not in status.reachable_movers)
     if status.under_replicated_output_count:

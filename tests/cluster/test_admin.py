@@ -1,0 +1,167 @@
+"""The operator commands on a running cluster."""
+
+import json
+import shlex
+import subprocess
+
+import pytest
+
+import costage
+from costage.testbed import ArchiveFile, LinkConditions, Server, Site, Tape, Topology, User, wait_until
+from costage.testbed.tape_content import generate_content
+
+FILE_SIZE = 5 * 10**6
+TIMEOUT = 90
+
+
+@pytest.fixture(scope="module")
+def topology():
+    return Topology(
+        (Site("west", 0, (Server(2),)), Site("east", 1, (Server(6),), data_count=3)),
+        default_link=LinkConditions(round_trip=0.004),
+        tape=Tape(drives=1, mount_time=0.1, seek_time=0.01),
+        users=(User("demo"), User("limited")),
+        config_overrides={"output_quota": "100MB", "recall_quota": "200MB"},
+    )
+
+
+@pytest.fixture
+def run_costage(testbed, tmp_path):
+    def run_costage(command_line, exit_status=0, site="east", **options):
+        """Return standard output, or standard error if the command is expected to fail."""
+        command = ["costage", *shlex.split(command_line)]
+        result = testbed.run_command(site, command, cwd=tmp_path, timeout=TIMEOUT, **options)
+        assert result.returncode == exit_status and "Traceback" not in result.stderr, result.stderr
+        return result.stderr if exit_status else result.stdout
+
+    return run_costage
+
+
+def archive_dataset(testbed, name, file_count):
+    paths = [f"/data/{name}/{index}" for index in range(file_count)]
+    testbed.archive_files(ArchiveFile(path, FILE_SIZE, name) for path in paths)
+    return paths
+
+
+def write_outputs(paths):
+    for path in paths:
+        with costage.open(path, "wb") as file:
+            file.write(generate_content(path, 0, FILE_SIZE))
+
+
+def verify_files(paths):
+    for path in paths:
+        with costage.open(path, timeout=30) as file:
+            assert file.read() == generate_content(path, 0, FILE_SIZE), path
+
+
+def test_status_reports_a_dead_server_until_serve_starts_it_without_a_name(testbed, run_costage):
+    def list_warnings():
+        return json.loads(run_costage("admin status --json"))["warnings"]
+
+    assert "6/6" in run_costage("admin status")
+    testbed.faults.kill_process("server-east-5")
+    wait_until(lambda: list_warnings() == ["server-east-5 is unreachable"])
+    assert "no mover" in run_costage("serve mover", 2)
+    command = ["costage", "serve", "blockserver", "--config", testbed.config_path]
+    with testbed.start_command("server-east-5", command, stderr=subprocess.DEVNULL) as server:
+        try:
+            wait_until(lambda: not list_warnings(), TIMEOUT)
+        finally:
+            server.terminate()
+    testbed.faults.restart_process("server-east-5")
+    assert server.returncode == 0
+    testbed.wait_until_ready()
+
+
+def test_tokens_decide_on_a_host_without_keys(testbed, run_costage, tmp_path):
+    security_directory = testbed.directory / "security"
+    (tmp_path / "ca.pem").write_bytes((security_directory / "ca.pem").read_bytes())
+    (tmp_path / "user.toml").write_text(testbed.config_path.read_text().replace(str(security_directory), str(tmp_path)))
+
+    def build_environment(arguments):
+        token = run_costage(f"admin token {arguments}").strip()
+        return {"BEARER_TOKEN": token, "COSTAGE_CONFIG": str(tmp_path / "user.toml")}
+
+    assert "broker epoch" in run_costage("admin status", env=build_environment("operator --admin"))
+    user = build_environment("carol")
+    assert "carol" in run_costage("whoami", env=user)
+    for command in ("status", "drain server-east-0", "resume server-east-0", "quota carol --share 9", "priority 1 9"):
+        assert "administrator" in run_costage(f"admin {command}", 1, env=user)
+    assert "token.key" in run_costage("admin token carol --admin", 2, env=user)
+    run_costage("put ca.pem /outputs/carol/a", 1, env=build_environment("carol --scope storage.read:/"))
+    run_costage("put ca.pem /outputs/carol/a", env=user)
+    (row,) = json.loads(run_costage("admin quota carol --json"))
+    assert row["output_size"] == (tmp_path / "ca.pem").stat().st_size
+
+
+def test_priority_orders_the_queue(testbed, run_costage, tmp_path):
+    archive_dataset(testbed, "priority", 1)
+    script = "echo $COSTAGE_JOB_ID >> order; until [ -e finish ]; do sleep 0.1; done"
+    job_ids = []
+    for _ in range(4):
+        job_ids.append(run_costage(f"submit /data/priority --rate 1MB/s --time 1h -- sh -c '{script}'").strip())
+        wait_until((tmp_path / "order").exists, TIMEOUT)
+    run_costage(f"admin priority {job_ids[1]} -5")
+    run_costage(f"admin priority {job_ids[3]} 5")
+    assert "999" in run_costage("admin priority 999 5", 1)
+    (tmp_path / "finish").touch()
+    run_costage(f"wait {' '.join(job_ids)}")
+    assert (tmp_path / "order").read_text().split() == [job_ids[index] for index in (0, 3, 2, 1)]
+
+
+def test_output_quota(run_costage, tmp_path):
+    (tmp_path / "small").write_bytes(bytes(600_000))
+    (tmp_path / "large").write_bytes(bytes(2_000_000))
+    run_costage("admin quota limited --outputs 2.5MB")
+    assert "2.5 MB" in run_costage("admin quota limited --share 2")
+    run_costage("put large /outputs/limited/first", user="limited")
+    for name in ("small", "large"):
+        assert "2 MB of 2.5 MB" in run_costage(f"put {name} /outputs/limited/second", 1, user="limited")
+    assert "second" not in run_costage("ls /outputs/limited", user="limited")
+    run_costage("rm /outputs/limited/first", user="limited")
+    run_costage("put large /outputs/limited/second", user="limited")
+    assert "100 MB (default)" in run_costage("admin quota limited --outputs default")
+    run_costage("put large /outputs/limited/third", user="limited")
+
+
+def test_recall_quota(testbed, run_costage):
+    paths = archive_dataset(testbed, "quota", 2)
+    run_costage("admin quota limited --recalls 7MB")
+    assert "recall quota of 7 MB" in run_costage("run /data/quota -- true", 1, user="limited")
+    run_costage(f"get {paths[0]} first", user="limited")
+    assert "2 MB is left" in run_costage(f"get {paths[1]} second", 1, user="limited")
+    job_id = run_costage("submit /data/quota -- true", user="limited").strip()
+    wait_until(lambda: "recall quota" in run_costage(f"why {job_id}", user="limited"))
+    assert not any(event.get("path") == paths[1] for event in testbed.read_tape_log())
+    run_costage("admin quota limited --recalls 10MB")
+    run_costage(f"wait {job_id}", user="limited")
+
+
+def test_default_quotas_apply_to_every_user(testbed, run_costage):
+    paths = archive_dataset(testbed, "default", 41)
+    assert "recall quota of 200 MB" in run_costage("stage /data/default", 1)
+    assert "output quota of demo, 100 MB" in run_costage(f"submit {paths[0]} --output-size 101MB -- true", 1)
+
+
+def test_drained_servers_can_be_erased(testbed, run_costage):
+    inputs, outputs = archive_dataset(testbed, "drain", 6), [f"/outputs/demo/{index}" for index in range(3)]
+    run_costage("stage /data/drain --site east --wait")
+    testbed.run_function("east", write_outputs, outputs)
+    assert "unknown block server" in run_costage("admin drain server-east-0 server-east-9", 2)
+    assert "draining" not in run_costage("admin status")
+
+    # No third site can take the outputs of west.
+    assert "outputs would be" in run_costage("admin drain server-west-0 server-west-1 --timeout 12s", 1)
+    run_costage("admin resume server-west-0 server-west-1")
+    assert "draining" not in run_costage("admin status")
+
+    # Parity alone covers one server, so the loss of a third shows that the drain has restored the redundancy too.
+    assert "safe to stop" in run_costage("admin drain server-east-0 server-east-1")
+    for name in ("server-east-0", "server-east-1"):
+        testbed.faults.erase_disk(name)
+    for name in ("server-east-2", "server-west-0", "server-west-1"):
+        testbed.faults.kill_process(name)
+    testbed.run_function("east", verify_files, inputs + outputs)
+    read_sizes = [event["length"] for event in testbed.read_tape_log() if event.get("path") in inputs]
+    assert sum(read_sizes) == len(inputs) * FILE_SIZE

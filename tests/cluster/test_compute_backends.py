@@ -1,0 +1,290 @@
+"""Jobs of real accounts, under real Slurm at east and under the local backend at west."""
+
+import contextlib
+import hashlib
+import json
+import os
+import shlex
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import pytest
+
+from costage.model.identity import Identity
+from costage.testbed import ArchiveFile, LinkConditions, Server, Site, Tape, Topology, wait_until
+from costage.testbed.tape_content import generate_content
+from tests.cluster.conftest import run_testbed
+from tests.programs import require_programs
+from tests.slurm_cluster import NODE_CPU_COUNT, NODES, SlurmCluster
+
+pytestmark = [
+    require_programs("fusermount3", "/usr/bin/python3", "/usr/sbin/munged", "/usr/sbin/slurmctld", "/usr/sbin/slurmd"),
+    pytest.mark.skipif(os.geteuid() != 0 and not os.environ.get("CI"), reason="creating accounts needs root"),
+]
+
+REPOSITORY = Path(__file__).parents[2]
+ALICE, BOB = (f"costage-{name}-{os.getpid()}" for name in ("alice", "bob"))
+PATHS = [f"/data/run1/{index}.bin" for index in range(4)]
+FILE_SIZE = 1_500_000
+SLOT_COUNT = len(NODES) * NODE_CPU_COUNT
+TIMEOUT = 90
+# The trap shows that the grace period is real: a SIGKILL that closely follows the SIGTERM would leave no file.
+WAITING_WORKER = "trap 'trap : TERM; sleep 1; sleep 0.5; touch stopped-{index}; exit 0' TERM; "
+WAITING_WORKER += "echo $$ > started-{index}; until [ -e finish ]; do sleep 0.2; done"
+
+
+@pytest.fixture(scope="module")
+def root_directory():
+    """Unlike pytest's directories and the checkout, this one is accessible to the accounts."""
+    with tempfile.TemporaryDirectory(prefix="costage-test-", dir="/tmp") as path, contextlib.ExitStack() as stack:
+        os.chmod(path, 0o755)
+        for account in (ALICE, BOB):
+            subprocess.run(["/usr/sbin/useradd", "--groups", "users", account], check=True)
+            stack.callback(subprocess.run, ["/usr/sbin/userdel", "--force", account], check=True)
+        yield Path(path)
+
+
+@pytest.fixture(scope="module")
+def python(root_directory):
+    """An installation that the accounts can run."""
+    uv, python = [sys.executable, "-m", "uv", "--quiet"], str(root_directory / "venv/bin/python")
+    subprocess.run([*uv, "venv", "--python", "/usr/bin/python3", root_directory / "venv"], check=True)
+    options = ["--python", python, "--compile-bytecode", "--constraint", REPOSITORY / "requirements.txt"]
+    subprocess.run([*uv, "pip", "install", *options, REPOSITORY], check=True)
+    return python
+
+
+@pytest.fixture(scope="module")
+def testbed(root_directory, python):
+    slurm_options = {
+        "python": python,
+        "partition": "costage",
+        "job_directory": str(root_directory / "jobs"),
+        "slurm_conf": str(root_directory / "slurm/slurm.conf"),
+        "start_timeout": "20s",
+    }
+    sites = (
+        Site("east", SLOT_COUNT, (Server(2),), compute_backend="slurm", compute_options=slurm_options),
+        Site("west", 4, (Server(2),), compute_options={"python": python}),
+    )
+    topology = Topology(
+        sites,
+        default_link=LinkConditions(round_trip=0.004),
+        tape=Tape(drives=1, mount_time=0.1, seek_time=0.01),
+        grace_period=5.0,
+        config_overrides={"users": [{"name": "mapped", "account": BOB}]},
+    )
+    with run_testbed(root_directory / "testbed", topology) as testbed:
+        testbed.archive_files(ArchiveFile(path, FILE_SIZE, "T1") for path in PATHS)
+        yield testbed
+
+
+@pytest.fixture(scope="module")
+def slurm_cluster(testbed, root_directory):
+    with contextlib.closing(SlurmCluster(testbed, "east", root_directory / "slurm")) as cluster:
+        cluster.start_daemons()
+        yield cluster
+
+
+@pytest.fixture
+def slurm(slurm_cluster):
+    yield slurm_cluster
+    remaining_jobs = slurm_cluster.list_jobs()
+    for partition in ("costage", "other"):
+        slurm_cluster.run_command("scancel", f"--partition={partition}")
+    slurm_cluster.wait_until_idle()
+    assert not remaining_jobs
+
+
+class Submitter:
+    def __init__(self, testbed, user, site, directory):
+        self.directory = directory
+        self._testbed, self._site = testbed, site
+        self._environment = {
+            "BEARER_TOKEN": testbed.issue_token(Identity(user)),
+            "PATH": "/usr/bin:/bin",
+            "TMPDIR": "/tmp",
+        }
+
+    def run_costage(self, *arguments, check=True):
+        command = [sys.executable, "-m", "costage", *arguments]
+        options = {"env": self._environment, "cwd": self.directory, "timeout": TIMEOUT, "check": check}
+        return self._testbed.run_command(self._site, command, **options)
+
+    def submit_job(self, options, script):
+        arguments = ["/data/run1", "--site", self._site, "--rate", "1MB/s", *shlex.split(options)]
+        return self.run_costage("submit", *arguments, "--", "sh", "-c", script).stdout.strip()
+
+    def start_job(self, worker_count, options="", script=WAITING_WORKER):
+        job_id = self.submit_job(f"--workers {worker_count} {options}", script)
+        while len(self.read_files("started-*")) < worker_count:
+            status = self.get_status(job_id)
+            assert not status["ended_at"], status["reason"]
+        return job_id
+
+    def get_status(self, job_id):
+        return json.loads(self.run_costage("status", job_id, "--json").stdout)
+
+    def wait_for_end(self, job_id, state, reason_code=""):
+        self.run_costage("wait", job_id, check=False)
+        status = self.get_status(job_id)
+        assert (status["state"], status["reason_code"]) == (state, reason_code), status["reason"]
+        return status
+
+    def read_files(self, pattern):
+        return [path.read_text().strip() for path in sorted(self.directory.glob(pattern))]
+
+    def has_live_workers(self):
+        return any(Path("/proc", process_id, "exe").exists() for process_id in self.read_files("started-*"))
+
+
+@pytest.fixture
+def create_submitter(testbed, root_directory):
+    def create_submitter(user, site):
+        directory = Path(tempfile.mkdtemp(dir=root_directory))
+        directory.chmod(0o777)
+        return Submitter(testbed, user, site, directory)
+
+    return create_submitter
+
+
+@pytest.fixture
+def alice(create_submitter):
+    return create_submitter(ALICE, "east")
+
+
+def test_workers_start_together_as_the_submitter_with_mounts_and_outputs(testbed, slurm, alice):
+    script = "echo $(id -un) $(id -Gn) $SLURM_CPUS_PER_TASK $SLURM_MEM_PER_CPU $SLURMD_NODENAME "
+    script += "> $COSTAGE_SUBMIT_DIRECTORY/started-{index}; "
+    script += "until [ -e $COSTAGE_SUBMIT_DIRECTORY/finish ]; do sleep 0.2; done; cat {files} | sha256sum | tee sum"
+    job_id = alice.start_job(4, "--cpus 2 --memory 1GiB --time 30m --output sum", script)
+    assert slurm.list_jobs("%u %C %D %l") == [f"{ALICE} 8 2 2:00:00"]
+
+    # The job's CPUs fill the partition, so the next job waits in the broker's queue, not in Slurm's.
+    next_id = alice.submit_job("--workers 1", "true")
+    wait_until(lambda: alice.get_status(next_id)["reason_code"] == "slots")
+    (alice.directory / "finish").touch()
+    alice.wait_for_end(job_id, "completed")
+    alice.wait_for_end(next_id, "completed")
+
+    assert alice.read_files("started-*") == [f"{ALICE} {ALICE} users 2 512 {node}" for node in sorted(NODES * 2)]
+    expected = {f"{hashlib.sha256(generate_content(path, 0, FILE_SIZE)).hexdigest()}  -\n" for path in PATHS}
+    assert {alice.run_costage("cat", f"/outputs/{ALICE}/{job_id}/{index}/sum").stdout for index in range(4)} == expected
+    logs = alice.run_costage("logs", job_id).stdout
+    assert all(line in logs for line in expected)
+
+    def list_log_entries(pattern):
+        lines = [line for path in testbed.directory.glob(f"logs/{pattern}") for line in path.read_text().splitlines()]
+        return [entry for entry in map(json.loads, lines) if entry.get("job_id") == int(job_id)]
+
+    assert [entry["state"] for entry in list_log_entries("broker-*")] == ["queued", "admitted", "running", "completed"]
+    assert [entry["message"].split()[0] for entry in list_log_entries("agent-*")] == ["started", "attempt"]
+
+
+def test_failed_worker_does_not_stop_the_others(slurm, alice):
+    job_id = alice.submit_job("--workers 2", "[ {index} = 0 ] && exit 3; sleep 1; touch finished")
+    assert alice.wait_for_end(job_id, "failed", "worker_failed")["failed_worker_indexes"] == [0]
+    assert alice.read_files("finished")
+
+
+def test_request_that_no_node_satisfies_fails_with_the_cause(slurm, alice):
+    status = alice.wait_for_end(alice.submit_job("--workers 1 --memory 1TB", "true"), "failed", "launch_failed")
+    assert "check --cpus and --memory" in status["reason"]
+
+
+def test_cancellation_reaches_slurm_after_the_grace_period(slurm, alice):
+    script = WAITING_WORKER.replace("echo", "[ {index} = 1 ] && trap '' TERM; echo")
+    job_id = alice.start_job(2, "--cpus 4", script)
+    alice.run_costage("cancel", job_id)
+    wait_until(lambda: not slurm.list_jobs(), TIMEOUT, 0.2)
+    alice.wait_for_end(job_id, "cancelled", "cancelled")
+    assert alice.read_files("stopped-0") and not alice.has_live_workers()
+
+
+def test_scancel_cancels_the_job_although_its_workers_exit_with_0(slurm, alice):
+    job_id = alice.start_job(2, script="trap 'exit 0' TERM; echo $$ > started-{index}; sleep 300 & wait")
+    slurm.run_command("scancel", *slurm.list_jobs())
+    assert "Slurm" in alice.wait_for_end(job_id, "cancelled", "cancelled")["reason"]
+    assert not alice.has_live_workers()
+
+
+def test_revocation_frees_the_allocation_for_another_users_job(slurm, alice, create_submitter):
+    job_id = alice.start_job(2, "--cpus 4 --time 1s")
+    bob = create_submitter(BOB, "east")
+    bob.wait_for_end(bob.submit_job("--workers 1", "id -un > account"), "completed")
+    alice.wait_for_end(job_id, "revoked", "time_limit")
+    assert len(alice.read_files("stopped-*")) == 2
+    assert bob.read_files("account") == [BOB]
+
+
+def test_job_that_slurm_cannot_start_is_revoked_or_cancelled_and_never_runs(slurm, alice):
+    slurm.run_command("sbatch", f"--ntasks={SLOT_COUNT}", "--output=/dev/null", "--wrap=sleep 300")
+    revoked_id, cancelled_id = (alice.submit_job("--workers 1", "touch started") for _ in range(2))
+    wait_until(lambda: len(slurm.list_jobs()) == 2, TIMEOUT, 0.2)
+    alice.run_costage("cancel", cancelled_id)
+    assert "Slurm did not start" in alice.wait_for_end(revoked_id, "revoked", "start_deadline")["reason"]
+    assert not slurm.list_jobs() and not alice.read_files("started")
+
+
+def test_node_failure_fails_the_job_and_a_retry_completes(slurm, alice):
+    job_id = alice.start_job(2, "--cpus 4")
+    slurm.run_command("scontrol", "update", f"NodeName={NODES[1]}", "State=DOWN", "Reason=test")
+    alice.wait_for_end(job_id, "failed", "node_failure")
+    slurm.run_command("scontrol", "update", f"NodeName={NODES[1]}", "State=RESUME")
+    wait_until(lambda: not alice.has_live_workers())
+    slurm.wait_until_idle()
+    (alice.directory / "finish").touch()
+    alice.run_costage("retry", job_id)
+    alice.wait_for_end(job_id, "completed")
+
+
+def test_jobs_run_once_across_restarts_of_the_agent_and_slurmctld(testbed, slurm, alice):
+    running_id = alice.start_job(2, script="echo run >> runs; " + WAITING_WORKER)
+    slurm.stop_daemon("slurmctld")
+    try:
+        waiting_id = alice.submit_job("--workers 1", "echo run >> runs")
+        agent_log = Path(testbed.get_process("agent-east").log)
+        wait_until(lambda: "scancel failed" in agent_log.read_text().rpartition("started attempt")[2], TIMEOUT)
+        testbed.faults.kill_process("agent-east")
+        testbed.faults.restart_process("agent-east")
+        time.sleep(1)
+    finally:
+        slurm.start_controller()
+    alice.wait_for_end(waiting_id, "completed")
+    assert alice.get_status(running_id)["state"] == "running"
+
+    testbed.faults.kill_process("agent-east")
+    (alice.directory / "finish").touch()
+    wait_until(lambda: not slurm.list_jobs(), TIMEOUT, 0.2)
+    testbed.faults.restart_process("agent-east")
+    alice.wait_for_end(running_id, "completed")
+    assert alice.read_files("runs") == ["run\nrun\nrun"]
+
+
+def test_local_backend_runs_each_job_as_its_own_account(create_submitter):
+    alice = create_submitter(ALICE, "west")
+    script = "cd $COSTAGE_SUBMIT_DIRECTORY; echo $BEARER_TOKEN_FILE $COSTAGE_FILE_LIST {files} > private-paths; "
+    script += WAITING_WORKER + "; cd -; (grep ^Uid /proc/self/status; id -Gn; cat {files} | wc -c) > result"
+    job_id = alice.start_job(1, "--output result", script)
+    (private_paths,) = alice.read_files("private-paths")
+    for user in (BOB, "mapped"):
+        other = create_submitter(user, "west")
+        script = f"id -un > account; for path in {private_paths}; do [ -r $path ] && exit 1; done; exit 0"
+        other.wait_for_end(other.submit_job("--workers 1", script), "completed")
+        assert other.read_files("account") == [BOB]
+    (alice.directory / "finish").touch()
+    alice.wait_for_end(job_id, "completed")
+    user_id = str((alice.directory / "private-paths").stat().st_uid)
+    result = alice.run_costage("cat", f"/outputs/{ALICE}/{job_id}/0/result").stdout
+    assert (alice.directory / "private-paths").owner() == ALICE
+    assert result.split() == ["Uid:", *[user_id] * 4, ALICE, "users", str(len(PATHS) * FILE_SIZE)]
+
+
+@pytest.mark.parametrize(("user", "cause"), [("root", "system or service"), ("no-account", "does not exist")])
+def test_user_without_an_ordinary_account_runs_nothing(create_submitter, user, cause):
+    submitter = create_submitter(user, "west")
+    status = submitter.wait_for_end(submitter.submit_job("--workers 1", "touch started"), "failed", "launch_failed")
+    assert cause in status["reason"] and not submitter.read_files("started")
