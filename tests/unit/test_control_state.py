@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from costage.broker import archiver
 from costage.broker.output_recovery import find_layout, parse_manifest
+from costage.broker.storage.space import SpaceLedger
 from costage.model.errors import IntegrityError, ProtocolError, UnavailableError
 from costage.model.layout import BLOCK_SIZE, build_layout
 from costage.model.placement import derive_request_key
@@ -92,6 +93,16 @@ def test_state_from_a_peer_cannot_extend_an_older_checkpoint():
     ]
     with pytest.raises(IntegrityError, match="before delta 1"):
         prepare_checkpoint(log.Image(checkpoint, snapshot.encode_pages(0, 9, 2**30)[0], []))
+
+
+def test_space_accounting_survives_a_reload_that_reuses_a_layout_id():
+    states = ClusterState(), ClusterState()
+    for state, names in zip(states, ("st", "stu"), strict=True):
+        state.apply(build_layout(1, "a", dict.fromkeys(names, 100)))
+        state.apply(Replica(0, "a", ReplicaState.SEALED, 1, 1, 4 * BLOCK_SIZE, 7))
+    reloaded, expected = map(SpaceLedger, states)
+    states[0].replace_with(states[1])
+    assert reloaded.get_used_size("a") == expected.get_used_size("a")
 
 
 def test_entry_of_another_history_is_refused():

@@ -72,6 +72,10 @@ def get_record_key(record: msgspec.Struct) -> Any:
     return getattr(record, record.__struct_fields__[0])
 
 
+def _get_shape(layout: Layout) -> tuple[str, int, int, int]:
+    return layout.site, layout.data_count, layout.parity_count, len(layout.rows)
+
+
 class Delta(msgspec.Struct, frozen=True):
     """A batch of changes that commits atomically."""
 
@@ -164,6 +168,13 @@ class ClusterState:
 
     def replace_with(self, target: "ClusterState") -> None:
         """Become equal to `target` through ordinary changes, so that the observers' indexes stay valid."""
+        for layout in list(self.layouts.values()):
+            # Another history may have given the id to an unrelated layout, which no ordinary change does.
+            if _get_shape(layout) != _get_shape(target.layouts.get(layout.layout_id, layout)):
+                for replica in self.files.iterate_replicas(layout.site):
+                    if replica.layout_id == layout.layout_id:
+                        self.apply(ReplicaRemoval(replica.file_id, replica.site))
+                self.apply(Archival("Layout", layout.layout_id))
         for name, table in self.tables.items():
             for key, record in target.tables[name].items():
                 if table.get(key) != record:

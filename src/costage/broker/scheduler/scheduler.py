@@ -26,6 +26,8 @@ from costage.protocol.stage_api import StageFiles
 
 PLANNING_INTERVAL = 1.0
 """The longest time between two planning rounds. The arrival, staging or end of any job starts one at once."""
+STAGING_INTERVAL = 0.15
+"""The time between two steps of staging during a round, whose slices would otherwise each wait for one."""
 SUPERVISION_INTERVAL = 0.05
 """The shortest time between two passes over the admitted jobs while only replicas and servers change."""
 _BOOKED_STATES = (JobState.ADMITTED, JobState.RUNNING)
@@ -48,7 +50,7 @@ class Scheduler:
         self.handlers: Handlers = {
             request_type: self._wrap_handler(handler) for request_type, handler in handlers.items()
         }
-        self._next_round_time = self._next_supervision_time = self._supervised_at = now
+        self._next_round_time = self._next_supervision_time = self._supervised_at = self._next_staging_time = now
         self._is_search_due = False
         self._has_sealed_replica = False
         resources.context.state.observers.append(self._observe_change)
@@ -89,8 +91,10 @@ class Scheduler:
         with contextlib.suppress(UnavailableError):
             self.resources.table.load_plans()
             self.resources.space.work = 0.0
-            self.resources.space.order.scan_chunk(now)
-            self.resources.stager.handle_tick(now)
+            if not self._queue.is_planning or now >= self._next_staging_time:
+                self._next_staging_time = now + STAGING_INTERVAL
+                self.resources.space.order.scan_chunk(now)
+                self.resources.stager.handle_tick(now)
             if self._has_sealed_replica and self._supervisor.has_staging_ended():
                 self._next_round_time = self._next_supervision_time = now
             self._has_sealed_replica = False

@@ -87,7 +87,11 @@ class Stager:
         context = self._context
         if not self._remaining_count:
             return
-        output_ids = [file_id for file_id, pending in self._pending[site].items() if is_output_path(pending.file.path)]
+        output_ids = [
+            file_id
+            for file_id, pending in self._pending[site].items()
+            if not pending.file.cartridge and is_output_path(pending.file.path)
+        ]
         for file_id in sorted(output_ids - context.namespace.get_files(output_ids).keys()) if output_ids else ():
             self._remove_pending(file_id, site)
         for has_parity in (True, False):
