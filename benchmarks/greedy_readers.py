@@ -4,6 +4,7 @@ import argparse
 import itertools
 import random
 import time
+from pathlib import Path
 
 import costage
 from benchmarks.reading.cluster import START_DELAY, run_load, stage_dataset, start_cluster
@@ -20,15 +21,16 @@ BOTTLENECKS = {"servers": ("east", SERVER_COUNT * SERVER_RATE), "link": ("north"
 _LEAD_TIME = 3.0
 
 
-def read_greedily(paths: list[str], start_time: float, end_time: float) -> int:
-    """Read until `end_time`, and return the number of bytes since `start_time`."""
-    byte_count = 0
-    while time.time() < end_time:
+def read_greedily(paths: list[str], stop_path: Path, duration: float) -> float:
+    """Read until `stop_path` exists, and return the rate of the last `duration` seconds."""
+    reads = []
+    while not stop_path.exists():
         with costage.open(random.choice(paths)) as file:
-            while time.time() < end_time and (data := file.read(2**20)):
+            while not stop_path.exists() and (data := file.read(2**20)):
                 assert matches_content(file.name, file.tell() - len(data), data), f"{file.name}: wrong bytes"
-                byte_count += len(data) * (start_time < time.time() < end_time)
-    return byte_count
+                reads.append((time.time(), len(data)))
+    end_time = stop_path.stat().st_mtime
+    return sum(size for read_time, size in reads if end_time - duration < read_time < end_time) / duration
 
 
 def main() -> None:
@@ -53,23 +55,26 @@ def main() -> None:
         sizes = stage_dataset(testbed, ["east"], file_count=6, file_size=200 * 10**6)
         for _, bottleneck, pattern in itertools.product(range(options.repeats), options.bottlenecks, options.patterns):
             site, capacity = BOTTLENECKS[bottleneck]
-            start_time = time.time() + _LEAD_TIME + START_DELAY
+            (stop_path := testbed.directory / "stop").unlink(missing_ok=True)
             greedy_calls = [
-                testbed.start_function(site, read_greedily, list(sizes), start_time, start_time + options.duration)
+                testbed.start_function(site, read_greedily, list(sizes), stop_path, options.duration)
                 for _ in range(options.greedy_readers)
             ]
-            time.sleep(max(0.0, start_time - START_DELAY - time.time()))
+            time.sleep(_LEAD_TIME)
+            requested_at = time.time()
             rate = options.load * capacity / options.workers
             load = Load(sizes, options.workers, rate, options.duration, pattern, REQUEST_SIZES[pattern])
             outcome = run_load(testbed, site, load, reserve=not options.no_reservation)
-            greedy_rate = sum(call.wait_for_result(120) for call in greedy_calls) / options.duration
+            stop_path.touch()
+            other_time = time.time() - requested_at - START_DELAY - max(trace.duration for trace in outcome.traces)
+            greedy_rate = sum(call.wait_for_result(120) for call in greedy_calls)
             first_wait = max(trace.waits[0][1] for trace in outcome.traces)
             later_wait = max(sum(wait for end, wait in trace.waits if end > 2) for trace in outcome.traces)
             print(
                 f"{bottleneck:8}{pattern:11}slowest worker waits {outcome.max_wait_fraction:6.2%} "
                 f"(first read {first_wait:.2f} s, after 2 s {later_wait:.2f} s in all); "
                 f"greedy readers get {greedy_rate / capacity:.0%} of the capacity; "
-                f"CPU {outcome.cpu_fraction:.0%}",
+                f"admission and clean-up {other_time:.0f} s; CPU {outcome.cpu_fraction:.0%}",
                 flush=True,
             )
             wait_fractions.append(outcome.max_wait_fraction)
