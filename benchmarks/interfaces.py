@@ -3,6 +3,7 @@
 import argparse
 import contextlib
 import os
+import random
 import statistics
 import tempfile
 import time
@@ -83,7 +84,8 @@ WORKLOADS = {
 def time_alternately(cases, mounted_directory):
     durations = {name: [] for name in cases}
     for _ in range(1 + REPEAT_COUNT):
-        for name, run_case in cases.items():
+        # In a fixed order, each case would always inherit the same predecessor's effect on the machine.
+        for name, run_case in random.sample(list(cases.items()), len(cases)):
             # Otherwise the kernel would answer repeated reads without the mount.
             for path in mounted_directory.iterdir() if name == "mount" else ():
                 with path.open("rb") as file:

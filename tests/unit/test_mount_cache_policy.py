@@ -11,6 +11,9 @@ def test_only_a_thread_with_large_reads_bypasses_the_page_cache():
     assert not policy.should_bypass_cache(1)
     policy.can_map_direct_files = True
     assert list(map(policy.should_bypass_cache, (1, 2, 3))) == [True, False, False]
+    for length in (2**20 - 48, 48) * 2:
+        policy.record_read(1, True, 0, length, FILE_SIZE)
+    assert policy.should_bypass_cache(1)
     policy.record_read(1, True, 0, 8192, FILE_SIZE)
     policy.record_read(1, False, 0, REQUEST_SIZE, FILE_SIZE)
     assert not policy.should_bypass_cache(1)

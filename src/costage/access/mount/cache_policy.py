@@ -12,6 +12,8 @@ _MAX_THREAD_COUNT = 4096
 
 class _ReadSize(enum.Enum):
     LARGE = enum.auto()
+    REMAINDER = enum.auto()
+    """One small request, with which the kernel also ends a large read that exceeds its request limit."""
     SMALL = enum.auto()
     """Final, so that a wrong guess slows one file at most."""
 
@@ -25,14 +27,17 @@ class CachePolicy:
         self._read_sizes: dict[int, _ReadSize] = {}
 
     def should_bypass_cache(self, thread_id: int) -> bool:
-        has_large_reads = self._read_sizes.get(thread_id) is _ReadSize.LARGE
+        has_large_reads = self._read_sizes.get(thread_id) in (_ReadSize.LARGE, _ReadSize.REMAINDER)
         return self._is_always_direct or (has_large_reads and self.can_map_direct_files)
 
     def record_read(self, thread_id: int, is_direct: bool, offset: int, length: int, file_size: int) -> None:
         if len(self._read_sizes) > _MAX_THREAD_COUNT:
             self._read_sizes.clear()
-        if is_direct and length < _MIN_DIRECT_READ_SIZE and offset + length < file_size:
-            self._read_sizes[thread_id] = _ReadSize.SMALL
-        elif offset == 0 and length >= _KERNEL_READ_AHEAD_SIZE:
-            # The page cache hides the size of reads, except that only a large first one gets a whole window.
-            self._read_sizes.setdefault(thread_id, _ReadSize.LARGE)
+        previous = self._read_sizes.get(thread_id)
+        if previous is _ReadSize.SMALL or offset + length >= file_size:
+            return
+        # The page cache hides the size of reads, except that only a large first one gets a whole window.
+        if length >= _MIN_DIRECT_READ_SIZE if is_direct else offset == 0 and length >= _KERNEL_READ_AHEAD_SIZE:
+            self._read_sizes[thread_id] = _ReadSize.LARGE
+        elif is_direct:
+            self._read_sizes[thread_id] = _ReadSize.REMAINDER if previous is _ReadSize.LARGE else _ReadSize.SMALL
