@@ -14,3 +14,7 @@
 | After an agent restart, a server that missed 3 s of heartbeats stayed unusable until its audit, and a site's audits take hours at the design target. | Reading, while chasing a hang of the scale benchmark. The hang itself was a bug in the emulator. | The state records the reconciled inventory. |
 | A new leader queued every output for a check at 1,000 a second, ahead of real repairs. | Reading | A vectorized scan queues only irregular ones. |
 | During a failover, agents retried each request against each standby five times a second. A long poll stayed with a silent leader until its timeout. | A profile of the main benchmark | Standbys hold requests, and one call's discovery redirects all others. |
+| **Data loss.** A broker that started while etcd was unreachable copied an agent's state, and so knew only the pages changed after that copy. Its first checkpoint omitted the earlier ones and trimmed their deltas. Removed outputs reappeared, and jobs were lost, at the next load from etcd. Reading the code had missed it. | The history checker, with power losses and partitions on separate machines | Brokers load from etcd, and a state records from which delta it knows the changed pages. |
+| 1,000 submissions in 10 s left the cluster without a stable leader for good. | The scale benchmark | [Scale](control-plane-scale.md) |
+| With two servers of a layout unreachable, one pass over the running jobs took seconds, and the leader lost its term. | The scale benchmark | Reachability is vectorized. |
+| After a restore that reused a layout id, a standby's space accounting crashed on cells of the old shape. | The restore test, in a run of the whole suite | A reload removes such a layout first. |

@@ -11,10 +11,10 @@ from pathlib import Path
 import numpy as np
 import psutil
 
-from benchmarks.control.catalog_import import get_peak_memory, import_catalog
+from benchmarks.control.catalog_import import get_peak_memory
 from benchmarks.control.failover import find_leader_site
 from benchmarks.control.scale import clients, emulators
-from benchmarks.control.scale.initial_state import SITES, Scale, build_state, compute_scale, write_state
+from benchmarks.control.scale.initial_state import SITES, Scale, build_state, compute_scale, create_catalog, write_state
 from costage.model import records
 from costage.model.config import ClusterConfig
 from costage.model.units import format_size
@@ -141,7 +141,9 @@ class ScaleRun:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--fraction", type=float, default=0.1, help="1 is the design target, which needs 32 GB")
+    parser.add_argument(
+        "--fraction", type=float, default=0.1, help="1 is the design target, which needs 40 GB of memory"
+    )
     parser.add_argument("--catalog", type=Path, help="reuse the catalog in this directory, or leave it there")
     parser.add_argument("--outputs", type=int, default=0, help="the number of saved outputs")
     parser.add_argument("--duration", type=float, default=20.0, help="of each steady phase, in seconds")
@@ -158,8 +160,7 @@ def main() -> None:
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         if not (catalog := arguments.catalog or directory / "catalog").exists():
-            with tempfile.TemporaryDirectory() as import_directory:
-                import_catalog(Path(import_directory), scale.file_count, catalog)
+            create_catalog(catalog, scale.file_count)
         testbed = stack.enter_context(Testbed.start(directory / "testbed", topology))
         run = ScaleRun(testbed, scale)
         run.load_state(catalog, arguments.outputs)

@@ -8,16 +8,19 @@ from pathlib import Path
 
 import msgspec
 
-from benchmarks.control.catalog_import import FILES_PER_DATASET, MEAN_FILE_SIZE
+from benchmarks.control.catalog_import import FILES_PER_CARTRIDGE, FILES_PER_DATASET, MEAN_FILE_SIZE, describe_file
 from costage.model.config import ClusterConfig, split_address
 from costage.model.layout import MAX_SERVER_COUNT, build_layout
 from costage.model.placement import ServerIndex
 from costage.model.records import Removal, Replica, ReplicaState, Server
+from costage.model.segments import CatalogSegment, Segment
 from costage.model.state import ClusterState
 from costage.store.catalog import open_catalog
+from costage.store.codec import encode_value
 from costage.store.etcd import EtcdClient
 from costage.store.log import LoggedState, read_log_status
 from costage.store.log_writer import LogWriter
+from costage.store.segment_store import compute_segment_id
 
 SITES = tuple(f"site{index}" for index in range(8))
 WORKERS_PER_JOB = 40
@@ -90,6 +93,27 @@ class ReplicaSeeder:
                     self.build_replica(self._state.next_file_id, site, size, content_id, True)
                 )
             self._state.next_file_id += 1
+
+
+def create_catalog(directory: Path, file_count: int) -> None:
+    """Write the index that an import would give, in a tenth of the time. One empty segment stands for all."""
+    (directory / "segments").mkdir(parents=True)
+    data, generator = encode_value(Segment()), random.Random(0)
+    (directory / "segments" / compute_segment_id(data)).write_bytes(data)
+    open_catalog(directory).load_segment(CatalogSegment(compute_segment_id(data), 0, file_count), Segment())
+    database = sqlite3.connect(next(directory.glob("catalog-*.sqlite")))
+    database.execute("PRAGMA synchronous=OFF")
+    for start in range(0, file_count, FILES_PER_CARTRIDGE):
+        cartridge, indexes = (
+            f"T{start // FILES_PER_CARTRIDGE:05}",
+            range(start, min(start + FILES_PER_CARTRIDGE, file_count)),
+        )
+        rows = [
+            (index, path, size, generator.getrandbits(63), f"adler32:{adler32}", cartridge, index - start)
+            for index, (path, size, adler32) in zip(indexes, map(describe_file, indexes), strict=True)
+        ]
+        with database:
+            database.executemany("INSERT INTO files VALUES (?,?,?,?,?,?,?)", rows)
 
 
 def build_state(config: ClusterConfig, scale: Scale, catalog_directory: Path, output_count: int) -> LoggedState:

@@ -1,5 +1,6 @@
 import pytest
 
+from costage.broker.scheduler.job_requests import LONG_QUEUE_JOB_COUNT
 from costage.model.errors import AccessDeniedError, ConflictError, JobRefusedError, PathNotFoundError, UsageError
 from costage.model.identity import Identity
 from costage.model.jobs import JobKind, JobSpec, JobState
@@ -94,3 +95,16 @@ def test_recall_quota_refuses_or_delays_and_survives_a_failover(create_model):
     model.run_job("/data/a")
     assert model.get_job(job_id).reason_code == "recall_quota"
     assert model.wait_for_state(job_id, "completed").started_at > first.submitted_at + 60
+
+
+def test_new_job_backfills_without_waiting_for_a_round_over_a_long_queue(create_model):
+    model = create_model({"a": 20})
+    model.run_job("/data/a", kind=JobKind.STAGE)
+    model.wait_for_state(model.submit("/data/a", worker_count=15, runtime=100), "running")
+    queued_ids = [model.submit("/data/a", worker_count=20) for _ in range(LONG_QUEUE_JOB_COUNT)]
+    assert model.get_job(queued_ids[-1]).reason_code == "planning"
+    model.advance(10)
+    assert model.get_job(queued_ids[-1]).reason_code == "slots"
+    long_id, short_id = (model.submit("/data/a", worker_count=2, runtime=runtime) for runtime in (500, 5))
+    model.step()
+    assert [model.get_job(job_id).state for job_id in (long_id, short_id)] == ["queued", "running"]

@@ -95,6 +95,16 @@ class PlanningRound:
         status = self._context.state.job_statuses.get(job_id)
         return status is not None and status.state in (JobState.QUEUED, JobState.ADMITTED)
 
+    def backfill_job(self, now: float, job_id: int, *, is_complete: bool) -> bool:
+        """Plan a job as the last of the queue. Return False until the first jobs of its site are planned."""
+        if job_id in self._lifecycle.queued_ids:
+            job_input = self._resources.inputs.get_input(job_id)
+            if not (is_complete or job_input.job.site in self._blocked_sites):
+                return False
+            self.decider.now = now
+            self._plan_job(job_input, 0)
+        return True
+
     def _plan_job(self, job_input: JobInput, urgency: int) -> None:
         now, job_id = self.decider.now, job_input.job.job_id
         self.decider.heads = {

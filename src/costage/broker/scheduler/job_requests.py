@@ -26,6 +26,7 @@ from costage.protocol.job_api import CancelJob, GetJob, JobView, ListJobs, Relea
 MAX_QUEUED_JOB_COUNT = 20_000
 MAX_QUEUED_JOB_COUNT_PER_USER = 5_000
 MAX_LISTED_JOB_COUNT = 100_000
+LONG_QUEUE_JOB_COUNT = 200
 _BURST_RATE = 20
 """Submissions a second."""
 
@@ -138,6 +139,8 @@ class JobRequests:
             self._context.apply(status)
             self._resources.inputs.add_input(job_input)
             self._lifecycle.assessments[job.job_id] = assessment
+            if assessment.reason.code == "starting" and len(self._lifecycle.queued_ids) > LONG_QUEUE_JOB_COUNT:
+                self._queue.backfill_ids.append(job.job_id)
         return self._build_view(job, status, assessment)
 
     @staticmethod

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterator
+from functools import partial
 
 from costage.broker.scheduler.admission import PlanningRound
 from costage.broker.scheduler.decisions import Decider
@@ -28,6 +29,8 @@ class QueuePlanner:
         self._next_search_time = 0.0
         self._active: tuple[PlanningRound, Iterator[float]] | None = None
         self.complete_round: PlanningRound | None = None
+        self.backfill_ids: list[int] = []
+        """New jobs that can start at once, and need not wait until a round over a long queue reaches them."""
 
     @property
     def is_planning(self) -> bool:
@@ -44,6 +47,8 @@ class QueuePlanner:
         # A step that raises ends its round.
         (planning_round, steps), self._active = self._active, None
         planning_round.decider.now, work = now, 0.0
+        backfill = partial((self.complete_round or planning_round).backfill_job, is_complete=bool(self.complete_round))
+        self.backfill_ids = [job_id for job_id in self.backfill_ids if not backfill(now, job_id)]
         for step_work in steps:
             work += step_work
             if work + self._space.work >= SLICE_WORK:
