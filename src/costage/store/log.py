@@ -195,6 +195,6 @@ async def read_entries(etcd: EtcdClient, status: LogStatus, after_sequence: int)
 
 async def read_image(etcd: EtcdClient, status: LogStatus) -> Image:
     prefix = get_page_prefix(status.checkpoint.page_generation)
-    batches = etcd.scan(prefix, get_prefix_end(prefix), status.revision, 64)
+    batches = etcd.scan(prefix, get_prefix_end(prefix), status.revision, 256)
     pages = {page.key.removeprefix(prefix).decode(): page.value async for batch in batches for page in batch}
     return Image(status.checkpoint, pages, await read_entries(etcd, status, status.checkpoint.position.sequence))

@@ -15,8 +15,6 @@ _FILE_TABLE = "File"
 # Consecutive ids change together, so they share a page. The keys of all other tables are hashed.
 _IDS_PER_PAGE = {"Layout": 1, "Job": 8, "JobPlan": 8, "JobStatus": 256, "Recall": 4096}
 _HASHED_PAGE_COUNT = 256
-# etcd rounds each pair of values up to 4 KiB, which would add an eighth to single pages of the file table.
-_FILE_PAGES_PER_KEY = 4
 
 PageKey = tuple[str, int]
 
@@ -27,16 +25,12 @@ def _get_page_key(table: str, key: int | str) -> PageKey:
     return table, zlib.crc32(str(key).encode()) % _HASHED_PAGE_COUNT
 
 
-def _list_file_pages(index: int) -> range:
-    return range(index * _FILE_PAGES_PER_KEY, (index + 1) * _FILE_PAGES_PER_KEY)
-
-
 def find_changed_pages(changes: Iterable[Change]) -> set[PageKey]:
     page_keys: set[PageKey] = set()
     for change in changes:
         match change:
             case Replica() | ReplicaRemoval() | RecallCompletion():
-                page_keys.add((_FILE_TABLE, change.file_id // FILES_PER_PAGE // _FILE_PAGES_PER_KEY))
+                page_keys.add((_FILE_TABLE, change.file_id // FILES_PER_PAGE))
             case Removal() | Archival():
                 page_keys.add(_get_page_key(change.record_type, change.key))
                 if change.record_type == "Output":
@@ -47,10 +41,9 @@ def find_changed_pages(changes: Iterable[Change]) -> set[PageKey]:
 
 
 def load_page(state: ClusterState, name: str, data: bytes) -> None:
-    table = name.partition("/")[0]
+    table, _, index = name.partition("/")
     if table == _FILE_TABLE:
-        for page_index, page in decode_value(data, dict[int, FilePage]).items():
-            state.files.load_page(page_index, page)
+        state.files.load_page(int(index), decode_value(data, FilePage))
     else:
         state.tables[table].update((get_record_key(record), record) for record in decode_value(data, list[Change]))
 
@@ -63,9 +56,7 @@ class Snapshot:
         if self._page_keys is None:
             file_page_indexes = state.files.list_page_indexes()
         else:
-            file_page_indexes = [
-                each for table, index in self._page_keys if table == _FILE_TABLE for each in _list_file_pages(index)
-            ]
+            file_page_indexes = [index for table, index in self._page_keys if table == _FILE_TABLE]
         self._files = state.files.take_snapshot(file_page_indexes)
         self._tables = {name: table.copy() for name, table in state.tables.items()}
 
@@ -77,19 +68,15 @@ class Snapshot:
                 records[_get_page_key(name, key)].append(record)
         return records
 
-    def _dump_file_pages(self, index: int) -> dict[int, FilePage]:
-        return {each: page for each in _list_file_pages(index) if (page := self._files.dump_page(each))}
-
     def encode_pages(self, start_index: int, max_count: int, max_size: int) -> tuple[dict[str, bytes], int | None]:
         """Return the next pages, with b"" for each empty one, and the index to continue from."""
         if self._page_keys is None:
-            file_keys = {(_FILE_TABLE, index // _FILE_PAGES_PER_KEY) for index in self._files.list_page_indexes()}
-            self._page_keys = sorted(self._records.keys() | file_keys)
+            self._page_keys = [*sorted(self._records), *((_FILE_TABLE, i) for i in self._files.list_page_indexes())]
         pages: dict[str, bytes] = {}
         size = 0
         for table, index in self._page_keys[start_index : start_index + max_count]:
-            page = self._dump_file_pages(index) if table == _FILE_TABLE else self._records.get((table, index))
-            data = pages[f"{table}/{index}"] = encode_value(page) if page else b""
+            page = self._files.dump_page(index) if table == _FILE_TABLE else self._records.get((table, index))
+            data = pages[f"{table}/{index}"] = b"" if page is None else encode_value(page)
             if (size := size + len(data)) >= max_size:
                 break
         next_index = start_index + len(pages)
