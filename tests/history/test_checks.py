@@ -288,6 +288,15 @@ def test_second_recall(history, fault, copy_end, recall_time, cause, expected_ru
     assert history.find_rules() == expected_rules
 
 
+def test_block_in_a_piece_of_another_file_is_no_copy(history):
+    history.add_write("new-500", 1, sites=["east"])
+    history.add_copy(PATH, "west", 0.5)
+    history.add_copy("new-500", "west", 1.5)
+    assert history.find_rules() == set()
+    history.events[-1]["file"] = PATH
+    assert history.find_rules() == {"too_few_copies"}
+
+
 @pytest.mark.parametrize(
     ("paused_server", "end", "error", "expected_rules"),
     [

@@ -14,7 +14,6 @@ class StoredBlock:
 
     server: str
     site: str
-    file: str
     indexes: frozenset
     start: float
     end: float = math.inf
@@ -37,9 +36,7 @@ class Disks:
     def __init__(self, events):
         self._blocks = defaultdict(list)
         self._scans = defaultdict(list)
-        self.first_keys = {}
-        """The content that each file name was first seen with. The fault `swap` moves blocks into other files."""
-        observed_servers = {}
+        observed_servers, first_keys = {}, {}
         current = defaultdict(dict)
         for event in sorted(events, key=lambda event: event.end):
             ended = []
@@ -51,9 +48,10 @@ class Disks:
             else:
                 ended = current[event.server].pop(event.file, [])
                 for key, indexes in event.blocks:
-                    block = StoredBlock(event.server, event.site, event.file, frozenset(indexes), event.start)
+                    if first_keys.setdefault(event.file, key) != key:
+                        continue  # The fault `swap` moved this block into a piece of another file.
+                    block = StoredBlock(event.server, event.site, frozenset(indexes), event.start)
                     self._blocks[key].append(block)
-                    self.first_keys.setdefault(event.file, key)
                     current[event.server].setdefault(event.file, []).append(block)
             for block in ended:
                 block.end = event.end

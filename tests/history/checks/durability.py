@@ -8,7 +8,7 @@ from collections import defaultdict
 
 from tests.history.checks.disks import list_complete_sites
 from tests.history.checks.history import CLOCK_TOLERANCE, Violation, group_by
-from tests.history.content import HEADER_SIZE, compute_expected_digest, compute_expected_metadata, get_key, get_size
+from tests.history.content import HEADER_SIZE, compute_expected_digest, compute_expected_metadata, get_size
 from tests.history.fault_schedule import DISK_LOSS_KINDS
 from tests.history.record import Event
 from tests.history.scenario import OUTPUT_DIRECTORY
@@ -151,6 +151,6 @@ def check_final_disks(history):
                 if write.version in listed_versions:
                     if len(sites := list_complete_sites(write.version, blocks)) < 2:
                         yield Violation("not_rebuilt", f"after recovery, only {sites} have an intact copy", write)
-                elif own_blocks := [b for b in blocks if history.disks.first_keys[b.file] == get_key(write.version)]:
-                    servers = sorted({block.server for block in own_blocks})
+                elif blocks:
+                    servers = sorted({block.server for block in blocks})
                     yield Violation("not_collected", f"{servers} still store a version without a name", write)
