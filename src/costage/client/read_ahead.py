@@ -212,8 +212,9 @@ class Stream:
         if not self._requested and not self._awaited_offsets:
             self._part_size = self._pattern.choose_part_size(rate)
         source, part_size = self._file.source, self._part_size
-        is_remote = bool(source.replicas) and source.replicas[0].layout.site != self._context.reader.pool.site
-        if is_remote or part_size < BLOCK_SIZE or self._pattern.run_length == self._pattern.last_length:
+        site = self._context.reader.planner.routes.find_preferred_site(source)
+        is_first_read = self._pattern.run_length == self._pattern.last_length
+        if (site and site.is_network_bound) or part_size < BLOCK_SIZE or is_first_read:
             self._read.in_flight_limit = self._pattern.compute_in_flight_limit(rate, part_size)
         else:
             self._read.in_flight_limit = math.inf

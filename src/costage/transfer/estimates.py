@@ -38,6 +38,8 @@ class SiteEstimate:
     delay: float = 0.0
     server_rate: float = math.inf
     """The rate of the healthy server that replied last."""
+    network_delay: float = 0.0
+    """The mean of the delay that the servers' own queues do not explain."""
     held_delay: float = 0.0
     probe_at: float = 0.0
     probe_end: float = math.inf
@@ -55,15 +57,23 @@ class SiteEstimate:
         if len(samples) > 1:
             self.delay = sorted(samples.values())[(len(samples) - 1) // 2]
 
+    def record_network_delay(self, delay: float) -> None:
+        self.network_delay += _DELAY_SMOOTHING * (delay - self.network_delay)
+
+    @property
+    def is_network_bound(self) -> bool:
+        """Whether replies may queue in the network, where deadlines have no effect."""
+        return bool(self.round_trip) or self.network_delay > _MAX_LOCAL_DELAY / 2
+
     def accepts_read_ahead(self, slack: float, byte_count: int) -> bool:
-        if self.round_trip:
+        if self.is_network_bound:
             lead_time = _LINK_LEAD_TIME + self.round_trip + 4 * byte_count / self.server_rate
         else:
             lead_time = max(_LOCAL_LEAD_TIME, _LONG_QUEUE_LENGTH * byte_count / self.server_rate)
         return slack < lead_time or self.pending_bytes <= self.read_ahead_limit
 
     def adjust_read_ahead_limit(self, received_size: int) -> None:
-        if self.delay > (_MAX_LINK_DELAY if self.round_trip else _MAX_LOCAL_DELAY):
+        if self.delay > (_MAX_LINK_DELAY if self.is_network_bound else _MAX_LOCAL_DELAY):
             self.read_ahead_limit = max(0.0, self.read_ahead_limit - received_size / 4)
         elif self.pending_bytes >= self.read_ahead_limit:
             self.read_ahead_limit += received_size / 2

@@ -339,6 +339,7 @@ class ReadPlanner:
             estimate.delay = delay
         else:
             estimate.record_delay(delay)
+            estimate.site.record_network_delay(0.0 if estimate.is_slow else delay - 2 * queue_delay)
             estimate.site.adjust_read_ahead_limit(fetch.length)
         estimate.record_load(queue_delay, service_rate)
 
