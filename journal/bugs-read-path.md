@@ -1,0 +1,21 @@
+# Bugs in the read path
+
+| Bug | Found by | Fix |
+| --- | --- | --- |
+| The scrubber's thread probed the page cache into the first byte of the server's shared send buffer, which is a reply's status. A read failed with `AccessDeniedError` and page tags as its message. | The sparse straggler benchmark, and the main benchmark | A separate probe buffer. |
+| One server's refusal failed a read although other routes existed. | The same failure | Only an agent's answer fails a read. |
+| Workers died with SIGSEGV at exit (3 of 60 jobs): a uvloop timer fired after the interpreter's finalization. The first guesses, a reused buffer and OpenSSL's exit handler, were wrong. | The main benchmark and the history checker; reproduced with a C exit handler that sleeps | The I/O thread is suspended after the last `atexit` handler. |
+| One queue served all lookups, so during an etcd outage the open of an output or a missing path blocked the opens of cached files. | Reading the code against promise 5 | A queue for each open, and separate ones for refreshes that need etcd. |
+| A blocked read kept asking an agent that had lost etcd, and never learned of a new copy. | The same | Such an agent refuses a blocked reader, which then asks another. |
+| A token without the stage scope got an error, not a delay, while the file's servers were only unreachable. | The same | The broker checks the scope, and only for a recall. |
+| Read-ahead shared a saturated link with the awaited block, so a job at 75% of its rate was revoked as starved. | The test of rate replacement | `read-ahead.md` |
+| A general overload looked like many slow servers, and reconstructions multiplied it until jobs were revoked. | The main benchmark and `short_jobs` | `steering-and-hedging.md` |
+| Readers returned to a congested link as soon as it had drained, and ran out of hedge credit while leaving it. | The congested link benchmark | `steering-and-hedging.md` |
+| Healthy 25 MB/s servers measured themselves at 10 to 18 MB/s while new connections waited for their clients. | A trace of every reply in the straggler benchmark | The highest of three samples counts, each taken while the interface has a queue. |
+| After an idle period, a reader stayed off a recovered link for another 20 s. | A simulated test of the return | The interval counts from the measurement. |
+| The first reconstruction imported NumPy on the I/O thread. | Reading the code against the 100 ms target | The import happens with the data path's. |
+
+In the testbed, the queue in front of each server held 16 MiB, which is 7 s for a 12 MB/s server at 20%. A 4 KiB read
+took up to 6 s while the server's own queue was empty. The queue is now sized like a link's. The longest TCP connect to a
+straggler during staging fell from 2.0 s to 0.43 s, and staging took 11.3 s both times (one run each). That is a change
+of the testbed, not a gain of the product.
