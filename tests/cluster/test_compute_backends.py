@@ -229,15 +229,17 @@ def test_job_that_slurm_cannot_start_is_revoked_or_cancelled_and_never_runs(slur
     assert not slurm.list_jobs() and not alice.read_files("started")
 
 
-def test_node_failure_fails_the_job_and_a_retry_completes(slurm, alice):
+def test_node_failure_fails_the_job_and_its_retry_queues_until_the_node_returns(slurm, alice):
     job_id = alice.start_job(2, "--cpus 4")
     slurm.run_command("scontrol", "update", f"NodeName={NODES[1]}", "State=DOWN", "Reason=test")
     alice.wait_for_end(job_id, "failed", "node_failure")
-    slurm.run_command("scontrol", "update", f"NodeName={NODES[1]}", "State=RESUME")
     wait_until(lambda: not alice.has_live_workers())
-    slurm.wait_until_idle()
+    wait_until(lambda: "4 of 4 free" in alice.submit_job("--workers 2 --cpus 4 --dry-run", "true"))
     (alice.directory / "finish").touch()
     alice.run_costage("retry", job_id)
+    alice.wait_for_end(alice.submit_job("--workers 1 --cpus 4", "true"), "completed")
+    assert "needs 8 slots at east" in alice.get_status(job_id)["reason"] and not slurm.list_jobs()
+    slurm.run_command("scontrol", "update", f"NodeName={NODES[1]}", "State=RESUME")
     alice.wait_for_end(job_id, "completed")
 
 
@@ -254,6 +256,12 @@ def test_jobs_run_once_across_restarts_of_the_agent_and_slurmctld(testbed, slurm
     finally:
         slurm.start_controller()
     alice.wait_for_end(waiting_id, "completed")
+
+    # The job directories are not on the agent's disk.
+    testbed.faults.erase_disk("agent-east")
+    testbed.faults.restart_process("agent-east")
+    testbed.wait_until_ready()
+    alice.wait_for_end(alice.submit_job("--workers 1", "true"), "completed")
     assert alice.get_status(running_id)["state"] == "running"
 
     testbed.faults.kill_process("agent-east")

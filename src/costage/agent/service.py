@@ -118,7 +118,9 @@ class AgentService:
         return await self._broker.call(request, token=current_token.get(), timeout=FORWARD_TIMEOUT)
 
     def _build_report(self) -> AgentReport:
-        return replace(self._reconciler.build_report(), jobs=self._jobs.reports)
+        return replace(
+            self._reconciler.build_report(), jobs=self._jobs.reports, usable_cpu_count=self._jobs.usable_cpu_count
+        )
 
     async def _watch_config(self) -> None:
         """Apply new block servers and users without a restart."""

@@ -70,3 +70,5 @@ class AgentReport(BrokerRequest[AgentReply], frozen=True):
     """The rate achieved towards each other site while that link had a backlog."""
     pending_repair_count: int = 0
     """Sealed replicas that, as of `sequence`, lack a block that their layout assigns to a server."""
+    usable_cpu_count: int | None = None
+    """The CPUs, busy or idle, of the compute nodes in service; None if the compute backend does not know."""

@@ -42,6 +42,9 @@ class ComputeBackend(Protocol):
     async def kill_job(self, directory: JobDirectory) -> None:
         """Send SIGKILL to every process of the job."""
 
+    async def count_usable_cpus(self) -> int | None:
+        """Return the CPUs, busy or idle, of the nodes in service; None if only the configuration limits the slots."""
+
 
 def build_supervisor_command(python: str, directory: JobDirectory) -> list[str]:
     return [python, "-I", "-X", "utf8", "-m", "costage.worker", str(directory.path)]

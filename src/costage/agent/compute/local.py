@@ -114,3 +114,6 @@ class LocalBackend:
     async def kill_job(self, directory: JobDirectory) -> None:
         if session_id := _find_session(directory):
             _kill_session(session_id)
+
+    async def count_usable_cpus(self) -> int | None:
+        return None

@@ -37,6 +37,7 @@ KILL_DELAY = 2.0
 """How long after the grace period the agent kills what the supervisor has not, and the interval of its retries."""
 MAINTENANCE_INTERVAL = 600.0
 SAVE_RETRY_DELAY = 1.0
+CPU_POLL_INTERVAL = 3.0
 
 _logger = logging.getLogger(__name__)
 
@@ -82,10 +83,11 @@ class JobRunner:
         self._tasks = asyncio.TaskGroup()
         self._active: dict[int, JobDirectory] = {}
         self._stop_delays: dict[int, asyncio.Future[float]] = {}
-        self.tracker = JobTracker(process.site, follower.state, self._store.load_attempts())
+        self.tracker = JobTracker(process.site, follower.state, self._store.load_attempts(), self._has_handle)
         self.reservations = Reservations(config, follower.state, self.tracker)
         self.reports: tuple[JobReport, ...] = ()
         """Only what has been fsynced."""
+        self.usable_cpu_count: int | None = None
         self.has_work = asyncio.Event()
 
     def issue_job_token(self, job: Job, lifetime: float = DEFAULT_LIFETIME) -> str:
@@ -94,16 +96,25 @@ class JobRunner:
     def get_directory(self, job: Job | Attempt, attempt: int) -> JobDirectory:
         return get_job_directory(self._root, job.job_id, job.submitted_at, attempt)
 
+    def _has_handle(self, attempt: Attempt) -> bool:
+        return self.get_directory(attempt, attempt.attempt).handle_path.exists()
+
     def has_workers(self, job_id: int) -> bool:
         return job_id in self._active
 
     async def run_forever(self) -> None:
         async with self._tasks:
             self._tasks.create_task(self._synchronize_tracker())
+            self._tasks.create_task(self._poll_usable_cpus())
             while True:
                 await self.apply_effects()
                 await self.has_work.wait()
                 self.has_work.clear()
+
+    async def _poll_usable_cpus(self) -> None:
+        while True:
+            self.usable_cpu_count = await self._backend.count_usable_cpus()
+            await asyncio.sleep(CPU_POLL_INTERVAL)
 
     async def _synchronize_tracker(self) -> None:
         await self._follower.has_caught_up.wait()

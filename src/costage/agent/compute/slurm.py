@@ -57,6 +57,8 @@ class SlurmBackend:
         self._next_listing: asyncio.Task[str | None] | None = None
         self._polled_names: set[str] = set()
         self._listed_at = -math.inf
+        self._usable_cpu_count: int | None = None
+        self._counted_at = time.monotonic()
 
     async def _run_command(self, *arguments: str, **spawn_options: Any) -> str:
         try:
@@ -84,7 +86,8 @@ class SlurmBackend:
         while True:
             try:
                 await self._run_command("scancel", f"--name={_get_job_name(directory)}", f"--user={account.user_id}")
-                sbatch_command = self._build_sbatch_command(directory, allocation, await self._fetch_max_time())
+                max_time = await self._fetch_partition_field("%l")
+                sbatch_command = self._build_sbatch_command(directory, allocation, max_time)
                 output = await self._run_command(*sbatch_command, **account.get_spawn_options())
                 break
             except UnavailableError as error:
@@ -94,9 +97,9 @@ class SlurmBackend:
                 await asyncio.sleep(POLL_INTERVAL)
         await asyncio.to_thread(commit_handle, directory, output.strip().partition(";")[0])
 
-    async def _fetch_max_time(self) -> str:
+    async def _fetch_partition_field(self, field: str) -> str:
         partition = self._options.partition
-        output = await self._run_command("sinfo", "--noheader", f"--partition={partition}", "--format=%l")
+        output = await self._run_command("sinfo", "--noheader", f"--partition={partition}", f"--format={field}")
         if not output.strip():
             raise UnavailableError(f"Slurm has no partition {partition!r}")
         return output.split()[0]
@@ -181,6 +184,17 @@ class SlurmBackend:
 
     async def kill_job(self, directory: JobDirectory) -> None:
         await self._run_scancel(directory)
+
+    async def count_usable_cpus(self) -> int | None:
+        try:
+            allocated_count, idle_count, _, _ = map(int, (await self._fetch_partition_field("%C")).split("/"))
+            self._usable_cpu_count, self._counted_at = allocated_count + idle_count, time.monotonic()
+        except UnavailableError as error:
+            _logger.warning("%s", error)
+            # Launches outlast a short outage. In a longer one, jobs wait in the broker's queue.
+            if time.monotonic() - self._counted_at > self._options.start_timeout / 2:
+                self._usable_cpu_count = 0
+        return self._usable_cpu_count
 
 
 def _get_job_name(directory: JobDirectory) -> str:

@@ -1,6 +1,6 @@
 """The sans-I/O state machine of the jobs that this agent runs, or has heard a worker's notice about."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 import msgspec
 from msgspec.structs import replace
@@ -68,7 +68,15 @@ def find_revocation(notices: Iterable[Notice]) -> Notice | None:
 
 
 class JobTracker:
-    def __init__(self, site: str, state: ClusterState, attempts: Iterable[Attempt]) -> None:
+    def __init__(
+        self,
+        site: str,
+        state: ClusterState,
+        attempts: Iterable[Attempt],
+        has_handle: Callable[[Attempt], bool] = lambda _: False,
+    ) -> None:
+        """`has_handle` tells whether a job directory, which may outlive the agent's disk, records a launch."""
+        self._has_handle = has_handle
         self._site = site
         self._state = state
         self._attempts = {attempt.job_id: attempt for attempt in attempts}
@@ -138,9 +146,8 @@ class JobTracker:
         share_indexes = status.worker_indexes or tuple(range(count_processes(job)))
         if status.state is JobState.ADMITTED and status.attempt == plan.attempt:
             return
-        if self.is_desired(attempt) and not (
-            may_have_launched or status.is_launched or find_revocation(status.notices)
-        ):
+        is_new = not (may_have_launched or status.is_launched or find_revocation(status.notices))
+        if (is_new and self.is_desired(attempt)) or self._has_handle(attempt):
             attempt = self._save_attempt(replace(attempt, share_indexes=share_indexes))
             self._commands.append(RunWorkers(attempt))
             self._reconcile_workers(attempt)

@@ -95,6 +95,12 @@ class CapacityForecast:
     def forecast_capacities(self, now: float) -> dict[Resource, float]:
         capacities = dict(self.get_ceilings())
         for resource, ceiling in capacities.items():
+            if resource.kind == "slots":
+                report = self._context.agent_reports.get(resource.site)
+                if report and report.usable_cpu_count is not None:
+                    slot_cpus = self._context.config.get_site(resource.site).slot_cpus
+                    capacities[resource] = min(ceiling, report.usable_cpu_count // slot_cpus)
+                continue
             if resource.kind == "bandwidth":
                 rate = sum(self._forecast_layout_rate(now, layout) for layout in self._list_layouts(resource.site))
             else:
