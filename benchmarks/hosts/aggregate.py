@@ -28,6 +28,7 @@ from costage.testbed.tape_content import matches_content
 DATASET = "/data/aggregate"
 USER = "demo"
 REQUEST_SIZE = 2**20
+START_DURATION = 15.0
 
 _directory_argument = click.argument("directory", type=click.Path(path_type=Path))
 commands = click.Group(help=__doc__)
@@ -37,7 +38,7 @@ class WorkerResult(msgspec.Struct):
     rate: float
     wait_fraction: float
     longest_wait: float
-    """After the first request."""
+    """After `START_DURATION`."""
 
 
 def _read_endlessly(client: costage.Client, paths: list[str]) -> Iterator[int]:
@@ -55,7 +56,7 @@ def run_worker(options: dict[str, str], start_time: float, duration: float, rate
     client = costage.Client(**options)
     paths = [entry.path for entry in client.list_directory(DATASET)]
     random.Random().shuffle(paths)
-    busy_until, byte_count, waits = start_time, 0, []
+    busy_until, byte_count, waits, longest_wait = start_time, 0, [], 0.0
     with tempfile.NamedTemporaryFile("w") as file_list:
         print(*paths, sep="\n", file=file_list, flush=True)
         os.environ["COSTAGE_FILE_LIST"] = file_list.name
@@ -66,9 +67,11 @@ def run_worker(options: dict[str, str], start_time: float, duration: float, rate
             time.sleep(max(busy_until - time.time(), 0))
             busy_until += waits[-1] + length / rate
             byte_count += length
+            if busy_until > start_time + START_DURATION:
+                longest_wait = max(longest_wait, waits[-1])
             if busy_until >= start_time + duration:
                 break
-    return WorkerResult(byte_count / (busy_until - start_time), sum(waits) / (busy_until - start_time), max(waits[1:]))
+    return WorkerResult(byte_count / (busy_until - start_time), sum(waits) / (busy_until - start_time), longest_wait)
 
 
 def _run_workers(count: int, *arguments: object) -> list[WorkerResult]:
@@ -130,7 +133,7 @@ def print_report(directory: Path, run_name: str) -> None:
     waits = [worker.wait_fraction for worker in workers]
     print(f"{len(entries)} hosts, {len(workers)} workers, {sum(wait <= MAX_WAIT_FRACTION for wait in waits)} on rate")
     print(f"time spent waiting: median {statistics.median(waits):.2%}, maximum {max(waits):.2%}")
-    print(f"longest wait after the first request: {max(worker.longest_wait for worker in workers):.3f} s")
+    print(f"longest wait after {START_DURATION:g} s: {max(worker.longest_wait for worker in workers):.3f} s")
     print(f"aggregate verified rate: {format_rate(sum(worker.rate for worker in workers))}")
 
 
