@@ -14,7 +14,7 @@ repeat, cancel and crash jobs. Each operation uses one of the five interfaces at
 dataset every 6 s. Workers read at their reserved rate and record each read and notice. Every call and return is one
 unbuffered append, so a killed process leaves a complete record.
 
-A seeded schedule draws overlapping faults from 49 variants. At most one site loses disks in each 150 s, because that is
+A seeded schedule draws overlapping faults from 54 variants. At most one site loses disks in each 150 s, because that is
 what promise 2 covers. After the last fault all operations and jobs must end, and a job that needs every slot must run.
 Then one site is destroyed for good, and every output is read again. Caches hold 600 MB a site, `recall_window` is 90 s
 and `server_lost_timeout` 30 s, so that eviction, window ends and lost servers occur within minutes.
@@ -49,5 +49,52 @@ Each run takes 28 s.
 | A restarted mover empties its spool | Movers cut off from the servers, then killed | 8 `repeated_recall` |
 | Reads time out after 5 s | The same pause | 24 `failed_read` |
 
+With `--control`, the same faults without the defects gave no violation.
+
 `tests/history/test_checks.py` doctors small histories, and `tests/cluster/test_fault_commands.py` shows that each fault
 command and its undo has its effect.
+
+### Separate machines
+
+15 two-core virtual machines form three sites 30 ms apart. A site has one machine for etcd and the broker (and the movers),
+one for the agent, gateway, client and workers, and three for its four block servers. Each machine derives its share of
+the process, disk and tape faults from the seed. From outside, whole sites or single machines lose power, which drops
+their unsynced writes, and the network is partitioned both ways or one way. The machines observe both through heartbeats,
+so the fault log is measured and not transcribed. Clients write all the time, so power fails within a second of an
+acknowledgement again and again; the report counts those.
+
+## Bugs
+
+| Bug | Found by | Fix |
+| --- | --- | --- |
+| **Lost control state.** A broker that restarted while etcd was unreachable loaded an agent's snapshot, and so did not know which pages had changed since etcd's checkpoint. Its next checkpoint omitted them and trimmed their deltas. Removed outputs came back, and a missing job record crashed every broker that loaded the state, for good. | `stale_output` and `blocked_operation` on 15 machines. The first symptom came after 14 minutes, since brokers that never reloaded still had the right state. | Brokers load only from etcd, and a checkpoint refuses a state that is based on a later position. |
+| **A read blocked for ever.** A piece was truncated and then reappeared. The server told the agent that it had the block, but served reads from its cached, empty index. With a second block lost, the replica was neither readable nor judged damaged, so no recall started. | `blocked_read`, seed 19 | The server reopens a piece whose index on the disk differs. |
+| A starved job on the mount got its only notice, SIGTERM, after 2.1 to 2.8 s: the agent first waited 2 s for reads to raise an error, which mounted reads never do. | `starved_without_notice`, seed 16 and 15 machines | The job's supervisor sends the signal itself. |
+| After an agent lost its disk, its jobs were reported failed but ran on: 6 workers in 5 slots. | `oversubscribed_slots`, seed 16 and 15 machines | The supervisor stops when its directory disappears. |
+| A mover that returned with an empty or old disk read files again and logged no cause. | `unlogged_recall`, seeds 14 and 15 | Orders from before a restart get the cause `copies_lost`. |
+| A read of a file that was cached at three sites waited 33 s for etcd. All agents refused its lookup, apparently because it was batched with that of an output. | `delayed_read`, seed 11 | Such lookups have separate queues. This had been changed before the report. |
+| `costage get` sometimes died with SIGSEGV at its exit: a timer of the I/O thread fired during finalization. | `failed_read`, the first run with faults | The loop stops at exit. |
+
+## Wrong guesses and false reports
+
+I expected violations in the data path and in fsync ordering. No run returned a wrong byte, or found an acknowledged block
+missing after a power loss. The worst bug was in a mechanism that runs every 2,000 deltas, which 13 testbed runs of up to
+7 minutes did not reveal. `--frequent-checkpoints` now lowers that threshold and those of archival.
+
+These reports were errors of the checker. No seed, limit or timing was changed to remove one.
+
+| Report | Why it was wrong | Correction |
+| --- | --- | --- |
+| A worker's read failed after its agent's disk was erased. | Its token and directory were on that disk, so its own host had failed. | Such a worker's errors are accepted. Its job must still not be `completed`. |
+| A block was never collected, and a file was recalled although it had a copy. | The fault `swap` had moved an intact block into another file's piece. | Such a block is not counted. |
+| A read waited although a copy was reachable. | The file's last block has one byte, and the observer cannot see it. | The delay rule skips such files. |
+| Reads never returned on 15 machines. | A power loss had killed the injector before it repaired a stalled drive. | A restart ends the host's faults. |
+| Clients still waited 120 s after the last fault. | Two 75 s jobs were queued one behind the other. | Workers end with the load. |
+
+## Not covered
+
+- One user, the local compute backend, three sites and no clock skew. Other tests cover access control, fair share and
+  Slurm, and the simulator covers skew.
+- Files have at most 7 MiB, and workers read 2 MB/s, so code that runs only at high rates is barely exercised.
+- That a revocation was necessary, or hit the fewest jobs.
+- The disks are sampled every 0.2 s, and show the page cache. Only the power losses test fsync.
