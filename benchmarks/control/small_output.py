@@ -12,6 +12,9 @@ from costage.model.units import parse_duration, parse_size
 from costage.testbed import LinkConditions, Testbed, Topology
 from costage.testbed.tape_content import generate_content
 
+SETTLING_TIME = 5.0
+"""Until then, the broker may still use the etcd member that answered first, at another site."""
+
 
 def time_save(path: str, size: int) -> float:
     """Return the time from the first write to the acknowledgement."""
@@ -43,6 +46,7 @@ def main() -> None:
     topology, medians = Topology(default_link=LinkConditions(round_trip=arguments.round_trip)), []
     with tempfile.TemporaryDirectory() as directory, Testbed.start(directory, topology) as testbed:
         assert testbed.get_status().shaped
+        time.sleep(SETTLING_TIME)
         for size in arguments.sizes:
             for site in topology.list_site_names():
                 paths = [f"/outputs/demo/{site}/{size}/{number}" for number in range(arguments.count)]

@@ -9,7 +9,7 @@ from typing import Any, TypeVar
 from costage.model.errors import UnavailableError
 
 _RETRY_DELAY = 0.1
-_PREFERENCE_DURATION = 10.0
+_PREFERENCE_DURATION = 3.0
 
 Reply = TypeVar("Reply")
 
