@@ -37,3 +37,4 @@ cut-off site it is the only one that can still answer lookups.
 `costage ls` took a median of 0.26 s and up to 0.37 s, and no single import stood out. The garbage collector did: on a
 loaded machine, importing the command and exiting took 0.166 s, 0.133 s with `gc.freeze()` before the exit, and 0.100 s
 with the collector also disabled during all imports. The command's own module is now imported that way.
+On an idle 32-core virtual machine the median went from 0.13 to 0.19 s to 0.13 to 0.17 s, which is within the spread.

@@ -18,6 +18,12 @@ Redirecting reads inside a site to a cleartext port would therefore come close t
 client verifies no block, so TLS is the only integrity check on that hop, and a client that repeats its
 `Authorization` header after a redirect would send a reusable token in the clear.
 
+## Small requests
+
+Each GET asked the agent for the file's entry and changed threads four times. Keeping archive entries for 60 s and saving
+two of those changes took 200 files of 10 kB from 26 to 32% of the Python API's rate to 46 to 54%, on an idle 32-core
+virtual machine.
+
 ## Stage requests are jobs
 
 Best-effort recalls last only while a reader repeats them, so the gateway would have had to keep users' tokens. A staging

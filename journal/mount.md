@@ -50,9 +50,13 @@ guess: a program that reads 8 KiB at a time, as stdio does, got 56 MB/s, about i
 | The same with the last block kept in the handle | | 1.14 s |
 | The same, pushing 8 MiB ahead with NOTIFY_STORE | | 1.14 s |
 | The same with 4 MiB of kernel read-ahead (needs root) | | 1.55 s |
-| Page cache first, then direct I/O for a thread that makes large reads (chosen) | as the page cache | 0.87 s |
 
 No variant of the page cache helped, which points at allocating and copying pages, not at the request count.
+
+So the mount starts each thread on the page cache, and gives it direct I/O from its next file on if its reads are large.
+The first version never switched: the kernel splits a 1 MiB read into an unaligned buffer in two, and the remainder looked
+like a small read. With that fixed, three alternating runs on 8 cores of an idle 32-core virtual machine took 0.65 to
+0.70 s a GB, against 1.20 to 1.30 s.
 
 ## uproot through the mount
 

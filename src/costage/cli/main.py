@@ -22,7 +22,7 @@ class _LazyGroup(click.Group):
     def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
         if cmd_name not in self.list_commands(ctx):
             return None
-        # Searching the modules for garbage, during the import and again at exit, takes a third of `costage ls`.
+        # Searching the modules for garbage, during the import and again at exit, slows every short command.
         gc.disable()
         command: click.Command = importlib.import_module(f"costage.cli.{cmd_name}").command
         gc.freeze()
