@@ -64,6 +64,14 @@ These are one or two runs each, so gains below 20% are uncertain.
 
 **One reader against xrdcp.** Twice xrdcp's rate is 6.7 to 8.5 GB/s, more than a raw socket carries (5.6 to 6.2).
 
+**CPU time on a saturated machine.** On 16 cores eight readers cost half of xrdcp's 1.14 to 1.29 CPU-s/GB. On 8 cores
+xrdcp costs only 0.47 to 0.53, and we cost 0.67 to 0.74. Half of xrdcp's is then below a raw socket's 0.27. Our clients take
+0.44 to 0.52 where the prototype took 0.27; we suspect that stalls return them to the planner, and have not confirmed it.
+
+**Greedy readers on a link.** Reserved workers wait 0.5% beside greedy readers on the same servers, but 1.6 to 4.6% of a
+30 s run on a 30 ms link. Without greedy readers, a sequential job's start alone cost 0.67 s. In one run of six, admission
+and clean-up took 18 s instead of 2; the cause is unknown.
+
 **Sparse reads.** Through the planner, a request of 96 extents took 3.2 ms: ranges to pages 0.26, two thread wake-ups
 0.23, planning 0.37, five sends 0.30, waiting for the first reply 0.41, receiving 0.40, verifying and cutting 0.85,
 assembling 0.12, and the benchmark's check 0.28. The direct path drops the wake-ups and the planner, and takes 2.0 to
