@@ -1,7 +1,7 @@
 """A client for the JSON gateway of etcd 3.4."""
 
 import contextlib
-from collections.abc import AsyncGenerator, AsyncIterator, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Iterable, Sequence
 from typing import Any, Self, TypeVar
 
 import aiohttp
@@ -18,6 +18,10 @@ _HEDGE_DELAY = 0.5
 _SCAN_HEDGE_DELAY = 2.0
 _MIN_UPLOAD_RATE = 1e6
 _GRPC_OUT_OF_RANGE = 11
+_FRAGMENT_SIZE = 3 * 2**20
+"""The gateway of etcd 3.4.16 accepts a larger value, but refuses every reply above 4 MiB."""
+MAX_FRAGMENT_COUNT = MAX_REQUEST_SIZE // _FRAGMENT_SIZE + 1
+_MAX_SCAN_COUNT = 256
 
 Reply = TypeVar("Reply")
 Operation = dict[str, Any]
@@ -25,6 +29,10 @@ Operation = dict[str, Any]
 
 class CompactedError(CostageError):
     """The requested revision is outside the history that etcd holds."""
+
+
+class _ReplyTooLargeError(CostageError):
+    """The entries of a range exceed the gateway's limit on replies."""
 
 
 class KeyValue(msgspec.Struct, frozen=True):
@@ -100,6 +108,28 @@ def build_delete(key: bytes, end: bytes = b"") -> Operation:
     return {"request_delete_range": {"key": key, "range_end": end}}
 
 
+def build_large_write(key: bytes, value: bytes) -> list[Operation]:
+    """Return the operations that store `value` in fragments, which `scan` and `watch` join, or delete an empty one."""
+    if not value:
+        return [build_delete(key, key + b"\1")]
+    return [
+        build_put(key + b"\0%010d" % offset if offset else key, value[offset : offset + _FRAGMENT_SIZE])
+        for offset in range(0, len(value), _FRAGMENT_SIZE)
+    ]
+
+
+def _join_fragments(fragments: Iterable[KeyValue]) -> list[KeyValue]:
+    entries: list[KeyValue] = []
+    for fragment in fragments:
+        key, separator, _ = fragment.key.partition(b"\0")
+        if not separator:
+            entries.append(fragment)
+        # A fragment of another revision remains from an earlier, longer value.
+        elif entries and (entries[-1].key, entries[-1].mod_revision) == (key, fragment.mod_revision):
+            entries[-1] = KeyValue(key, entries[-1].value + fragment.value, fragment.mod_revision)
+    return entries
+
+
 def compare_value(key: bytes, value: bytes) -> Operation:
     return {"key": key, "target": "VALUE", "value": value}
 
@@ -150,6 +180,8 @@ class EtcdClient:
             async with self._session.post(url, data=msgspec.json.encode(request), timeout=timeout) as response:
                 if response.status != 200:
                     failure = msgspec.json.decode(await response.read(), type=_ErrorReply)
+                    if method == "kv/range" and "larger than max" in failure.message:
+                        raise _ReplyTooLargeError(f"etcd at {endpoint} refused {method}: {failure.message}")
                     error_type = CompactedError if failure.code == _GRPC_OUT_OF_RANGE else UnavailableError
                     raise error_type(f"etcd at {endpoint} refused {method}: {failure.message}")
                 yield response
@@ -178,15 +210,25 @@ class EtcdClient:
     async def get(self, key: bytes, timeout: float = DEFAULT_TIMEOUT) -> RangeReply:
         return await self.call("kv/range", {"key": key}, RangeReply, timeout)
 
-    async def scan(self, start: bytes, end: bytes, revision: int, batch_size: int) -> AsyncIterator[Sequence[KeyValue]]:
-        """Yield the entries from `start` up to `end` as of `revision`, in key order."""
+    async def scan(self, start: bytes, end: bytes, revision: int) -> list[KeyValue]:
+        """Return the entries from `start` up to `end` as of `revision`, in key order."""
+        fragments: list[KeyValue] = []
+        limit = _MAX_SCAN_COUNT
         while True:
-            request = {"key": start, "range_end": end, "revision": revision, "limit": batch_size}
-            reply = await self.call("kv/range", request, RangeReply, timeout=30, hedge_delay=_SCAN_HEDGE_DELAY)
-            yield reply.kvs
+            request = {"key": start, "range_end": end, "revision": revision, "limit": limit}
+            try:
+                reply = await self.call("kv/range", request, RangeReply, timeout=30, hedge_delay=_SCAN_HEDGE_DELAY)
+            except _ReplyTooLargeError:
+                if limit == 1:
+                    raise
+                limit //= 2
+                continue
+            fragments += reply.kvs
             if not reply.more:
-                return
+                return _join_fragments(fragments)
             start = reply.kvs[-1].key + b"\0"
+            if 2 * sum(len(entry.value) for entry in reply.kvs) <= _FRAGMENT_SIZE:
+                limit = min(2 * limit, _MAX_SCAN_COUNT)
 
     async def transact(
         self,
@@ -227,7 +269,7 @@ class EtcdClient:
                     if reply is None or reply.canceled:
                         break
                     if reply.events:
-                        yield [event.kv for event in reply.events]
+                        yield _join_fragments(event.kv for event in reply.events)
             raise UnavailableError(f"etcd at {endpoint} ended the watch")
         except UnavailableError:
             self._failover.prefer_index(index + 1)

@@ -189,12 +189,12 @@ async def read_log_status(etcd: EtcdClient, timeout: float) -> LogStatus:
 
 
 async def read_entries(etcd: EtcdClient, status: LogStatus, after_sequence: int) -> list[bytes]:
-    batches = etcd.scan(get_delta_key(after_sequence + 1), get_prefix_end(DELTA_PREFIX), status.revision, 256)
-    return [entry.value async for batch in batches for entry in batch]
+    entries = await etcd.scan(get_delta_key(after_sequence + 1), get_prefix_end(DELTA_PREFIX), status.revision)
+    return [entry.value for entry in entries]
 
 
 async def read_image(etcd: EtcdClient, status: LogStatus) -> Image:
     prefix = get_page_prefix(status.checkpoint.page_generation)
-    batches = etcd.scan(prefix, get_prefix_end(prefix), status.revision, 256)
-    pages = {page.key.removeprefix(prefix).decode(): page.value async for batch in batches for page in batch}
+    entries = await etcd.scan(prefix, get_prefix_end(prefix), status.revision)
+    pages = {entry.key.removeprefix(prefix).decode(): entry.value for entry in entries}
     return Image(status.checkpoint, pages, await read_entries(etcd, status, status.checkpoint.position.sequence))

@@ -15,11 +15,13 @@ from costage.protocol.store_api import Position
 from costage.store import log
 from costage.store.codec import decode_value, encode_value
 from costage.store.etcd import (
+    MAX_FRAGMENT_COUNT,
     EtcdClient,
     Operation,
     TransactionReply,
     build_delete,
     build_get,
+    build_large_write,
     build_put,
     compare_revision,
     compare_value,
@@ -33,7 +35,7 @@ LEASE_DURATION = 2.2
 TAKEOVER_TIMEOUT = 2.5
 """How long a standby must see no heartbeat. It exceeds the lease by more than any difference of clock rates."""
 
-_MAX_PAGE_COUNT = 120  # etcd allows 128 operations in a transaction.
+_MAX_PAGE_COUNT = 128 - MAX_FRAGMENT_COUNT  # etcd allows 128 operations in a transaction.
 _MAX_PAGE_BATCH_SIZE = 512 * 2**10
 
 _logger = logging.getLogger(__name__)
@@ -130,8 +132,8 @@ class LogWriter:
         data = encode_value(log.Entry(self.head.digest, delta))
         position = log.compute_position(delta, data)
         conditions = [self._fence, compare_value(log.HEAD_KEY, encode_value(self.head))]
-        put_delta = build_put(log.get_delta_key(position.sequence), data)
-        await self._put_once(log.HEAD_KEY, encode_value(position), conditions, [put_delta])
+        writes = build_large_write(log.get_delta_key(position.sequence), data)
+        await self._put_once(log.HEAD_KEY, encode_value(position), conditions, writes)
         self.head = position
         self._logged.advance_position(delta, data)
 
@@ -183,8 +185,7 @@ class LogWriter:
         while index is not None:
             pages, index = await asyncio.to_thread(snapshot.encode_pages, index, _MAX_PAGE_COUNT, _MAX_PAGE_BATCH_SIZE)
             writes = [
-                build_put(prefix + name.encode(), data) if data else build_delete(prefix + name.encode())
-                for name, data in pages.items()
+                write for name, data in pages.items() for write in build_large_write(prefix + name.encode(), data)
             ]
             if writes and not (await self._transact(conditions, writes)).succeeded:
                 raise self._end_term("etcd refused its checkpoint")
