@@ -1,1 +1,1 @@
-"""Runs a cluster and its benchmarks on any set of hosts. See docs/benchmarks.md."""
+"""Runs a cluster and its benchmarks on any set of hosts. See docs/hosts.md."""
