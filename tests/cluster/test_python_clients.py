@@ -82,6 +82,25 @@ def test_file_system_writes(testbed, tmp_path):
     assert testbed.run_function("east", check_writes) == expected
 
 
+def test_move_keeps_a_file_whose_destination_is_itself(testbed):
+    def move_files():
+        filesystem, root = fsspec.filesystem("costage"), "/outputs/demo/moves"
+        filesystem.pipe({f"{root}/old/a": b"a", f"{root}/old/sub/b": b"b"})
+        filesystem.mv(f"{root}/old/a", f"{root}/old/")
+        filesystem.mv(f"{root}/old/sub/*", f"{root}/old/sub")
+        filesystem.mv(f"{root}/old", root, recursive=True)
+        with pytest.raises(costage.UsageError, match="is inside"):
+            filesystem.mv(f"{root}/old", f"{root}/old/sub", recursive=True)
+        with pytest.raises(IsADirectoryError):
+            filesystem.mv(f"{root}/old", f"{root}/new")
+        filesystem.mv(f"{root}/old", f"{root}/new", recursive=True)
+        assert abs(filesystem.modified(f"{root}/new/a").timestamp() - filesystem.info(f"{root}/new/a")["mtime"]) < 1
+        return filesystem.cat(filesystem.find(root))
+
+    expected = {"/outputs/demo/moves/new/a": b"a", "/outputs/demo/moves/new/sub/b": b"b"}
+    assert testbed.run_function("east", move_files) == expected
+
+
 def test_range_reads_never_mix_two_versions_of_an_output(testbed):
     def read_while_replacing():
         reader, writer, path = fsspec.filesystem("costage"), fsspec.filesystem("costage"), "/outputs/demo/replaced"

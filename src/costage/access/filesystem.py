@@ -1,7 +1,9 @@
 """The fsspec file system for `costage://` URLs."""
 
 import os
+import shutil
 from collections import OrderedDict, defaultdict
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
 
@@ -9,11 +11,12 @@ from fsspec import AbstractFileSystem
 from fsspec.callbacks import DEFAULT_CALLBACK, Callback
 from fsspec.utils import isfilelike, stringify_path
 
+from costage.access.entries import get_modification_time
 from costage.client.client import Client
 from costage.client.copying import download_file
 from costage.client.output import upload_file
 from costage.model.errors import ConflictError, PathIsDirectoryError, PathNotFoundError, UsageError
-from costage.model.paths import URL_PREFIX, is_output_path, normalize_path
+from costage.model.paths import URL_PREFIX, is_output_path, is_within, normalize_path
 from costage.protocol.user_api import Entry
 
 MAX_TRACKED_OUTPUT_COUNT = 100_000
@@ -79,6 +82,9 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
 
     def info(self, path: str, **options: Any) -> dict[str, Any]:
         return _convert_entry(self._client.stat(self._strip_protocol(path)))
+
+    def modified(self, path: str) -> datetime:
+        return datetime.fromtimestamp(get_modification_time(self._client.stat(self._strip_protocol(path))), UTC)
 
     def ls(self, path: str, detail: bool = True, **options: Any) -> list[Any]:
         entries = self._client.list_directory(self._strip_protocol(path))
@@ -173,18 +179,32 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
         with self._open(path, "wb" if mode == "overwrite" else "xb") as file:
             file.write(value)
 
-    def cp_file(self, path1: str, path2: str, **options: Any) -> None:
-        if not self.isdir(path1):
-            with self._open(path2, "wb") as target:
-                super().get_file(path1, outfile=target)
-
-    def mv(self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None, **options: Any) -> None:
-        is_single_pair = isinstance(path1, str) and isinstance(path2, str) and not path2.endswith("/")
-        if is_single_pair and self.isfile(path1) and not self.isdir(path2):
+    def cp_file(self, path1: str, path2: str, is_move: bool = False, **options: Any) -> None:
+        if self.isdir(path1):
+            return
+        if is_move:
             self.invalidate_cache(path2)
             self._client.rename_output(self._strip_protocol(path1), self._strip_protocol(path2), overwrite=True)
         else:
-            super().mv(path1, path2, recursive, maxdepth, **options)
+            with self._open(path1) as source, self._open(path2, "wb") as target:
+                shutil.copyfileobj(source, target, self.blocksize)
+
+    def mv(self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None, **options: Any) -> None:
+        """Rename each file. fsspec's copy and removal would delete a file whose destination is the file itself."""
+        if not isinstance(path1, list) and not isinstance(path2, list):
+            source, target = self._strip_protocol([path1, path2])
+            path1, path2 = stringify_path(path1), stringify_path(path2)
+            source_type = self._find_type(source)
+            if source == target and source_type:
+                return
+            if source_type and is_within(target, source):
+                raise UsageError(f"cannot move {source}: {target} is inside it")
+            if source_type == "directory" and not recursive:
+                raise PathIsDirectoryError(f"{source} is a directory: pass recursive=True to move its files")
+            if source_type == "file" and not path2.endswith("/") and not self.isdir(target):
+                # fsspec expands no glob characters in a pair of lists.
+                path1, path2 = [source], [target]
+        self.copy(path1, path2, recursive, maxdepth, on_error="raise", is_move=True)
 
     def rm_file(self, path: str) -> None:
         self._client.remove_output(self._strip_protocol(path))
