@@ -185,6 +185,8 @@ def test_tape_rest_api(testbed, run_requests):
         files = wait_until(lambda: poll_request(send), timeout=90)["files"]
         localities = [item.get("locality") for item in json.loads(post_paths(send, "archiveinfo", paths).body)]
         assert localities[::2] + localities[3:] == ["DISK_AND_TAPE", "TAPE", None]
+        partial_reply = post_paths(send, "archiveinfo", paths[:1] * 10_000 + paths)
+        assert [item["path"] for item in json.loads(partial_reply.body)] == paths[:1]
         assert post_paths(send, f"release/{request_id}", paths[:1]).status == 200
         assert [send(method, f"/api/v1/stage/{request_id}").status for method in ("DELETE", "GET")] == [200, 404]
         return [(file["state"], file["path"] in file.get("error", "")) for file in files]

@@ -35,6 +35,10 @@ class _PathsBody(msgspec.Struct):
     paths: Annotated[list[str], _LENGTH_LIMITS]
 
 
+class _ArchiveInfoBody(msgspec.Struct):
+    paths: Annotated[list[str], msgspec.Meta(min_length=1)]
+
+
 async def _read_body(request: web.Request, body_type: type[_BodyT]) -> _BodyT:
     try:
         return msgspec.json.decode(await request.read(), type=body_type)
@@ -131,5 +135,6 @@ class TapeApi:
         return web.Response()
 
     async def _describe_files(self, request: web.Request) -> web.Response:
-        paths = await _read_paths(request)
+        # For too many paths, the specification requires a partial reply instead of an error.
+        paths = _normalize_paths((await _read_body(request, _ArchiveInfoBody)).paths[:MAX_PATH_COUNT])
         return _build_response(await run_query(lambda: [_describe_locality(request[CLIENT], path) for path in paths]))
