@@ -2,6 +2,7 @@
 
 import asyncio
 import fcntl
+import re
 import shutil
 import subprocess
 import sys
@@ -12,17 +13,23 @@ from costage.model.errors import UnavailableError
 _PREFIX = Path(sys.prefix, "share", "costage", "etcd")
 
 
+def _is_supported(executable: str) -> bool:
+    """etcd 3.3 has no learners, and 3.7 has removed an option that the members need. 3.6 deprecates it."""
+    output = subprocess.run([executable, "--version"], capture_output=True, text=True).stdout
+    return re.search(r"etcd Version: 3\.[45]\.", output) is not None
+
+
 def find_etcd() -> Path:
-    """Return etcd from PATH, or else from conda-forge, installed once under the Python environment."""
-    if executable := shutil.which("etcd"):
+    """Return etcd 3.4 or 3.5 from PATH, or else from conda-forge, installed once under the Python environment."""
+    if (executable := shutil.which("etcd")) and _is_supported(executable):
         return Path(executable)
     if not _PREFIX.exists():
-        print(f"costage: etcd is not on PATH; installing it from conda-forge into {_PREFIX}", file=sys.stderr)
+        print(f"costage: PATH has no etcd 3.4 or 3.5; installing it from conda-forge into {_PREFIX}", file=sys.stderr)
         # A subprocess, because rattler starts threads and the caller may fork or be running an event loop.
         result = subprocess.run([sys.executable, "-P", "-m", __name__], capture_output=True, text=True)
         if not _PREFIX.exists():
             cause = result.stderr.strip().rpartition("\n")[2]
-            raise UnavailableError(f"cannot install etcd ({cause}): put etcd 3.4 or later on PATH")
+            raise UnavailableError(f"cannot install etcd ({cause}): put etcd 3.4 or 3.5 on PATH")
     return _PREFIX / "bin" / "etcd"
 
 
@@ -36,7 +43,8 @@ async def _install_etcd() -> None:
             return
         staging_prefix = _PREFIX.with_suffix(".partial")
         shutil.rmtree(staging_prefix, ignore_errors=True)
-        records = await rattler.solve(["conda-forge"], ["etcd >=3.4"], virtual_packages=rattler.VirtualPackage.detect())
+        virtual_packages = rattler.VirtualPackage.detect()
+        records = await rattler.solve(["conda-forge"], ["etcd >=3.4,<3.6"], virtual_packages=virtual_packages)
         await rattler.install(records, staging_prefix, show_progress=False)
         staging_prefix.rename(_PREFIX)
 

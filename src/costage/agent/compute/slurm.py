@@ -32,6 +32,8 @@ _INTERRUPTIONS = {
     "BOOT_FAIL": (JobState.FAILED, "node_failure"),
     "OUT_OF_MEMORY": (JobState.FAILED, "out_of_memory"),
 }
+_WAITING_STATES = ("PENDING", "CONFIGURING", "RESV_DEL_HOLD", "REQUEUE_HOLD", "REQUEUED", "SPECIAL_EXIT")
+"""squeue prints a state flag instead of PENDING, for example after the job's reservation has expired."""
 _logger = logging.getLogger(__name__)
 
 
@@ -135,7 +137,7 @@ class SlurmBackend:
             if state in _INTERRUPTIONS:
                 message = f"Slurm ended its job {slurm_id} as {state}"
                 return interruption or Interruption(*_INTERRUPTIONS[state], message)
-            if state in ("PENDING", "CONFIGURING") and time.monotonic() > deadline:
+            if state in _WAITING_STATES and time.monotonic() > deadline:
                 message = f"Slurm did not start its job {slurm_id} within {timeout:g} s: {reason}"
                 interruption = Interruption(JobState.REVOKED, "start_deadline", message)
                 await self.kill_job(directory)
