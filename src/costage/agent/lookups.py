@@ -1,7 +1,6 @@
 """Answers `stat`, listings and file locations from the agent's own copy of the state."""
 
 import asyncio
-import math
 import time
 from collections import Counter
 from collections.abc import Callable
@@ -183,9 +182,8 @@ class LookupService:
         planned_site = plan.remote_sources.get(file.file_id, plan.site) if plan and is_reserved else site
 
         def rank_replica(replica: Replica) -> tuple[bool, bool, bool, float]:
-            link = self._config.get_link(replica.site, site or "")
-            round_trip = link.round_trip if link else math.inf
-            return not self._is_usable(replica), replica.site != planned_site, replica.site != site, round_trip
+            distance = self._config.get_distance(site, replica.site)
+            return not self._is_usable(replica), replica.site != planned_site, replica.site != site, distance
 
         replicas = [replica for replica in self._state.files.list_replicas(file.file_id) if replica.is_readable]
         locations = tuple(

@@ -20,12 +20,12 @@ from costage.blockserver.scrubber import MAX_SCRUB_RATE, SCRUB_FRACTION, run_scr
 from costage.blockserver.session import ServerContext, Session
 from costage.blockserver.store import PieceStore
 from costage.model.config import ClusterConfig, ServerConfig, load_config, split_address
+from costage.model.durable import create_directory
 from costage.model.errors import UsageError
 from costage.model.layout import MAX_SERVER_COUNT
 from costage.protocol import tls
 from costage.protocol.block import KEEPALIVE_INTERVAL
 from costage.protocol.capabilities import Claims, RequestClass, load_authority
-from costage.store.durable import create_directory
 from costage.transfer.pool import ConnectionPool
 
 logger = logging.getLogger(__name__)

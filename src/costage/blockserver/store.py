@@ -16,12 +16,12 @@ import msgspec
 
 from costage.blockserver.inventory import Inventory
 from costage.blockserver.piece import FORMAT_VERSION, MAX_BLOCK_COUNT, PieceFile
+from costage.model.durable import create_directory, sync_directory, write_file
 from costage.model.errors import CostageError, IntegrityError, ProtocolError, UsageError
 from costage.model.layout import BLOCK_SIZE, get_stored_size
 from costage.model.tags import TaggedBlock, verify_block
 from costage.protocol.block import BlockMissingError, DiskError, DiskFullError, PieceDeletedError, PieceKey
 from costage.protocol.block_admin import PieceInfo
-from costage.store.durable import create_directory, sync_directory, write_file
 
 logger = logging.getLogger(__name__)
 

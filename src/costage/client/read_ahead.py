@@ -44,7 +44,7 @@ def _read_file_list() -> list[str]:
     if not (list_path := os.environ.get("COSTAGE_FILE_LIST")):
         return []
     try:
-        return [path for path in Path(list_path).read_text().split("\n") if path and not is_output_path(path)]
+        return [path for path in Path(list_path).read_text("utf-8").split("\n") if path and not is_output_path(path)]
     except OSError as error:
         raise UsageError(f"cannot read COSTAGE_FILE_LIST={list_path}: {error.strerror}") from None
 

@@ -3,7 +3,6 @@
 import base64
 import functools
 import itertools
-import math
 import os
 import ssl
 import threading
@@ -130,14 +129,9 @@ class Session:
             raise UsageError(f"site {site!r} has no agent")
         now = time.monotonic()
         deadlines = self._cluster.penalty_deadlines
-        agents.sort(key=lambda agent: (max(deadlines.get(agent.address, now), now), self._get_round_trip(agent.site)))
+        agents.sort(key=lambda agent: self.config.get_distance(self._nearest_site, agent.site))
+        agents.sort(key=lambda agent: max(deadlines.get(agent.address, now), now))
         return [agent.address for agent in agents]
-
-    def _get_round_trip(self, site: str) -> float:
-        if self._nearest_site is None or site == self._nearest_site:
-            return -math.inf
-        link = self.config.get_link(self._nearest_site, site)
-        return link.round_trip if link else math.inf
 
 
 def _decode_claims(token: str) -> _UnverifiedClaims:

@@ -137,6 +137,13 @@ class ClusterConfig(Section, frozen=True, kw_only=True):
     def get_link(self, first_site: str, second_site: str) -> LinkConfig | None:
         return next((link for link in self.links if set(link.sites) == {first_site, second_site}), None)
 
+    def get_distance(self, first_site: str | None, second_site: str) -> float:
+        """Return a sort key: the site itself is first, linked sites follow by round trip, and the others are last."""
+        if first_site == second_site:
+            return -1.0
+        link = self.get_link(first_site or "", second_site)
+        return link.round_trip if link else float("inf")
+
     def get_user(self, name: str) -> UserConfig:
         return next((user for user in self.users if user.name == name), UserConfig(name))
 

@@ -1,6 +1,7 @@
 """Which layouts take new replicas, and which replicas the servers' present states leave usable."""
 
 import hmac
+from functools import partial
 
 from costage.model.config import ClusterConfig
 from costage.model.layout import Layout
@@ -75,15 +76,8 @@ class ServerIndex:
 
     def list_output_layouts(self, config: ClusterConfig, writer_site: str | None, content_id: int) -> list[Layout]:
         """Return one writable layout of each site, in order of the round trip from `writer_site`."""
-
-        def get_round_trip(site: str) -> float:
-            if site == writer_site:
-                return -1
-            link = config.get_link(site, writer_site or "")
-            return link.round_trip if link else float("inf")
-
         layouts = []
-        for site in sorted((site.name for site in config.sites), key=get_round_trip):
+        for site in sorted((site.name for site in config.sites), key=partial(config.get_distance, writer_site)):
             if candidates := list(filter(self.is_layout_writable, self.list_active_layouts(site))):
                 layouts.append(candidates[(content_id >> 32) % len(candidates)])
         return layouts

@@ -2,9 +2,7 @@
 
 import datetime
 import ipaddress
-import os
 import secrets
-import tempfile
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -14,6 +12,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from costage.model.config import ClusterConfig, split_address
+from costage.model.durable import write_file
 from costage.model.errors import UsageError
 from costage.protocol import tls
 
@@ -53,7 +52,7 @@ def create_security_directory(directory: str | Path, hosts: Iterable[str]) -> No
     _write_certificate(directory / tls.SERVICE_CERTIFICATE_FILE, service_certificate, ca_key)
     _ensure_private_key(directory / tls.TOKEN_KEY_FILE)
     if not (directory / tls.CAPABILITY_KEY_FILE).exists():
-        _write_file(directory / tls.CAPABILITY_KEY_FILE, secrets.token_bytes(32), 0o600)
+        write_file(directory / tls.CAPABILITY_KEY_FILE, secrets.token_bytes(32), 0o600)
 
 
 def load_private_key(path: Path) -> ec.EllipticCurvePrivateKey:
@@ -71,7 +70,7 @@ def _ensure_private_key(path: Path) -> ec.EllipticCurvePrivateKey:
         content = ec.generate_private_key(ec.SECP256R1()).private_bytes(
             serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
         )
-        _write_file(path, content, 0o600)
+        write_file(path, content, 0o600)
     return load_private_key(path)
 
 
@@ -112,14 +111,4 @@ def _start_certificate(key: ec.EllipticCurvePrivateKey, ca_key: ec.EllipticCurve
 
 
 def _write_certificate(path: Path, builder: x509.CertificateBuilder, ca_key: ec.EllipticCurvePrivateKey) -> None:
-    _write_file(path, builder.sign(ca_key, hashes.SHA256()).public_bytes(serialization.Encoding.PEM), 0o644)
-
-
-def _write_file(path: Path, content: bytes, mode: int) -> None:
-    # The temporary file is created with mode 0600, so a private key is never readable by others.
-    with tempfile.NamedTemporaryFile(dir=path.parent, delete=False) as file:
-        file.write(content)
-        file.flush()
-        os.fchmod(file.fileno(), mode)
-        os.fsync(file.fileno())
-    os.replace(file.name, path)
+    write_file(path, builder.sign(ca_key, hashes.SHA256()).public_bytes(serialization.Encoding.PEM), 0o644)

@@ -8,6 +8,7 @@ import msgspec
 from msgspec.structs import replace
 
 from costage.model.config import ClusterConfig
+from costage.model.durable import open_atomically
 from costage.model.errors import ConflictError, IntegrityError, ProtocolError, UnavailableError, UsageError
 from costage.model.jobs import JobState
 from costage.model.placement import OUTPUT_SITE_COUNT
@@ -16,7 +17,6 @@ from costage.model.state import ClusterState
 from costage.protocol.store_api import WriteSegment
 from costage.store import log
 from costage.store.codec import decode_value, encode_value
-from costage.store.durable import open_atomically
 from costage.store.etcd import DEFAULT_TIMEOUT, EtcdClient, build_put, connect_etcd
 from costage.store.log_writer import LEASE_DURATION, LogWriter
 from costage.store.peers import TRANSFER_TIMEOUT, PeerClient, connect_peers

@@ -68,7 +68,6 @@ class TransactionReply(msgspec.Struct, frozen=True):
 class StatusReply(msgspec.Struct, frozen=True, rename="camel"):
     header: Header
     leader: str = ""
-    db_size: int = 0
     raft_index: int = 0
     is_learner: bool = False
 
@@ -137,12 +136,6 @@ def compare_value(key: bytes, value: bytes) -> Operation:
 def compare_revision(key: bytes, mod_revision: int) -> Operation:
     """A `mod_revision` of 0 matches a missing key."""
     return {"key": key, "target": "MOD", "mod_revision": mod_revision}
-
-
-def get_round_trip(config: ClusterConfig, first_site: str, second_site: str) -> float:
-    """Return the round trip between two sites for sorting by distance; sites without a link sort last."""
-    link = config.get_link(first_site, second_site)
-    return 0.0 if first_site == second_site else link.round_trip + 1e-6 if link else 1.0
 
 
 class EtcdClient:
@@ -289,5 +282,5 @@ async def _read_lines(stream: aiohttp.StreamReader) -> AsyncIterator[bytes]:
 
 def connect_etcd(config: ClusterConfig, site: str) -> EtcdClient:
     """Return a client that prefers the members nearest to `site`."""
-    members = sorted(config.etcd, key=lambda member: get_round_trip(config, site, member.site))
+    members = sorted(config.etcd, key=lambda member: config.get_distance(site, member.site))
     return EtcdClient([member.address for member in members], config.security_directory)

@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Self
 
 from costage.model.config import ClusterConfig, ProcessConfig
+from costage.model.durable import create_directory
 from costage.model.errors import UnavailableError
 from costage.model.identity import Identity
 from costage.protocol import store_api
@@ -19,7 +20,6 @@ from costage.store import log
 from costage.store.catalog import open_catalog
 from costage.store.codec import decode_value, encode_value
 from costage.store.disk_log import DiskLog
-from costage.store.durable import create_directory
 from costage.store.etcd import CompactedError, KeyValue, connect_etcd
 from costage.store.log import LogGapError, LoggedState, LogStatus
 from costage.store.namespace import Namespace

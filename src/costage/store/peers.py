@@ -11,7 +11,6 @@ from costage.protocol.rpc_base import ReplyT, Request
 from costage.protocol.store_api import GetPeerStatus, PeerStatus, ReadSnapshot
 from costage.protocol.tokens import TokenIssuer
 from costage.store.codec import decode_value
-from costage.store.etcd import get_round_trip
 from costage.store.hedging import Failover
 from costage.store.log import Checkpoint, Image
 
@@ -57,7 +56,7 @@ async def connect_peers(config: ClusterConfig, process: ProcessConfig | None = N
     """Connect to the brokers and agents other than `process`, nearest first. An operator's command passes None."""
     peers = [peer for peer in (*config.agents, *config.brokers) if peer != process]
     if process:
-        peers.sort(key=lambda peer: get_round_trip(config, process.site, peer.site))
+        peers.sort(key=lambda peer: config.get_distance(process.site, peer.site))
     issuer, name = TokenIssuer(config.security_directory), process.name if process else "admin"
     client = AsyncRpcClient(config.security_directory, lambda: issuer.get_service_token(name))
     try:

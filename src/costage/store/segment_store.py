@@ -13,13 +13,13 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from costage.model.durable import create_directory, write_file
 from costage.model.errors import IntegrityError, UnavailableError, UsageError
 from costage.model.segments import Segment
 from costage.model.state import ClusterState
 from costage.protocol.store_api import ReadSegment, WriteSegment
 from costage.store.catalog import Catalog, find_obsolete_segments
 from costage.store.codec import decode_value, encode_value
-from costage.store.durable import create_directory, write_file
 from costage.store.peers import TRANSFER_TIMEOUT, PeerClient
 
 STAGING_TIMEOUT = 86400.0

@@ -189,9 +189,6 @@ class Faults:
         """Flip a bit in the next `read_count` tape reads of `path`, by default in all."""
         TapeLibrary(self._layout.tape).corrupt_file(normalize_path(path), read_count)
 
-    def repair_tape(self, path: str) -> None:
-        self.corrupt_tape(path, 0)
-
 
 def _list_uncopyable_names(directory: str, names: list[str]) -> list[str]:
     paths = [Path(directory, name) for name in names]

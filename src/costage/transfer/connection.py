@@ -97,7 +97,6 @@ class BlockConnection(asyncio.BufferedProtocol):
         self.service_rate = 0.0
         """From the latest reply: the server's send rate over all clients while it is busy."""
         self._loop = asyncio.get_running_loop()
-        self.last_receive_time = self._loop.time()
         self._client_site = client_site
         self._capability = capability
         self._tls_context = tls_context
@@ -119,10 +118,6 @@ class BlockConnection(asyncio.BufferedProtocol):
     @property
     def pending_count(self) -> int:
         return len(self._pending)
-
-    @property
-    def is_established(self) -> bool:
-        return self._challenge is not None and self.error is None
 
     def read_block(
         self,
@@ -235,7 +230,6 @@ class BlockConnection(asyncio.BufferedProtocol):
 
     def buffer_updated(self, nbytes: int) -> None:
         self._silent_time = 0.0
-        self.last_receive_time = self._loop.time()
         if not self._remaining_length:
             self._header_length += nbytes
             self._parse_replies()

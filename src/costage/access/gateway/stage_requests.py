@@ -1,7 +1,6 @@
 """The stage requests of the Tape REST API. Each is a staging job, plus the state of each file on the gateway's disk."""
 
 import contextlib
-import os
 import re
 import secrets
 import time
@@ -12,6 +11,7 @@ from typing import Literal
 import msgspec
 
 from costage.client.client import Client
+from costage.model.durable import write_file
 from costage.model.errors import (
     AccessDeniedError,
     JobNotFoundError,
@@ -126,11 +126,7 @@ class StageRequestStore:
         raise JobNotFoundError(f"{identity.user} has no stage request {request_id[:50]!r}")
 
     def save_request(self, request: StageRequest) -> None:
-        with (self._directory / f"{request.id}.new").open("wb") as file:
-            file.write(msgspec.json.encode(request))
-            file.flush()
-            os.fsync(file.fileno())
-        os.replace(file.name, self._directory / request.id)
+        write_file(self._directory / request.id, msgspec.json.encode(request))
 
     def remove_request(self, request: StageRequest) -> None:
         (self._directory / request.id).unlink(missing_ok=True)

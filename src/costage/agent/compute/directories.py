@@ -11,8 +11,8 @@ from pathlib import Path
 import msgspec
 
 from costage.agent.compute.accounts import Account
+from costage.model.durable import create_directory, write_file
 from costage.protocol.user_api import Locations
-from costage.store.durable import create_directory, write_file
 from costage.worker.job_directory import JobDirectory, Launch, ShareResult
 
 RETENTION_TIME = 7 * 86400.0

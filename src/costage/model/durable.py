@@ -38,6 +38,7 @@ def open_atomically(path: Path) -> Iterator[BinaryIO]:
     sync_directory(path.parent)
 
 
-def write_file(path: Path, content: bytes) -> None:
+def write_file(path: Path, content: bytes, mode: int = 0o600) -> None:
     with open_atomically(path) as file:
+        os.fchmod(file.fileno(), mode)
         file.write(content)
