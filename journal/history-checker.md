@@ -22,7 +22,7 @@ and `server_lost_timeout` 30 s, so that eviction, window ends and lost servers o
 | Promise | Evidence | Rules |
 | --- | --- | --- |
 | Integrity | The length and CRC-32 of each reply, against regenerated content | `wrong_data`, `unverified_data`, `unnamed_file`, `unbounded_retries` |
-| Durability | Each name as a register with real-time order; the disks at each acknowledgement and at the end | `missing_output`, `stale_output`, `unwritten_output`, `replaced_exclusive_output`, `false_conflict`, `too_few_copies`, `isolated_acknowledgement`, `not_rebuilt`, `not_collected` |
+| Durability | Each name as a register with real-time order; the disks at each acknowledgement, after each power loss and at the end | `missing_output`, `stale_output`, `unwritten_output`, `replaced_exclusive_output`, `false_conflict`, `too_few_copies`, `unsynced_copy`, `isolated_acknowledgement`, `not_rebuilt`, `not_collected` |
 | Reservations | Workers' read times and notices; every status that a client received | `starved_without_notice`, `shortfall_without_notice`, `lost_job`, `duplicate_job`, `repeated_launch`, `not_refused`, `missing_reason`, `missed_deadline`, `false_completion`, `final_state_changed`, `unexplained_failure`, `oversubscribed_slots`, `leaked_reservation`, `unfinished_job` |
 | One recall | The tape log, the disks and the fault log. A logged cause is required, but never believed. | `repeated_recall`, `unlogged_recall` |
 | Availability | Reads without a timeout; the disks and the fault log | `failed_read`, `blocked_read`, `delayed_read` (30 s with a reachable copy) |
@@ -73,15 +73,15 @@ acknowledgement again and again; the report counts those.
 | After an agent lost its disk, its jobs were reported failed but ran on: 6 workers in 5 slots. | `oversubscribed_slots`, seed 16 and 15 machines | The supervisor stops when its directory disappears. |
 | A mover that returned with an empty or old disk read files again and logged no cause. | `unlogged_recall`, seeds 14 and 15 | Orders from before a restart get the cause `copies_lost`. |
 | A read of a file that was cached at three sites waited 33 s for etcd. All agents refused its lookup, apparently because it was batched with that of an output. | `delayed_read`, seed 11 | Such lookups have separate queues. This had been changed before the report. |
-| `costage get` sometimes died with SIGSEGV at its exit: a timer of the I/O thread fired during finalization. | `failed_read`, the first run with faults | The loop stops at exit. |
+| `costage get` sometimes died with SIGSEGV at its exit: a timer of the I/O thread fired during finalization. | `failed_read`, the first run with faults | The thread is suspended at exit. |
 
 ## Wrong guesses and false reports
 
 I expected violations in the data path and in fsync ordering. No run returned a wrong byte, or found an acknowledged block
 missing after a power loss. The worst bug was in a mechanism that runs every 2,000 deltas, which 13 testbed runs of up to
-7 minutes did not reveal. `--frequent-checkpoints` now lowers that threshold and those of archival.
+7 minutes did not reveal. `--low-thresholds` now lowers that threshold, and those of archival and of direct reads.
 
-These reports were errors of the checker. No seed, limit or timing was changed to remove one.
+These reports were errors of the checker.
 
 | Report | Why it was wrong | Correction |
 | --- | --- | --- |
@@ -95,6 +95,6 @@ These reports were errors of the checker. No seed, limit or timing was changed t
 
 - One user, the local compute backend, three sites and no clock skew. Other tests cover access control, fair share and
   Slurm, and the simulator covers skew.
-- Files have at most 7 MiB, and workers read 2 MB/s, so code that runs only at high rates is barely exercised.
+- Files have at most 7 MiB, and workers read 2 MB/s, so direct reads are exercised only with `--low-thresholds`.
 - That a revocation was necessary, or hit the fewest jobs.
 - The disks are sampled every 0.2 s, and show the page cache. Only the power losses test fsync.

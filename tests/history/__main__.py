@@ -21,9 +21,9 @@ def main():
     parser.add_argument("--faults", nargs="*", choices=sorted({kind for kind, _ in VARIANTS}), help="default: all")
     parser.add_argument("--interfaces", nargs="+", choices=INTERFACES, default=list(INTERFACES))
     parser.add_argument(
-        "--frequent-checkpoints",
+        "--low-thresholds",
         action="store_true",
-        help="checkpoint and archive the control state every few seconds, which otherwise takes minutes to days",
+        help="checkpoint and archive the control state every few seconds, and use the fast read path at any rate",
     )
     parser.add_argument("--directory", type=Path, help="a new directory for the history and the logs")
     parser.add_argument("--check", type=Path, metavar="HISTORY_DIRECTORY", help="only check a recorded history")
@@ -35,7 +35,7 @@ def main():
     history = run_on_testbed(
         directory,
         lambda scenario: build_schedule(scenario, options.fault_interval, options.faults),
-        ["checkpoints", "segments"] if options.frequent_checkpoints else [],
+        ["checkpoints", "segments", "direct-reads"] if options.low_thresholds else [],
         seed=options.seed,
         duration=options.duration,
         interfaces=sorted({"python", *options.interfaces}),

@@ -198,6 +198,14 @@ def test_exclusive_creation(history, refusal_count, expected_rules):
     assert history.find_rules() == expected_rules
 
 
+@pytest.mark.parametrize(("is_synced", "expected_rules"), [(True, set()), (False, {"unsynced_copy"})])
+def test_power_loss_after_acknowledgement(history, is_synced, expected_rules):
+    history.add_write("new-500", 1, sites=["east"])
+    history.add_copy("new-500", "west", 1.5, None if is_synced else 8)
+    history.add_fault("power-loss", 2.2, 8, "server-west-0")
+    assert history.find_rules() == expected_rules
+
+
 def test_renamed_output_keeps_its_old_name(history):
     history.add_write("new-500", 1)
     history.add_event("rename", 3, 4, path=f"{OUTPUT}2", old_path=OUTPUT, version="new-500")

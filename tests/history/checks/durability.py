@@ -13,6 +13,10 @@ from tests.history.fault_schedule import DISK_LOSS_KINDS
 from tests.history.record import Event
 from tests.history.scenario import OUTPUT_DIRECTORY
 
+WRITEBACK_TIME = 60.0
+"""A power loss can drop unsynced writes of at most this age."""
+OBSERVER_START_TIME = 0.5
+
 
 def list_changes(history):
     """Return the writes and removals of each path. The state `completed` acknowledges the matches of `--output`."""
@@ -104,23 +108,33 @@ def _list_labelled_writes(changes):
     return [each for each in changes if each.version and each.has_succeeded and get_size(each.version) >= HEADER_SIZE]
 
 
+def _find_too_few_sites(history, write, changes, time):
+    """Return the sites with a copy at `time`, unless there are two or another event explains the missing one."""
+    blocks = history.disks.list_blocks(write.version, time - CLOCK_TOLERANCE, time + CLOCK_TOLERANCE)
+    if len(sites := list_complete_sites(write.version, blocks)) >= 2:
+        return None
+    # A copy can disappear before the observer's next scan.
+    scan_end = history.disks.find_scan_end(time)
+    damaged_sites = {
+        target.split("-")[1]
+        for fault in history.list_faults(write.start, scan_end, DISK_LOSS_KINDS)
+        for target in fault.targets
+        if target.startswith("server-")
+    }
+    return None if len({*sites, *damaged_sites}) >= 2 or _may_be_replaced(write, changes, scan_end) else sites
+
+
 def check_acknowledged_copies(history):
+    """The check after a power loss shows a missing fsync at one site, which a repair would soon hide from readers."""
+    power_losses = history.list_faults(-math.inf, math.inf, ("power-loss",))
     for changes in list_changes(history).values():
         for write in _list_labelled_writes(changes):
-            blocks = history.disks.list_blocks(write.version, write.end - CLOCK_TOLERANCE, write.end + CLOCK_TOLERANCE)
-            sites = list_complete_sites(write.version, blocks)
-            if len(sites) >= 2:
-                continue
-            # A copy can disappear before the observer's next scan.
-            scan_end = history.disks.find_scan_end(write.end)
-            damaged_sites = {
-                target.split("-")[1]
-                for fault in history.list_faults(write.start, scan_end, DISK_LOSS_KINDS)
-                for target in fault.targets
-                if target.startswith("server-")
-            }
-            if len({*sites, *damaged_sites}) < 2 and not _may_be_replaced(write, changes, scan_end):
+            if (sites := _find_too_few_sites(history, write, changes, write.end)) is not None:
                 yield Violation("too_few_copies", f"at the acknowledgement, only {sites} had a copy on disk", write)
+            for fault in [fault for fault in power_losses if 0 < fault.applied_at - write.end < WRITEBACK_TIME]:
+                if (sites := _find_too_few_sites(history, write, changes, fault.end + OBSERVER_START_TIME)) is not None:
+                    yield Violation("unsynced_copy", f"after a power loss, only {sites} had a copy on disk", write)
+                    break
 
 
 def check_isolated_sites(history):

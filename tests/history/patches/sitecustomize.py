@@ -49,7 +49,13 @@ def archive_often(archiver):
     archiver.JOBS_PER_SEGMENT, archiver.OUTPUTS_PER_SEGMENT, archiver.JOB_ARCHIVAL_DELAY = 5, 40, 60.0
 
 
+def read_directly_at_any_rate(direct):
+    assert direct.MIN_RATE and direct.MEASUREMENT_TIME
+    direct.MIN_RATE, direct.MEASUREMENT_TIME = 1.0, 0.001
+
+
 PATCHES = {
+    "direct-reads": ("costage.client.direct", read_directly_at_any_rate),
     "checkpoints": ("costage.store.log", checkpoint_often),
     "segments": ("costage.broker.archiver", archive_often),
     "integrity": ("costage.model.tags", skip_verification),
