@@ -1,4 +1,4 @@
-"""A load for tape tests: jobs at two sites and a best-effort reader want the same cold files."""
+"""A load for tape tests: jobs at two sites and a best-effort reader request the same cold files."""
 
 import os
 import sys

@@ -85,7 +85,7 @@ class OutputFile(io.BufferedIOBase):
 
     def fsync(self) -> None:
         """Save the present content at two sites, as a version that `stat` marks incomplete."""
-        self._save(is_complete=False)
+        self._save_version(is_complete=False)
 
     def close(self) -> None:
         """Save the file at two sites. The return is the acknowledgement."""
@@ -93,14 +93,14 @@ class OutputFile(io.BufferedIOBase):
         if error is not None and error is not self._error_at_open and not self.closed:
             self.abort()
             raise error
-        self._complete()
+        self._complete_output()
 
-    def _complete(self) -> None:
+    def _complete_output(self) -> None:
         if not self.closed:
-            self._save(is_complete=True)
+            self._save_version(is_complete=True)
             self.abort()
 
-    def _save(self, *, is_complete: bool) -> None:
+    def _save_version(self, *, is_complete: bool) -> None:
         self._spool.flush()
         self._uploader.save_file(self._spool.fileno(), is_complete=is_complete)
 
@@ -114,7 +114,7 @@ class OutputFile(io.BufferedIOBase):
         self, error_type: type[BaseException] | None, error: BaseException | None, traceback: TracebackType | None
     ) -> None:
         if error_type is None:
-            self._complete()
+            self._complete_output()
         else:
             self.abort()
 

@@ -110,7 +110,9 @@ class Uploader:
             spec = UploadSpec(secrets.token_hex(16), self.path, source.size, self._overwrite, self._session.site)
             try:
                 if attempt == 0 and source.size <= MAX_PROVISIONAL_UPLOAD_SIZE:
-                    replicas = self._call(WriteSmallOutput(spec, source.checksum, is_complete, source.read_data(0)))
+                    replicas = self._send_request(
+                        WriteSmallOutput(spec, source.checksum, is_complete, source.read_data(0))
+                    )
                 else:
                     replicas = self._write_replicas(
                         OpenUpload(ReserveUpload(spec), source.checksum, is_complete), source
@@ -132,7 +134,7 @@ class Uploader:
             return None
         output = None
         try:
-            output = self._call(self._pending_commit)
+            output = self._send_request(self._pending_commit)
             self._overwrite = True
         except UploadExpiredError as error:
             self._check_deadline(error)
@@ -165,7 +167,7 @@ class Uploader:
             self._has_warned = True
             _logger.warning("costage: waiting to save %s: %s", self.path, cause)
 
-    def _call(self, request: Request[ReplyT]) -> ReplyT:
+    def _send_request(self, request: Request[ReplyT]) -> ReplyT:
         while True:
             try:
                 return self._session.call(request, timeout=min(_NOTICE_DELAY, self._get_remaining_time()))
@@ -179,7 +181,7 @@ class Uploader:
                 return self._session.call(moved, timeout=min(LOOKUP_ATTEMPT_TIMEOUT, self._get_remaining_time()))
             # No other site can take the output, so the failed ones get another try.
             failed_sites.clear()
-        return self._call(request)
+        return self._send_request(request)
 
     def _write_replicas(self, request: OpenUpload, source: _Source) -> tuple[ReplicaLocation, ...]:
         renewal_interval = min(_RENEWAL_INTERVAL, self._session.config.upload_timeout / 4)

@@ -52,16 +52,18 @@ class Ledger:
         return int(row[0]) if row else 0
 
     def save_epoch(self, epoch: int) -> None:
-        self._write("REPLACE INTO settings VALUES ('epoch', ?)", epoch)
+        self._execute_statement("REPLACE INTO settings VALUES ('epoch', ?)", epoch)
         self._sync_log()
 
     def save_entry(self, entry: LedgerEntry) -> None:
         encoded_entry = msgspec.msgpack.encode(entry)
-        self._write("REPLACE INTO reads VALUES (?, ?, ?)", entry.file.content_id, entry.read_at, encoded_entry)
+        self._execute_statement(
+            "REPLACE INTO reads VALUES (?, ?, ?)", entry.file.content_id, entry.read_at, encoded_entry
+        )
 
     def delete_entries(self, read_before: float, retained_ids: Collection[int]) -> None:
         statement = "DELETE FROM reads WHERE read_at < ? AND content_id NOT IN (SELECT value FROM json_each(?))"
-        self._write(statement, read_before, str(list(retained_ids)))
+        self._execute_statement(statement, read_before, str(list(retained_ids)))
 
     def flush(self) -> None:
         if self._is_dirty:
@@ -77,7 +79,7 @@ class Ledger:
         with self._lock:
             self._database.close()
 
-    def _write(self, statement: str, *parameters: object) -> None:
+    def _execute_statement(self, statement: str, *parameters: object) -> None:
         try:
             with self._lock:
                 self._database.execute(statement, parameters)

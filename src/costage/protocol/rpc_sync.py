@@ -48,7 +48,7 @@ class RpcClient:
                 cleanup.callback(connection.close)
                 try:
                     if not is_reused:
-                        _connect(connection, min(timeout, CONNECT_TIMEOUT))
+                        _open_connection(connection, min(timeout, CONNECT_TIMEOUT))
                     connection.timeout = timeout + request.get_poll_timeout()
                     connection.sock.settimeout(connection.timeout)
                     connection.request("POST", rpc_base.PATH_PREFIX + name, body, rpc_base.build_headers(token))
@@ -74,7 +74,7 @@ class RpcClient:
                     pool.pop()[0].close()
 
 
-def _connect(connection: http.client.HTTPSConnection, timeout: float) -> None:
+def _open_connection(connection: http.client.HTTPSConnection, timeout: float) -> None:
     connection.timeout = timeout
     connection.connect()
     # Detects a partition from the missing TCP acknowledgement, long before a slow request's timeout.

@@ -34,7 +34,7 @@ class DiskLog:
         self._connection: sqlite3.Connection | None = None
         self._failed_at: float | None = None
 
-    def _connect(self) -> sqlite3.Connection:
+    def _open_database(self) -> sqlite3.Connection:
         self._connection = self._connection or open_database(self._path, _SCHEMA)
         return self._connection
 
@@ -44,9 +44,9 @@ class DiskLog:
             self._connection.close()
 
     async def load(self) -> LoggedState:
-        return await asyncio.wrap_future(self._executor.submit(self._load))
+        return await asyncio.wrap_future(self._executor.submit(self._load_state))
 
-    def _load(self) -> LoggedState:
+    def _load_state(self) -> LoggedState:
         try:
             with contextlib.closing(open_database(self._path, _SCHEMA)) as connection:
                 pages = dict(connection.execute("SELECT * FROM pages"))
@@ -67,15 +67,17 @@ class DiskLog:
             self.save_checkpoint(logged, is_full=False)
         else:
             row = (logged.position.sequence, data)
-            self._executor.submit(self._write, lambda: self._connect().execute("INSERT INTO entries VALUES (?,?)", row))
+            self._executor.submit(
+                self._run_transaction, lambda: self._open_database().execute("INSERT INTO entries VALUES (?,?)", row)
+            )
 
     def save_checkpoint(self, logged: LoggedState, *, is_full: bool) -> None:
         checkpoint, snapshot = logged.take_snapshot(is_full=is_full)
         logged.finish_checkpoint(checkpoint)
-        self._executor.submit(self._write, lambda: self._write_pages(checkpoint, snapshot, is_full), is_full)
+        self._executor.submit(self._run_transaction, lambda: self._write_pages(checkpoint, snapshot, is_full), is_full)
 
     def _write_pages(self, checkpoint: Checkpoint, snapshot: Snapshot, is_full: bool) -> None:
-        connection = self._connect()
+        connection = self._open_database()
         connection.execute("DELETE FROM entries")
         if is_full:
             connection.execute("DELETE FROM pages")
@@ -86,11 +88,11 @@ class DiskLog:
             connection.executemany("DELETE FROM pages WHERE name = ?", ((name,) for name in pages))
             connection.executemany("INSERT INTO pages VALUES (?,?)", (page for page in pages.items() if page[1]))
 
-    def _write(self, write: Callable[[], object], is_full: bool = False) -> None:
+    def _run_transaction(self, write: Callable[[], object], is_full: bool = False) -> None:
         # After a failure the copy lacks an entry, so only a full checkpoint may follow.
         if self._failed_at is None or is_full:
             try:
-                with self._connect():
+                with self._open_database():
                     write()
                 self._failed_at = None
             except sqlite3.Error as error:

@@ -161,11 +161,11 @@ class EtcdClient:
         self, endpoint: str, method: str, request: Operation, reply_type: type[Reply], timeout: float = DEFAULT_TIMEOUT
     ) -> Reply:
         """Send `request` once, to one member."""
-        async with self._post(endpoint, method, request, aiohttp.ClientTimeout(total=timeout)) as response:
+        async with self._post_request(endpoint, method, request, aiohttp.ClientTimeout(total=timeout)) as response:
             return msgspec.json.decode(await response.read(), type=reply_type, strict=False)
 
     @contextlib.asynccontextmanager
-    async def _post(
+    async def _post_request(
         self, endpoint: str, method: str, request: Operation, timeout: aiohttp.ClientTimeout
     ) -> AsyncIterator[aiohttp.ClientResponse]:
         url = f"https://{endpoint}/v3/{method}"
@@ -254,7 +254,7 @@ class EtcdClient:
         }
         timeout = aiohttp.ClientTimeout(connect=idle_timeout, sock_read=idle_timeout)
         try:
-            async with self._post(endpoint, "watch", {"create_request": request}, timeout) as response:
+            async with self._post_request(endpoint, "watch", {"create_request": request}, timeout) as response:
                 async for line in _read_lines(response.content):
                     reply = msgspec.json.decode(line, type=_WatchMessage, strict=False).result
                     if reply is not None and reply.compact_revision:

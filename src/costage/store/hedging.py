@@ -15,7 +15,7 @@ Reply = TypeVar("Reply")
 
 
 class Failover:
-    """Prefers the first address, or for a while the one that answered in its place."""
+    """Prefers the first address, or for `_PREFERENCE_DURATION` the one that answered instead."""
 
     def __init__(self, addresses: Sequence[str]) -> None:
         self.addresses = tuple(addresses)

@@ -65,7 +65,7 @@ class LogWriter:
     def has_lease(self) -> bool:
         return time.monotonic() < self.lease_deadline
 
-    async def _transact(
+    async def _run_transaction(
         self, conditions: Sequence[Operation], success: Sequence[Operation], failure: Sequence[Operation] = ()
     ) -> TransactionReply:
         while True:
@@ -81,7 +81,7 @@ class LogWriter:
 
         After a timeout the repeated transaction fails its conditions, and the key tells whether the first one won.
         """
-        reply = await self._transact(conditions, [*operations, build_put(key, value)], [build_get(key)])
+        reply = await self._run_transaction(conditions, [*operations, build_put(key, value)], [build_get(key)])
         if reply.succeeded:
             return reply.header.revision
         for entry in reply.list_entries():
@@ -187,7 +187,7 @@ class LogWriter:
             writes = [
                 write for name, data in pages.items() for write in build_large_write(prefix + name.encode(), data)
             ]
-            if writes and not (await self._transact(conditions, writes)).succeeded:
+            if writes and not (await self._run_transaction(conditions, writes)).succeeded:
                 raise self._end_term("etcd refused its checkpoint")
         self._checkpoint_revision = await self._put_once(
             log.CHECKPOINT_KEY, encode_value(checkpoint), conditions, operations

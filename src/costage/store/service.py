@@ -70,7 +70,7 @@ class MemberLauncher:
             "strict-reconfig-check": "false",
             "max-request-bytes": MAX_REQUEST_SIZE,
             "quota-backend-bytes": 8 * 2**30,
-            # etcd holds this many entries in memory, and a delta can be large.
+            # etcd holds up to this many entries in memory, plus 5,000 for slow followers, and a delta can be large.
             "snapshot-count": 1000,
             "logger": "zap",
             "log-level": "warn",

@@ -33,30 +33,30 @@ class Faults:
     def __init__(self, layout: DirectoryLayout) -> None:
         self._layout = layout
 
-    def _call(self, method: str, *arguments: object) -> Any:
+    def _call_supervisor(self, method: str, *arguments: object) -> Any:
         return call_supervisor(self._layout.root, method, *arguments)
 
     def _get_process(self, name: str) -> ProcessStatus:
-        return msgspec.convert(self._call("get_process_status", name), ProcessStatus)
+        return msgspec.convert(self._call_supervisor("get_process_status", name), ProcessStatus)
 
     def kill_process(self, name: str) -> None:
         """Send SIGKILL, and wait for the exit."""
-        self._call("kill_process", name)
+        self._call_supervisor("kill_process", name)
 
     def restart_process(self, name: str) -> None:
         """Start the process if it is down. This does not wait until it is ready."""
-        self._call("start_process", name)
+        self._call_supervisor("start_process", name)
 
     def pause_process(self, name: str) -> None:
         """Send SIGSTOP. The kernel still accepts connections, so the process is also a mute peer."""
-        self._call("set_paused", name, True)
+        self._call_supervisor("set_paused", name, True)
 
     def resume_process(self, name: str) -> None:
-        self._call("set_paused", name, False)
+        self._call_supervisor("set_paused", name, False)
 
     def slow_server(self, name: str, fraction: float = 0.2) -> None:
         """Cap the server's network interface at `fraction` of its rate."""
-        self._call("set_server_speed", name, fraction)
+        self._call_supervisor("set_server_speed", name, fraction)
 
     def restore_server(self, name: str) -> None:
         self.slow_server(name, 1.0)
@@ -65,18 +65,18 @@ class Faults:
         self, site: str, capacity: int = _DEFAULT_SERVER.capacity, rate: float = _DEFAULT_SERVER.rate
     ) -> str:
         """Add a block server to the configuration file, start it, and return its name."""
-        return str(self._call("add_server", site, capacity, rate))
+        return str(self._call_supervisor("add_server", site, capacity, rate))
 
     def remove_server(self, name: str) -> None:
         """Remove the last server of a site, and its disk."""
         data_directory = self._get_process(name).data_directory
-        self._call("remove_server", name)
+        self._call_supervisor("remove_server", name)
         shutil.rmtree(data_directory)
 
     def erase_disk(self, name: str) -> None:
         """Kill a process of any role and empty its data directory. `restart_process` brings it back."""
         self.kill_process(name)
-        self._call("detach_mounts", name)
+        self._call_supervisor("detach_mounts", name)
         data_directory = Path(self._get_process(name).data_directory)
         shutil.rmtree(data_directory)
         data_directory.mkdir()
@@ -108,10 +108,10 @@ class Faults:
 
     def fill_disk(self, name: str, file_size_limit: int = 0) -> None:
         """Fail each write of the process beyond offset `file_size_limit` of a file, also after a restart."""
-        self._call("set_file_size_limit", name, file_size_limit)
+        self._call_supervisor("set_file_size_limit", name, file_size_limit)
 
     def free_disk(self, name: str) -> None:
-        self._call("set_file_size_limit", name, resource.RLIM_INFINITY)
+        self._call_supervisor("set_file_size_limit", name, resource.RLIM_INFINITY)
 
     def corrupt_disk(self, name: str, mode: corruption.Mode = "flip", piece_count: int | None = None) -> list[Path]:
         """Damage `piece_count` pieces of a block server, by default all, and return their paths."""
@@ -134,7 +134,7 @@ class Faults:
     ) -> None:
         """Change both directions of a link. An omitted condition takes its value in the topology."""
         changes = {"rate": rate, "round_trip": round_trip, "loss": loss}
-        self._call(
+        self._call_supervisor(
             "set_link", first_site, second_site, {key: changes[key] for key in changes if changes[key] is not None}
         )
 
@@ -146,14 +146,14 @@ class Faults:
 
         `other_side` defaults to all other hosts. An agent's host also runs its site's clients. Partitions accumulate.
         """
-        self._call("set_partition", _list_targets(side), _list_targets(other_side), one_way, True)
+        self._call_supervisor("set_partition", _list_targets(side), _list_targets(other_side), one_way, True)
 
     def heal_network(self, side: Targets = (), other_side: Targets = (), *, one_way: bool = False) -> None:
         """End the partition with these arguments, or without arguments every partition."""
         if side:
-            self._call("set_partition", _list_targets(side), _list_targets(other_side), one_way, False)
+            self._call_supervisor("set_partition", _list_targets(side), _list_targets(other_side), one_way, False)
         else:
-            self._call("heal_network")
+            self._call_supervisor("heal_network")
 
     def _list_site_processes(self, site: str) -> list[str]:
         config = load_config(self._layout.config)
@@ -161,7 +161,7 @@ class Faults:
 
     def destroy_site(self, site: str) -> None:
         """Kill the site's services, workers and clients at once, and erase its disks. Cartridges survive."""
-        self._call("kill_site", site)
+        self._call_supervisor("kill_site", site)
         for name in self._list_site_processes(site):
             self.erase_disk(name)
 

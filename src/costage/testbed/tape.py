@@ -51,11 +51,11 @@ class TapeLibrary:
         for name in ("files", "cartridges", "drives", "faults"):
             (directory / name).mkdir(parents=True, exist_ok=True)
         self.log_path.touch()
-        with self._connect() as database:
+        with self._open_database() as database:
             database.executescript(_SCHEMA)
 
     @contextmanager
-    def _connect(self) -> Iterator[sqlite3.Connection]:
+    def _open_database(self) -> Iterator[sqlite3.Connection]:
         with closing(sqlite3.connect(self.directory / "library.sqlite", timeout=60)) as database, database:
             yield database
 
@@ -70,7 +70,7 @@ class TapeLibrary:
         """Write all of `files` or none, and return their catalog entries."""
         stored_files = [self._store_content(file) for file in files]
         entries = []
-        with self._connect() as database:
+        with self._open_database() as database:
             database.execute("BEGIN IMMEDIATE")
             for file, size, checksum, function, stored_name in stored_files:
                 position = file.position
@@ -112,13 +112,13 @@ class TapeLibrary:
                 yield from iter(lambda: source.read(CHUNK_SIZE), b"")
 
     def list_files(self) -> list[TapeFile]:
-        with self._connect() as database:
+        with self._open_database() as database:
             query = "SELECT path, size, checksum, cartridge, position FROM files ORDER BY rowid"
             return [TapeFile(*row) for row in database.execute(query)]
 
     def iterate_chunks(self, cartridge: str, path: str, offset: int) -> Iterator[bytes]:
         """Yield what a drive reads from `offset` to the end of the file, injected corruption included."""
-        with self._connect() as database:
+        with self._open_database() as database:
             query = "SELECT size, function, stored_name, corrupt_read_count FROM files WHERE path = ? AND cartridge = ?"
             row = database.execute(query, (path, cartridge)).fetchone()
         if row is None:
@@ -128,7 +128,7 @@ class TapeLibrary:
             index = size // 2 - offset
             if corrupt_read_count > 0 and 0 <= index < len(chunk):
                 chunk = b"%b%c%b" % (chunk[:index], chunk[index] ^ 1, chunk[index + 1 :])
-                with self._connect() as database:
+                with self._open_database() as database:
                     query = "UPDATE files SET corrupt_read_count = corrupt_read_count - 1 WHERE path = ?"
                     database.execute(query, (path,))
             offset += len(chunk)
@@ -136,7 +136,7 @@ class TapeLibrary:
 
     def corrupt_file(self, path: str, read_count: float = float("inf")) -> None:
         """Flip one bit in each of the next `read_count` reads of `path`: by default permanently; 0 undoes it."""
-        with self._connect() as database:
+        with self._open_database() as database:
             query = "UPDATE files SET corrupt_read_count = ? WHERE path = ?"
             if not database.execute(query, (read_count, path)).rowcount:
                 raise UsageError(f"{path} is not on tape")

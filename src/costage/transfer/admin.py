@@ -30,35 +30,35 @@ class ServerAdmin:
 
     async def get_status(self, damage_cursor: int = 0) -> block_admin.ServerStatus:
         """`damage_cursor` comes from the previous status, of any `inventory_id`."""
-        return await self._call(block_admin.GetStatus(damage_cursor), block_admin.ServerStatus)
+        return await self._send_request(block_admin.GetStatus(damage_cursor), block_admin.ServerStatus)
 
     async def list_inventory(self, after_key: PieceKey | None = None) -> block_admin.InventoryPage:
-        return await self._call(block_admin.ListInventory(after_key), block_admin.InventoryPage)
+        return await self._send_request(block_admin.ListInventory(after_key), block_admin.InventoryPage)
 
     async def describe_pieces(self, keys: Sequence[PieceKey]) -> list[PieceInfo]:
         """Return those of `keys` that the server holds."""
         pieces = []
         for batch in _split_keys(keys):
-            pieces += await self._call(block_admin.DescribePieces(batch), list[PieceInfo])
+            pieces += await self._send_request(block_admin.DescribePieces(batch), list[PieceInfo])
         return pieces
 
     async def delete_pieces(self, keys: Sequence[PieceKey], *, is_final: bool = True) -> None:
         """Delete durably. With `is_final`, the server refuses later writes to `keys`."""
         for batch in _split_keys(keys):
-            await self._call(block_admin.DeletePieces(batch, is_final), type(None))
+            await self._send_request(block_admin.DeletePieces(batch, is_final), type(None))
 
     async def verify_piece(self, key: PieceKey) -> list[int]:
         """Verify a piece on the disk, quarantine its corrupt blocks, and return the numbers of the intact ones."""
-        return await self._call(block_admin.VerifyPiece(key), list[int])
+        return await self._send_request(block_admin.VerifyPiece(key), list[int])
 
     async def copy_file(self, request: block_admin.CopyFile) -> block_admin.CopyResult:
         """Fill or repair a replica through this server, and return once it is readable. Cancellation stops the copy."""
-        return await self._call(request, block_admin.CopyResult)
+        return await self._send_request(request, block_admin.CopyResult)
 
     async def set_link_rates(self, rates: Mapping[str, float]) -> None:
-        await self._call(block_admin.SetLinkRates(dict(rates)), type(None))
+        await self._send_request(block_admin.SetLinkRates(dict(rates)), type(None))
 
-    async def _call(self, request: block_admin.ManagementRequest, reply_type: type[_Reply]) -> _Reply:
+    async def _send_request(self, request: block_admin.ManagementRequest, reply_type: type[_Reply]) -> _Reply:
         connection = self._pool.get_connection(self._server, _STREAM_INDEX)
         reply = await connection.send_request(Operation.MANAGE, [msgspec.msgpack.encode(request)])
         return msgspec.msgpack.decode(reply, type=reply_type)
