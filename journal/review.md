@@ -29,7 +29,7 @@ import refuses another size; and the mover never stages an empty file, which the
 - Atomic file replacement existed three times, because `store/durable.py` was in a layer that `protocol` and `access`
   may not import. It is now `model/durable.py`, and the two other callers gained its directory fsync.
 - Sorting sites by distance existed four times, once in the etcd client. It is now `ClusterConfig.get_distance`.
-- vulture found four unused members, now removed. Twelve private methods with one-word names were renamed.
+- vulture found four unused members, now removed. 14 private methods with one-word names were renamed.
 - The longest Python file has 423 lines. The repeated runs of lines that were opened are signatures and short preambles.
 
 ## Left
