@@ -63,7 +63,7 @@ class BestEffortStager:
                 f"{cold_files[0].path}: the read {quotas.describe_excess(identity.user, cold_size)}"
             )
         self._index.use_times[file_ids] = now
-        obstacles = {file.file_id: self._recall_file(now, identity.user, file, request.site) for file in cold_files}
+        obstacles = self._recall_files(now, identity.user, cold_files, request.site)
         tape = resources.tape.build_estimate(now)
         estimates = {
             file_id: obstacles.get(file_id) or self._estimate_wait(now, files[file_id], tape)
@@ -76,35 +76,60 @@ class BestEffortStager:
         layouts = self._context.servers.list_output_layouts(self._context.config, first_site, 0)
         return [layout.site for layout in layouts if self._context.is_site_reachable(now, layout.site)]
 
-    def _request_replica(self, now: float, site: str, file: FileInfo) -> bool:
-        """Request a replica of `file` if `site` has the space for it."""
-        space, stager = self._resources.space, self._resources.stager
-        if not self._index.incomplete[file.file_id] & self._index.site_bits[site]:
-            demand = space.compute_demand(site, list_contents([file])) + stager.compute_pending_demand(site)
+    def _request_replicas(self, now: float, site: str, files: list[FileInfo]) -> bool:
+        """Request a replica of each of `files` if `site` has the space for all of them."""
+        space, stager, index = self._resources.space, self._resources.stager, self._index
+        if new_files := [file for file in files if not index.incomplete[file.file_id] & index.site_bits[site]]:
+            demand = space.compute_demand(site, list_contents(new_files)) + stager.compute_pending_demand(site)
             if (victims := space.select_victims(now, site, demand, math.inf)) is None:
                 return False
             space.evict_replicas(victims)
-        stager.request_replicas(now, site, [file])
+        stager.request_replicas(now, site, files)
         return True
 
-    def _request_spare_replica(self, now: float, site: str, file: FileInfo) -> bool:
-        """Like `_request_replica`, but only in space that no queued job has claimed."""
-        if file.size > self.claims.get_spare_size(site) or not self._request_replica(now, site, file):
+    def _request_spare_replicas(self, now: float, site: str, files: list[FileInfo]) -> bool:
+        """Like `_request_replicas`, but only in space that no queued job has claimed."""
+        size = sum(file.size for file in files)
+        if size > self.claims.get_spare_size(site) or not self._request_replicas(now, site, files):
             return False
-        self.claims.use_spare_size(site, file.size)
+        self.claims.use_spare_size(site, size)
         return True
 
-    def _recall_file(self, now: float, user: str, file: FileInfo, reader_site: str | None) -> StagingEstimate | None:
-        """Start the recall of a cold file, or return what it waits for."""
-        resources, config = self._resources, self._context.config
-        limit_times = []
-        for site in self._list_sites(now, reader_site):
-            limit = config.best_effort_fraction * resources.space.estimate_capacity(site)
-            if (time := resources.quotas.find_best_effort_time(now, site, file.size, limit)) > now:
-                limit_times.append(time)
-            elif self._request_spare_replica(now, site, file):
-                resources.quotas.charge_recall(now, user, file.size, site)
-                return None
+    def _get_recall_limit(self, site: str) -> float:
+        return self._context.config.best_effort_fraction * self._resources.space.estimate_capacity(site)
+
+    def _find_limit_time(self, now: float, site: str, size: int) -> float:
+        return self._resources.quotas.find_best_effort_time(now, site, size, self._get_recall_limit(site))
+
+    def _recall_files(
+        self, now: float, user: str, files: list[FileInfo], reader_site: str | None
+    ) -> dict[int, StagingEstimate]:
+        """Start the recalls of cold files, and return what each of the remaining files waits for."""
+        sites = self._list_sites(now, reader_site)
+        for site in sites:
+            files = files and self._recall_to_site(now, user, files, site)
+        return {file.file_id: self._describe_obstacle(now, file, sites) for file in files}
+
+    def _recall_to_site(self, now: float, user: str, files: list[FileInfo], site: str) -> list[FileInfo]:
+        """Return the files that do not fit. It bisects, as each space check is linear in the pending replicas."""
+        size = sum(file.size for file in files)
+        # The limit admits an oversized file when it is the only one, but must not admit an oversized batch.
+        is_allowed = len(files) == 1 or size <= self._get_recall_limit(site)
+        if (
+            is_allowed
+            and self._find_limit_time(now, site, size) <= now
+            and self._request_spare_replicas(now, site, files)
+        ):
+            self._resources.quotas.charge_recall(now, user, size, site)
+            return []
+        if len(files) == 1:
+            return files
+        halves = files[: len(files) // 2], files[len(files) // 2 :]
+        return [file for half in halves for file in self._recall_to_site(now, user, half, site)]
+
+    def _describe_obstacle(self, now: float, file: FileInfo, sites: list[str]) -> StagingEstimate:
+        config = self._context.config
+        limit_times = [time for site in sites if (time := self._find_limit_time(now, site, file.size)) > now]
         capacities = [
             sum(server.capacity for server in config.servers if server.site == site.name) for site in config.sites
         ]
@@ -142,7 +167,7 @@ class BestEffortStager:
         for file in self._context.namespace.get_files(itertools.islice(idle_ids, _COPY_BATCH_SIZE)).values():
             for site in sites:
                 is_candidate = not index.sealed[file.file_id] & index.site_bits[site]
-                if is_candidate and self._request_spare_replica(now, site, file):
+                if is_candidate and self._request_spare_replicas(now, site, [file]):
                     break
 
     def redirect_recalls(self, now: float) -> None:
@@ -160,7 +185,7 @@ class BestEffortStager:
                 continue
             present = self._index.sealed[recall.file_id] | self._index.incomplete[recall.file_id]
             for site in self._list_sites(now, recall.site):
-                if not present & self._index.site_bits[site] and self._request_replica(
-                    now, site, files[recall.file_id]
+                if not present & self._index.site_bits[site] and self._request_replicas(
+                    now, site, [files[recall.file_id]]
                 ):
                     break
