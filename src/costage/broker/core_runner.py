@@ -22,8 +22,8 @@ from costage.store.follower import StateFollower
 from costage.store.log_writer import LogWriter
 
 TICK_INTERVAL = 0.1
-BUSY_TICK_INTERVAL = 0.5
-"""The time between two ticks while requests queue."""
+BUSY_TICK_FRACTION = 0.15
+"""The share of the time that ticks may take during a burst of requests."""
 SLICE_INTERVAL = 0.01
 """The time for requests between two slices of one planning round."""
 IDLE_COMMIT_INTERVAL = 10.0
@@ -42,7 +42,7 @@ class CoreRunner:
         self.get_time = get_time
         self._writer = writer
         self._gate = RequestGate()
-        self._ticked_at = 0.0
+        self._next_busy_tick_time = 0.0
         self._has_changes = asyncio.Event()
         self._commit_event = asyncio.Event()
         # A burst of commits wakes only the long polls of the jobs that changed.
@@ -148,14 +148,15 @@ class CoreRunner:
             self._notify_waiters(list(self._job_events))
 
     def _tick_core(self) -> None:
-        if self._gate.waiting_count > 1 and time.monotonic() - self._ticked_at < BUSY_TICK_INTERVAL:
+        started_at = time.monotonic()
+        if self._gate.is_busy and started_at < self._next_busy_tick_time:
             return
         try:
             self.require_leadership()
             self.core.handle_tick(self.get_time())
         except UnavailableError as error:
             _logger.debug("skipping a tick: %s", error)
-        self._ticked_at = time.monotonic()
+        self._next_busy_tick_time = started_at + min((time.monotonic() - started_at) / BUSY_TICK_FRACTION, 1.0)
 
     def _notify_waiters(self, job_ids: Iterable[int]) -> None:
         for event in filter(None, [self._commit_event, *map(self._job_events.get, job_ids)]):

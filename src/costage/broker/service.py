@@ -15,7 +15,6 @@ from costage.broker.term import Term
 from costage.model.config import ClusterConfig, ProcessConfig, load_config
 from costage.model.errors import NotLeaderError, UnavailableError, UsageError
 from costage.model.identity import Identity
-from costage.protocol.job_api import SubmitJob
 from costage.protocol.rpc_base import BrokerRequest
 from costage.protocol.rpc_server import RpcServer
 from costage.protocol.store_api import CommitSegments, StageSegment
@@ -52,8 +51,6 @@ class BrokerService:
                 return await stage_segment(runner, identity, request)
             case CommitSegments():
                 return await commit_segments(runner, identity, request)
-            case SubmitJob() if len(request.spec.dataset) == 1:
-                await asyncio.to_thread(self._follower.namespace.prefetch_directory, request.spec.dataset[0])
         return await runner.handle_request(identity, request)
 
     def _get_runner(self) -> CoreRunner | None:

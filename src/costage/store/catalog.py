@@ -158,12 +158,6 @@ class Catalog:
     def scan_files(self, start: str, end: str, limit: int) -> list[FileInfo]:
         return self._select_files("path >= ? AND path < ? ORDER BY path LIMIT ?", start, end, limit)
 
-    def prefetch_files(self, start: str, end: str, limit: int) -> None:
-        """Read what `scan_files` will into the page cache, in one step that does not hold the GIL."""
-        self._query(
-            "SELECT max(size) FROM (SELECT size FROM files WHERE path >= ? AND path < ? LIMIT ?)", start, end, limit
-        )
-
     def find_directory(self, paths: Iterable[str]) -> str | None:
         """Return one of `paths` that has archive files below it."""
         rows = self._query(

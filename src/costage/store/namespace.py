@@ -278,10 +278,6 @@ class Namespace:
             raise UsageError("the dataset is empty")
         return [_convert_to_info(files[path]) for path in sorted(files)]
 
-    def prefetch_directory(self, path: str) -> None:
-        """Take the disk waits of `resolve_dataset` on the calling thread, which may be any."""
-        self.catalog.prefetch_files(*_get_range(path), MAX_DATASET_FILE_COUNT)
-
     def _list_archive_directory(self, path: str) -> list[FileInfo]:
         """Resolve the commonest dataset in one query, which halves a submission's time. Any other gives no files."""
         if path == "/" or is_output_path(path) or SegmentKind.FILES in self.get_stale_kinds():

@@ -1,0 +1,22 @@
+# Round trips of a small output
+
+Target: four round trips between sites. A commit takes two: agent to broker, and broker to etcd's majority.
+
+| Who writes the remote replica | Round trips with the commit |
+| --- | --- |
+| The worker. It saves one output, so it always pays for TCP and TLS first. | 5, counted and not measured |
+| The agent, connecting on demand | 5.5 measured at 200 ms over the first saves: each content id starts at another row, so most servers were new to the agent |
+| Chosen: the agent, with open connections to the two nearest sites | 3.3 measured at 200 ms |
+
+The price is that outputs up to 1 MiB pass through the agent, and that the agent computes their tags after checking the
+client's adler32. In return it starts a third site after 1 s of silence, where a client waited 6 s for its connection
+to fail.
+
+Wrong guesses:
+
+- At 40 ms a save took 3.7 round trips, which looked like a delayed TCP acknowledgement. Timing each request showed 9 ms
+  in the write and about 30 ms in a remote commit, with minima of 4 and 12 ms, so no fixed 40 ms timer.
+- Some clusters took two more round trips for their first 15 s. The likely cause was that a client of etcd kept to the
+  member that had answered in place of its own for 10 s. That is now 3 s, and the benchmark waits 5 s after the start.
+
+1 MB takes half a round trip more than 100 kB. Its transfer and hashing were not profiled separately.
