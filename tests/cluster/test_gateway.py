@@ -261,3 +261,17 @@ def test_rclone(run_script):
         rclone lsf :webdav:/outputs/demo/rclone
     """)
     assert output == "third/\n"
+
+
+def test_stale_if_match_changes_nothing(run_requests):
+    def send_conditional_requests(send):
+        path = "/outputs/demo/conditional"
+        assert send("PUT", path, b"first", {"If-Match": "*"}).status == 412
+        assert send("PUT", path, b"first").status == 201
+        headers = {"If-Match": send("HEAD", path).headers["ETag"], "Destination": f"{path}-moved"}
+        assert send("PUT", path, b"second", headers).status == 201
+        for method in ("PUT", "DELETE", "MOVE", "COPY"):
+            assert send(method, path, b"", headers).status == 412
+        assert send("GET", path).body == b"second"
+
+    run_requests(send_conditional_requests)

@@ -355,3 +355,30 @@ def test_stopping_the_testbed_leaves_no_mount_of_a_job(start_testbed):
         process.kill()
     testbed.stop()
     assert directory not in Path("/proc/mounts").read_text()
+
+
+def test_overwrites_and_refused_renames_keep_the_right_content(testbed, mount):
+    def change_outputs():
+        directory = mount / "outputs/demo/changes"
+        (directory / "sub").mkdir(parents=True)
+        path, other_path = directory / "a[1]%41*", directory / "sub/b"
+        path.write_bytes(b"first")
+        other_path.write_bytes(b"other")
+        with path.open("rb") as old_file, mmap.mmap(old_file.fileno(), 0, prot=mmap.PROT_READ) as old_pages:
+            assert old_pages[:] == b"first"
+            with costage.open(f"/outputs/demo/changes/{path.name}", "wb") as file:
+                file.write(b"later")
+            assert (path.read_bytes(), old_pages[:]) == (b"later", b"first")
+            with path.open("ab") as file:
+                file.write(b" appended")
+        os.truncate(path, 9)
+        path.rename(path)
+        with pytest.raises(IsADirectoryError):
+            path.rename(directory / "sub")
+        with pytest.raises(NotADirectoryError):
+            (directory / "sub").rename(path)
+        with pytest.raises(OSError, match="Invalid argument"):
+            directory.rename(directory / "sub/inner")
+        return list_outputs("changes")
+
+    assert testbed.run_function("east", change_outputs) == {"a[1]%41*": (b"later app", True), "b": (b"other", True)}

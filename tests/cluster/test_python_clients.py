@@ -217,3 +217,51 @@ def test_dimuon_example_finds_the_z_boson(testbed, tmp_path):
     result = testbed.run_command("east", [example_directory / "run.sh"], cwd=tmp_path, check=True, timeout=200)
     assert "80000 muon pairs, Z peak at 91 GeV" in result.stdout
     assert (tmp_path / "dimuon_mass.png").read_bytes().startswith(b"\x89PNG")
+
+
+def test_existing_name_is_not_expanded_as_a_glob(testbed, tmp_path):
+    def use_names():
+        filesystem, root = fsspec.filesystem("costage"), "/outputs/demo/globs"
+        filesystem.pipe({f"{root}/{name}": name.encode() for name in ("a1", "a[1]", "a*", "b1", "b2")})
+        filesystem.get(f"{root}/a[1]", f"{tmp_path}/")
+        filesystem.get(f"{root}/a[1]", tmp_path / "renamed")
+        filesystem.rm(f"{root}/a*")
+        filesystem.mv(f"{root}/a[1]", f"{root}/d[1]/")
+        filesystem.mv(f"{root}/d[1]", f"{root}/sub/", recursive=True)
+        filesystem.rm(f"{root}/b[12]")
+        return {path.removeprefix(root): filesystem.cat(path) for path in filesystem.find(root)}
+
+    assert testbed.run_function("east", use_names) == {"/a1": b"a1", "/sub/d[1]/a[1]": b"a[1]"}
+    assert {path.name: path.read_bytes() for path in tmp_path.iterdir()} == {"a[1]": b"a[1]", "renamed": b"a[1]"}
+
+
+def test_move_refuses_to_overwrite_its_own_files(testbed):
+    def move_files():
+        filesystem, root = fsspec.filesystem("costage"), "/outputs/demo/collisions"
+        outer, inner = f"{root}/d/z", f"{root}/d/d/z"
+        filesystem.pipe(expected := {outer: b"outer", inner: b"inner"})
+        for source, target in ([outer, inner], f"{root}/new/"), ([outer, inner], [inner, outer]), (f"{root}/d/", root):
+            with pytest.raises(costage.UsageError, match="nothing was moved"):
+                filesystem.mv(source, target, recursive=True)
+        assert filesystem.cat(filesystem.find(root)) == expected
+
+    testbed.run_function("east", move_files)
+
+
+def test_failed_listing_fails_a_recursive_download(testbed, tmp_path):
+    def download_tree():
+        filesystem, root = fsspec.filesystem("costage"), "/outputs/demo/listings"
+        filesystem.pipe({f"{root}/a": b"a", f"{root}/sub/b": b"b"})
+        assert filesystem.find(f"{root}/missing") == []
+        list_directory = filesystem.ls
+
+        def fail_in_subdirectory(path, **options):
+            if path.endswith("/sub"):
+                raise costage.UnavailableError("the agent is unreachable")
+            return list_directory(path, **options)
+
+        filesystem.ls = fail_in_subdirectory
+        with pytest.raises(costage.UnavailableError):
+            filesystem.get(root, str(tmp_path), recursive=True)
+
+    testbed.run_function("east", download_tree)

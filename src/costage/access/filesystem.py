@@ -1,9 +1,12 @@
 """The fsspec file system for `costage://` URLs."""
 
 import os
+import posixpath
 import shutil
 from collections import OrderedDict, defaultdict
+from collections.abc import Callable
 from datetime import UTC, datetime
+from glob import has_magic
 from pathlib import Path
 from typing import Any
 
@@ -40,6 +43,14 @@ def _convert_range(start: int | None, end: int | None, size: int) -> tuple[int, 
     """Return the (offset, length) of slice bounds."""
     offset, end_offset, _ = slice(start, end).indices(size)
     return offset, max(end_offset - offset, 0)
+
+
+def _check_collisions(moves: list[list[str]]) -> None:
+    used_paths = {source for source, _ in moves}
+    for source, target in moves:
+        if target != source and target in used_paths:
+            raise UsageError(f"cannot move {source}: {target} is another file's source or target; nothing was moved")
+        used_paths.add(target)
 
 
 class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
@@ -151,6 +162,36 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
         if len(self._content_ids) > MAX_TRACKED_OUTPUT_COUNT:
             self._content_ids.popitem(last=False)
 
+    def _is_literal_name(self, path: str) -> bool:
+        return has_magic(path) and self.exists(path)
+
+    def expand_path(self, path: Any, recursive: bool = False, maxdepth: int | None = None, **options: Any) -> list[str]:
+        """Never expand an existing name: as a glob, `a[1]` would read, move or remove `a1`."""
+        paths = set(map(self._strip_protocol, [path] if isinstance(path, str | os.PathLike) else path))
+        names = set(filter(self._is_literal_name, paths))
+        matches: set[str] = set()
+        if not names or paths - names:
+            matches.update(super().expand_path(sorted(paths - names), recursive, maxdepth, **options))
+        for name in names:
+            matches.update(self.find(name, maxdepth, options.get("withdirs", True)) if recursive else [name])
+        return sorted(matches)
+
+    def _resolve_target(self, source: Any, target: Any, is_directory: Callable[[str], bool]) -> tuple[Any, Any]:
+        """Give a literal name the target of a plain one. fsspec would choose it by the rules for globs."""
+        source, target = (os.fspath(path) if isinstance(path, os.PathLike) else path for path in (source, target))
+        if not (isinstance(source, str) and isinstance(target, str) and self._is_literal_name(source)):
+            return source, target
+        if target.endswith("/") or is_directory(target):
+            target = posixpath.join(target, posixpath.basename(source))
+        return ([source], [target]) if self.isfile(source) else (source, target)
+
+    def get(self, rpath: Any, lpath: Any, *arguments: Any, **options: Any) -> None:
+        lpath = os.path.expanduser(lpath) if isinstance(lpath, str | os.PathLike) else lpath
+        super().get(*self._resolve_target(rpath, lpath, os.path.isdir), *arguments, **options)
+
+    def copy(self, path1: Any, path2: Any, *arguments: Any, **options: Any) -> None:
+        super().copy(*self._resolve_target(path1, path2, self.isdir), *arguments, **options)
+
     def get_file(self, rpath: str, lpath: Any = None, callback: Callback = DEFAULT_CALLBACK, **options: Any) -> None:
         info = self.info(rpath)
         if lpath is None or isfilelike(lpath) or "outfile" in options or info["type"] == "directory":
@@ -179,12 +220,12 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
         with self._open(path, "wb" if mode == "overwrite" else "xb") as file:
             file.write(value)
 
-    def cp_file(self, path1: str, path2: str, is_move: bool = False, **options: Any) -> None:
+    def cp_file(self, path1: str, path2: str, moves: list[list[str]] | None = None, **options: Any) -> None:
+        """Copy a file, or only append its source and target to `moves`."""
         if self.isdir(path1):
             return
-        if is_move:
-            self.invalidate_cache(path2)
-            self._client.rename_output(self._strip_protocol(path1), self._strip_protocol(path2), overwrite=True)
+        if moves is not None:
+            moves.append(self._strip_protocol([path1, path2]))
         else:
             with self._open(path1) as source, self._open(path2, "wb") as target:
                 shutil.copyfileobj(source, target, self.blocksize)
@@ -204,7 +245,12 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
             if source_type == "file" and not path2.endswith("/") and not self.isdir(target):
                 # fsspec expands no glob characters in a pair of lists.
                 path1, path2 = [source], [target]
-        self.copy(path1, path2, recursive, maxdepth, on_error="raise", is_move=True)
+        moves: list[list[str]] = []
+        self.copy(path1, path2, recursive, maxdepth, on_error="raise", moves=moves)
+        _check_collisions(moves)
+        for source, target in moves:
+            self.invalidate_cache(target)
+            self._client.rename_output(source, target, overwrite=True)
 
     def rm_file(self, path: str) -> None:
         self._client.remove_output(self._strip_protocol(path))

@@ -17,6 +17,7 @@ from costage.access.gateway.ranges import format_content_range, parse_ranges
 from costage.client.client import Client
 from costage.client.ranges import Range
 from costage.client.reading import InputFile
+from costage.model.errors import PathNotFoundError
 from costage.model.layout import BLOCK_SIZE
 from costage.model.paths import is_output_path
 from costage.model.tags import Buffer
@@ -40,6 +41,20 @@ def format_modification_time(entry: Entry) -> str:
 
 def _matches_etag(header: str, entry: Entry) -> bool:
     return not {"*", format_etag(entry)}.isdisjoint(map(str.strip, header.split(",")))
+
+
+def check_if_match(request: web.Request) -> None:
+    """Apply If-Match before a change. This call blocks."""
+    if (header := request.headers.get("If-Match")) is not None:
+        try:
+            _require_etag(header, request[CLIENT].stat(get_path(request)))
+        except PathNotFoundError as error:
+            raise web.HTTPPreconditionFailed(text=f"{error}\n") from None
+
+
+def _require_etag(header: str, entry: Entry) -> None:
+    if not _matches_etag(header, entry):
+        raise web.HTTPPreconditionFailed(text=f"{entry.path}: its ETag is {format_etag(entry)}\n")
 
 
 async def handle_get(request: web.Request) -> web.StreamResponse:
@@ -99,8 +114,7 @@ def _describe_file(entry: Entry) -> dict[str, str]:
 
 def _select_ranges(request: web.Request, entry: Entry) -> list[Range] | None:
     """Apply the preconditions. None means the whole file."""
-    if not _matches_etag(request.headers.get("If-Match", "*"), entry):
-        raise web.HTTPPreconditionFailed(text=f"{entry.path}: its ETag is {format_etag(entry)}\n")
+    _require_etag(request.headers.get("If-Match", "*"), entry)
     if _matches_etag(request.headers.get("If-None-Match", ""), entry):
         raise web.HTTPNotModified(headers={"ETag": format_etag(entry)})
     # A date cannot tell two versions of an output within one second apart, so only the ETag satisfies If-Range.

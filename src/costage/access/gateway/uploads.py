@@ -12,6 +12,7 @@ from aiohttp import web
 
 from costage.access.gateway.context import CLIENT, IDENTITY, get_path
 from costage.access.gateway.digests import format_digest_headers, parse_digest_headers
+from costage.access.gateway.downloads import check_if_match
 from costage.client.upload import Uploader
 from costage.model.checksums import Hasher, get_algorithm
 from costage.model.errors import PathExistsError, QuotaExceededError, UsageError
@@ -42,6 +43,7 @@ async def handle_put(spool_directory: Path, request: web.Request) -> web.Respons
 
     def save_spool(spool: BinaryIO) -> Output:
         with spool, save_lock:
+            check_if_match(request)
             spool.flush()
             timeout = _MIN_SAVE_TIMEOUT + spool.tell() / _MIN_SAVE_RATE
             return Uploader(session, path, overwrite=overwrite, timeout=timeout).save_file(spool.fileno())

@@ -10,7 +10,7 @@ from aiohttp import web
 from yarl import URL
 
 from costage.access.gateway.context import CLIENT, IDENTITY, decode_path, get_path, run_query
-from costage.access.gateway.downloads import CONTENT_TYPE, format_etag, format_modification_time
+from costage.access.gateway.downloads import CONTENT_TYPE, check_if_match, format_etag, format_modification_time
 from costage.client.client import Client
 from costage.client.copying import COPY_BUFFER_SIZE
 from costage.model.errors import PathExistsError, PathIsDirectoryError, PathNotFoundError, UsageError
@@ -76,6 +76,7 @@ async def handle_mkcol(request: web.Request) -> web.Response:
 async def handle_delete(request: web.Request) -> web.Response:
     client, path = request[CLIENT], get_path(request)
     request[IDENTITY].require_write(path, modify=True)
+    await run_query(lambda: check_if_match(request))
     try:
         for entry in await run_query(lambda: list(client.list_directory(path, recursive=True))):
             await asyncio.to_thread(client.remove_output, entry.path)
@@ -107,6 +108,7 @@ async def handle_move_or_copy(request: web.Request) -> web.Response:
     client, path, new_path = request[CLIENT], get_path(request), _get_destination(request)
     if is_within(new_path, path) or is_within(path, new_path):
         raise web.HTTPForbidden(text=f"the destination {new_path} overlaps {path}\n")
+    await run_query(lambda: check_if_match(request))
     transfer_file = Client.rename_output if request.method == "MOVE" else _copy_file
     overwrite = request.headers.get("Overwrite", "T").upper() == "T"
     try:
