@@ -16,6 +16,9 @@ _MAX_LOCAL_DELAY = 0.12
 _LINK_LEAD_TIME = 0.25
 _LOCAL_LEAD_TIME = 0.75
 """Read-ahead that is needed this soon is sent however busy the site is."""
+_LEAD_TIME_GROWTH = 0.05
+_MAX_ADDED_LEAD_TIME = 1.0
+"""A buffer against retransmission timeouts builds up even on a busy link, within the headroom that admission leaves."""
 _LONG_QUEUE_LENGTH = 24
 """At 87% load, one request in a thousand finds more than this many ahead of it."""
 _MIN_RETRY_DELAY = 0.05
@@ -40,6 +43,7 @@ class SiteEstimate:
     """The rate of the healthy server that replied last."""
     network_delay: float = 0.0
     """The mean of the delay that the servers' own queues do not explain."""
+    first_request_at: float = math.inf
     held_delay: float = 0.0
     probe_at: float = 0.0
     probe_end: float = math.inf
@@ -65,12 +69,13 @@ class SiteEstimate:
         """Whether replies may queue in the network, where deadlines have no effect."""
         return bool(self.round_trip) or self.network_delay > _MAX_LOCAL_DELAY / 2
 
-    def accepts_read_ahead(self, slack: float, byte_count: int) -> bool:
+    def accepts_read_ahead(self, now: float, needed_at: float, byte_count: int) -> bool:
         if self.is_network_bound:
             lead_time = _LINK_LEAD_TIME + self.round_trip + 4 * byte_count / self.server_rate
+            lead_time += min(_LEAD_TIME_GROWTH * max(now - self.first_request_at, 0.0), _MAX_ADDED_LEAD_TIME)
         else:
             lead_time = max(_LOCAL_LEAD_TIME, _LONG_QUEUE_LENGTH * byte_count / self.server_rate)
-        return slack < lead_time or self.pending_bytes <= self.read_ahead_limit
+        return needed_at - now < lead_time or self.pending_bytes <= self.read_ahead_limit
 
     def adjust_read_ahead_limit(self, received_size: int) -> None:
         if self.delay > (_MAX_LINK_DELAY if self.is_network_bound else _MAX_LOCAL_DELAY):
@@ -137,6 +142,7 @@ class ServerEstimate:
 
     def record_request(self, now: float, byte_count: int) -> None:
         if not self.pending_bytes:
+            self.site.first_request_at = min(self.site.first_request_at, now)
             self.record_connection_start(now)
             self.progress_at = max(now, self.connected_at)
         self.add_pending_bytes(byte_count)

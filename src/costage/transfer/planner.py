@@ -196,7 +196,7 @@ class ReadPlanner:
         while reads:
             part = min([next(iter(read.deferred_parts)) for read in reads], key=lambda part: part.needed_at)
             site = self.routes.find_preferred_site(part.read.file)
-            if site is None or site.accepts_read_ahead(part.needed_at - now, part.length):
+            if site is None or site.accepts_read_ahead(now, part.needed_at, part.length):
                 self._end_deferral(part)
                 self._plan_part(now, part)
                 if not part.read.has_startable_part:
