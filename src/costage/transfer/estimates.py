@@ -21,6 +21,8 @@ _MAX_ADDED_LEAD_TIME = 1.0
 """A buffer against retransmission timeouts builds up even on a busy link, within the headroom that admission leaves."""
 _LONG_QUEUE_LENGTH = 24
 """At 87% load, one request in a thousand finds more than this many ahead of it."""
+_START_UP_TIME, _START_UP_COST = 10.0, 2.0
+"""Workers that start together overload their site briefly, and leaving it would add many TLS handshakes to that."""
 _MIN_RETRY_DELAY = 0.05
 _MAX_RETRY_DELAY = 1.0
 _SERVER_PROBE_INTERVAL = 0.25
@@ -76,6 +78,13 @@ class SiteEstimate:
         else:
             lead_time = max(_LOCAL_LEAD_TIME, _LONG_QUEUE_LENGTH * byte_count / self.server_rate)
         return needed_at - now < lead_time or self.pending_bytes <= self.read_ahead_limit
+
+    def compute_departure_cost(self, now: float) -> float:
+        """Return what reading from another site than this one costs beyond its predicted time."""
+        if self.round_trip:
+            return 0.0
+        # Replies from another site would cross the same local network, and need more of the same CPU.
+        return 4 * max(self.network_delay, 0.0) + _START_UP_COST * (now < self.first_request_at + _START_UP_TIME)
 
     def adjust_read_ahead_limit(self, received_size: int) -> None:
         if self.delay > (_MAX_LINK_DELAY if self.is_network_bound else _MAX_LOCAL_DELAY):

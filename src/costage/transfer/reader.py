@@ -122,7 +122,11 @@ class BlockReader:
             self._start_timer(self.planner.next_tick_at)
 
     def _send_fetch(self, fetch: Fetch) -> PendingRequest:
-        if fetch.server.site not in self._connected_sites and fetch.file.size > MAX_DATA_COUNT * BLOCK_SIZE:
+        if (
+            fetch.server.site not in self._connected_sites
+            and fetch.file.size > MAX_DATA_COUNT * BLOCK_SIZE
+            and all(replica.layout.site != self.pool.site for replica in fetch.file.replicas)
+        ):
             self._connected_sites.add(fetch.server.site)
             for layout in (replica.layout for replica in fetch.file.replicas):
                 if layout.site == fetch.server.site:

@@ -87,6 +87,8 @@ class RouteFinder:
                 steps = self._list_reconstruction_steps(now, part, replica)
                 is_optional = step.duration < math.inf and not self.estimates[step.server_name].is_slow
                 routes.append(self._build_route(part, steps, replica_index, is_optional=is_optional))
+        if (site := self.find_preferred_site(part.read.file)) and (cost := site.compute_departure_cost(now)):
+            return [route._replace(cost=route.cost + cost) if route.replica_index else route for route in routes]
         return routes
 
     def _build_route(self, part: Part, steps: list[Step], replica_index: int, *, is_optional: bool = False) -> Route:
