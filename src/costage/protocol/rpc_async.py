@@ -107,11 +107,17 @@ class BrokerClient:
         async def call_until_answered(address: str, delay: float) -> ReplyT:
             for attempt_count in itertools.count():
                 await self._wait_for_attempt(address, delay, is_forwarded=token is not None)
-                try:
-                    async with self._forwarding_slots[address] if is_limited else contextlib.nullcontext():
+                queued_at = time.monotonic()
+                async with self._forwarding_slots[address] if is_limited else contextlib.nullcontext():
+                    # A request that times out in flight wastes the broker's work and closes its connection.
+                    if time.monotonic() - queued_at > timeout / 3 and self._has_live_leader():
+                        raise UnavailableError(
+                            f"the broker is overloaded: {MAX_FORWARDED_COUNT} requests are in flight"
+                        )
+                    try:
                         return await self._client.call(address, request, token=token, timeout=timeout)
-                except UnavailableError as error:
-                    failures[address] = error
+                    except UnavailableError as error:
+                        failures[address] = error
                 delay = min(RETRY_INTERVAL * (attempt_count + 1), MAX_RETRY_INTERVAL)
             raise AssertionError("unreachable")
 
