@@ -69,7 +69,7 @@ class Dispatcher:
 
     def add_sender(self, sender: Sender, claims: Claims, site: str, deadline: float) -> None:
         self.scheduler.add_connection(sender, claims, site, deadline)
-        self._schedule()
+        self._schedule_dispatch()
 
     def get_service_rate(self) -> float:
         is_current = self._loop.time() - self._rate_time < _RATE_LIFETIME
@@ -84,12 +84,12 @@ class Dispatcher:
         byte_count = sum(self.queued_bytes[: request_class + 1]) - excluded_bytes + self._backlog * self._is_saturated
         return byte_count / rate, rate
 
-    def _schedule(self) -> None:
+    def _schedule_dispatch(self) -> None:
         if not self._is_scheduled:
             self._is_scheduled = True
-            self._loop.call_soon(self._dispatch)
+            self._loop.call_soon(self._dispatch_replies)
 
-    def _dispatch(self) -> None:
+    def _dispatch_replies(self) -> None:
         if self._timer is not None:
             self._timer.cancel()
             self._timer = None
@@ -102,9 +102,9 @@ class Dispatcher:
         finally:
             self._is_scheduled = False
             if not delay:
-                self._schedule()
+                self._schedule_dispatch()
             elif delay < math.inf:
-                self._timer = self._loop.call_later(max(delay, _POLL_INTERVALS[0]), self._schedule)
+                self._timer = self._loop.call_later(max(delay, _POLL_INTERVALS[0]), self._schedule_dispatch)
 
     def _send_next(self, now: float) -> float:
         """Send to one connection and return 0, or return how long to wait."""

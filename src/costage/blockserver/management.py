@@ -29,9 +29,9 @@ class Manager:
             request = _decoder.decode(body)
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
             raise ProtocolError(f"malformed management request: {error}") from None
-        return msgspec.msgpack.encode(await self._execute(request))
+        return msgspec.msgpack.encode(await self._execute_request(request))
 
-    async def _execute(self, request: block_admin.ManagementRequest) -> object:
+    async def _execute_request(self, request: block_admin.ManagementRequest) -> object:
         match request:
             case block_admin.GetStatus(damage_cursor):
                 return self._get_status(damage_cursor)

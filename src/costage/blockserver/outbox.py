@@ -52,7 +52,7 @@ class Outbox:
         self._dispatcher.queued_bytes[claims.request_class] += self._queued_bytes
         self.claims = claims
         self._dispatcher.scheduler.remove_connection(self)
-        self._resume()
+        self._resume_sending()
 
     def add_read(self, reply: ReadReply, deadline: float) -> None:
         if self._is_closed:
@@ -73,13 +73,13 @@ class Outbox:
         if self._dispatcher.is_slow():
             self.send_message(CONNECTION_REQUEST_ID)
         elif self._queue[0] is reply:
-            self._resume()
+            self._resume_sending()
 
     def cancel_read(self, request_id: int) -> None:
         reply = self._reads.get(request_id)
         if reply is not None and not reply.is_started:
             self._remove_read(reply)
-            self._resume()
+            self._resume_sending()
 
     def send_message(self, request_id: int, metadata: bytes = b"", status: int = STATUS_OK) -> None:
         if len(self._messages) > (MAX_MESSAGE_SIZE if self.claims.is_service else _MAX_UNSENT_USER_MESSAGES):
@@ -87,7 +87,7 @@ class Outbox:
         if not self._is_closed:
             load = self._dispatcher.estimate_load(self.claims.request_class)
             self._messages += REPLY_HEADER.pack(status, len(metadata), request_id, 0, *load) + metadata
-            self._resume()
+            self._resume_sending()
 
     def send_error(self, request_id: int, error: CostageError) -> None:
         self.send_message(request_id, str(error).encode(), get_error_status(error))
@@ -111,7 +111,7 @@ class Outbox:
         except OSError:
             self.close()
         self._dispatcher.scheduler.remove_connection(self)
-        self._resume()
+        self._resume_sending()
         return count
 
     def close(self) -> None:
@@ -126,7 +126,7 @@ class Outbox:
             # `SSLSocket.shutdown` would also switch the receiving task to the raw stream.
             socket.socket.shutdown(self.channel.socket, socket.SHUT_RDWR)
 
-    def _resume(self) -> None:
+    def _resume_sending(self) -> None:
         if self._is_blocked or self._is_closed:
             return
         if self._messages and not (self._queue and self._queue[0].is_started):
@@ -148,7 +148,7 @@ class Outbox:
 
     def _handle_writable(self) -> None:
         self._set_blocked(False)
-        self._resume()
+        self._resume_sending()
 
     def _set_blocked(self, is_blocked: bool) -> None:
         if is_blocked != self._is_blocked:
@@ -160,7 +160,7 @@ class Outbox:
         error = future.exception()
         if error is not None and self._reads.get(reply.request_id) is reply:
             self._fail_read(reply, error if isinstance(error, CostageError) else CostageError(repr(error)))
-        self._resume()
+        self._resume_sending()
 
     def _fail_read(self, reply: ReadReply, error: CostageError) -> None:
         if isinstance(error, BlockMissingError):

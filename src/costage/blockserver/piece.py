@@ -71,8 +71,8 @@ class PieceFile:
         return end_offset != self.end_offset
 
     def write_header(self, record: bytes) -> None:
-        header = PIECE_HEADER.pack(_PIECE_MAGIC, FORMAT_VERSION, *self.key, len(record), self._hash(record))
-        self._write(header + record, 0)
+        header = PIECE_HEADER.pack(_PIECE_MAGIC, FORMAT_VERSION, *self.key, len(record), self._compute_hash(record))
+        self._write_content(header + record, 0)
         self.end_offset = max(self.end_offset, len(header) + len(record))
 
     def has_space_for(self, record: bytes) -> bool:
@@ -84,14 +84,14 @@ class PieceFile:
         header = os.pread(self.descriptor, PIECE_HEADER.size, 0).ljust(PIECE_HEADER.size, b"\0")
         *_, length, expected_hash = PIECE_HEADER.unpack(header)
         record = os.pread(self.descriptor, min(length, MAX_RECORD_SIZE), PIECE_HEADER.size)
-        return record if self._hash(record) == expected_hash else b""
+        return record if self._compute_hash(record) == expected_hash else b""
 
     def append_block(self, block: TaggedBlock) -> None:
         """Write `block` over the index. The file needs `write_index` afterwards."""
         offset = _get_data_offset(self.end_offset)
         prefix = BLOCK_HEADER.pack(_BLOCK_MAGIC, len(block.data), block.number) + block.tags
-        self._write(prefix, offset - len(prefix))
-        self._write(block.data, offset)
+        self._write_content(prefix, offset - len(prefix))
+        self._write_content(block.data, offset)
         self.blocks[block.number] = offset, len(block.data)
         self.end_offset = offset + len(block.data)
 
@@ -102,8 +102,8 @@ class PieceFile:
     def write_index(self) -> None:
         """Write the index, and make the whole file durable."""
         entries = b"".join(INDEX_ENTRY.pack(number, *position) for number, position in self.blocks.items())
-        index = entries + INDEX_FOOTER.pack(self.end_offset, self._hash(entries))
-        self._write(index, self.end_offset)
+        index = entries + INDEX_FOOTER.pack(self.end_offset, self._compute_hash(entries))
+        self._write_content(index, self.end_offset)
         os.ftruncate(self.descriptor, self.end_offset + len(index))
         os.fsync(self.descriptor)
 
@@ -117,7 +117,7 @@ class PieceFile:
             entries = os.pread(self.descriptor, footer_offset - offset, offset)
         except (OSError, struct.error):
             return False
-        if self._hash(entries) != expected_hash:
+        if self._compute_hash(entries) != expected_hash:
             return False
         self.blocks = {number: (start, length) for number, start, length in INDEX_ENTRY.iter_unpack(entries)}
         self.end_offset = offset
@@ -155,10 +155,10 @@ class PieceFile:
         block = TaggedBlock(number, memoryview(content)[TAGS_SIZE:], content[:TAGS_SIZE])
         return block if verify_block(self.key.content_id, block) else None
 
-    def _hash(self, content: bytes) -> int:
+    def _compute_hash(self, content: bytes) -> int:
         return xxh3_64_intdigest(content, self.key.content_id)
 
-    def _write(self, content: Buffer, offset: int) -> None:
+    def _write_content(self, content: Buffer, offset: int) -> None:
         view = memoryview(content)
         while view:
             count = os.pwrite(self.descriptor, view, offset)

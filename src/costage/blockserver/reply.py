@@ -72,12 +72,12 @@ class ReadReply:
         return len(self._extents) if self._extents else 1
 
     def use_memory_piece(self, piece: PieceFile) -> None:
-        self._locate(piece)
+        self._locate_segments(piece)
         self._is_cached = True
 
     def load(self, store: PieceStore, read_ahead_size: int) -> None:
         """Bring the unsent bytes into the page cache. This waits for the disk."""
-        piece = self._piece or self._locate(store.open_piece(self.key))
+        piece = self._piece or self._locate_segments(store.open_piece(self.key))
         try:
             for offset, length in reversed(self._segments) if self._extents or read_ahead_size else ():
                 extra_length = 0 if self._extents else read_ahead_size
@@ -99,7 +99,7 @@ class ReadReply:
         if piece is None:
             if (piece := store.get_open_piece(self.key)) is None:
                 raise NotCachedError
-            self._locate(piece)
+            self._locate_segments(piece)
         if not self._header and not self.is_started:
             data_length = self.length if self._extents else self._segments[0][1] - TAGS_SIZE
             self._header = REPLY_HEADER.pack(
@@ -111,7 +111,7 @@ class ReadReply:
             return self._send_copy(piece.descriptor, channel, limit)
         return self._send_file(piece.descriptor, channel, limit)
 
-    def _locate(self, piece: PieceFile) -> PieceFile:
+    def _locate_segments(self, piece: PieceFile) -> PieceFile:
         try:
             if self._extents:
                 self._locate_extents(piece, self._extents)
@@ -150,11 +150,11 @@ class ReadReply:
     def _send_file(self, descriptor: int, channel: Channel, limit: int) -> int:
         offset, length = self._segments[0]
         while self._header:
-            self._advance(channel.socket.send(self._header, socket.MSG_MORE))
+            self._advance_position(channel.socket.send(self._header, socket.MSG_MORE))
         count = os.sendfile(channel.socket.fileno(), descriptor, offset, min(length, limit))
         if not count:
             raise NotCachedError
-        self._advance(count)
+        self._advance_position(count)
         return count
 
     def _send_copy(self, descriptor: int, channel: Channel, limit: int) -> int:
@@ -167,7 +167,7 @@ class ReadReply:
                 count += channel.socket.send(buffer[count:])
         except OSError:
             pass  # The next call raises it again.
-        self._advance(count)
+        self._advance_position(count)
         return count
 
     def _fill_buffer(self, descriptor: int, buffer: memoryview) -> memoryview:
@@ -186,7 +186,7 @@ class ReadReply:
             raise NotCachedError from None
         return buffer[:end]
 
-    def _advance(self, count: int) -> None:
+    def _advance_position(self, count: int) -> None:
         self.is_started = True
         self._header, count = self._header[count:], count - len(self._header)
         while count > 0:

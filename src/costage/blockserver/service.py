@@ -95,9 +95,11 @@ async def run_server(
         with contextlib.closing(disk), contextlib.closing(relay):
             async with contextlib.aclosing(copier), asyncio.TaskGroup() as tasks:
                 tasks.create_task(run_scrubber(disk, min(server.rate * SCRUB_FRACTION, MAX_SCRUB_RATE)))
-                tasks.create_task(_repeat(_DISK_CHECK_INTERVAL, lambda: disk.run(disk.store.check_disk)))
-                tasks.create_task(_repeat(_TOMBSTONE_EXPIRY_INTERVAL, lambda: disk.run(disk.store.expire_tombstones)))
-                tasks.create_task(_repeat(_FLOW_EXPIRY_INTERVAL, dispatcher.scheduler.expire_flows))
+                tasks.create_task(_repeat_call(_DISK_CHECK_INTERVAL, lambda: disk.run(disk.store.check_disk)))
+                tasks.create_task(
+                    _repeat_call(_TOMBSTONE_EXPIRY_INTERVAL, lambda: disk.run(disk.store.expire_tombstones))
+                )
+                tasks.create_task(_repeat_call(_FLOW_EXPIRY_INTERVAL, dispatcher.scheduler.expire_flows))
                 await _accept_connections(listener, context, tasks)
 
 
@@ -118,7 +120,7 @@ async def _accept_connections(listener: socket.socket, context: ServerContext, t
         finally:
             sessions.remove(session)
 
-    tasks.create_task(_repeat(KEEPALIVE_INTERVAL, tick_sessions))
+    tasks.create_task(_repeat_call(KEEPALIVE_INTERVAL, tick_sessions))
     listener.setblocking(False)
     # Where BBR is the default, it would pace each local connection at its past share of the interface.
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
@@ -137,7 +139,7 @@ async def _accept_connections(listener: socket.socket, context: ServerContext, t
             client_socket.close()
 
 
-async def _repeat(interval: float, function: Callable[[], Awaitable[None] | None]) -> None:
+async def _repeat_call(interval: float, function: Callable[[], Awaitable[None] | None]) -> None:
     while True:
         await asyncio.sleep(interval)
         try:

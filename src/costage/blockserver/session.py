@@ -148,9 +148,9 @@ class Session:
         request = _parse_header(await self._channel.receive(REQUEST_HEADER.size))
         if request.operation != Operation.AUTHENTICATE:
             raise AuthenticationError(f"operation {Operation(request.operation).name} before AUTHENTICATE")
-        self._authenticate(await self._channel.receive(request.body_length))
+        self._authenticate_client(await self._channel.receive(request.body_length))
 
-    def _authenticate(self, body: memoryview) -> None:
+    def _authenticate_client(self, body: memoryview) -> None:
         proof, encoded_claims = bytes(body[:PROOF_SIZE]), bytes(body[PROOF_SIZE:])
         claims = self._server.authority.check_proof(encoded_claims, proof, self._server.name, self._challenge)
         self._valid_grants.clear()
@@ -217,7 +217,7 @@ class Session:
             raise AccessDeniedError(f"user {self._outbox.claims.user!r} may not manage block servers")
         body = await self._channel.receive(request.body_length)
         if request.operation == Operation.AUTHENTICATE:
-            self._authenticate(body)
+            self._authenticate_client(body)
         elif request.operation == Operation.ABORT_WRITE:
             if write := self._writes.pop(WRITE_PREFIX.unpack(body)[0], None):
                 await self._disk.run(self._disk.store.discard_write, write)

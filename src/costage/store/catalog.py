@@ -76,27 +76,27 @@ class Catalog:
         self._connections: dict[int, sqlite3.Connection] = {}
         self.segments: dict[str, CatalogSegment] = {
             segment_id: decode_value(record, CatalogSegment)
-            for segment_id, record in self._query("SELECT * FROM segments")
+            for segment_id, record in self._run_query("SELECT * FROM segments")
         }
         """The loaded segments. Each change replaces the dictionary, so its identity versions the catalog."""
 
-    def _connect(self) -> sqlite3.Connection:
+    def _get_connection(self) -> sqlite3.Connection:
         thread_id = threading.get_ident()
         if thread_id not in self._connections:
             self._connections[thread_id] = open_database(self._path, _SCHEMA)
         return self._connections[thread_id]
 
-    def _query(self, statement: str, *parameters: object) -> list[Any]:
-        return self._connect().execute(statement, parameters).fetchall()
+    def _run_query(self, statement: str, *parameters: object) -> list[Any]:
+        return self._get_connection().execute(statement, parameters).fetchall()
 
     def add_files(self, files: Iterable[FileInfo]) -> None:
         """Add files that belong to no segment, as a simulation does."""
-        with self._connect() as connection:
+        with self._get_connection() as connection:
             connection.executemany("INSERT INTO files VALUES (?,?,?,?,?,?,?)", map(msgspec.structs.astuple, files))
         self.segments = dict(self.segments)
 
     def load_segment(self, record: CatalogSegment, segment: Segment) -> None:
-        with self._connect() as connection:
+        with self._get_connection() as connection:
             connection.execute("INSERT INTO segments VALUES (?,?)", (record.segment_id, encode_value(record)))
             connection.executemany(
                 "INSERT INTO files VALUES (?,?,?,?,?,?,?)",
@@ -132,7 +132,7 @@ class Catalog:
         # Readers must see the catalog as stale before any row disappears.
         self.segments = {key: record for key, record in self.segments.items() if key not in segment_ids}
         try:
-            with self._connect() as connection:
+            with self._get_connection() as connection:
                 connection.execute(f"DELETE FROM segments WHERE segment_id {_IN_LIST}", (_encode_list(segment_ids),))
                 for kind in (SegmentKind.OUTPUTS, SegmentKind.JOBS):
                     indexes = _encode_list(record.index for record in records if record.kind is kind)
@@ -144,7 +144,7 @@ class Catalog:
             raise
 
     def _select_files(self, condition: str, *parameters: object) -> list[FileInfo]:
-        return list(itertools.starmap(FileInfo, self._query(f"SELECT * FROM files WHERE {condition}", *parameters)))
+        return list(itertools.starmap(FileInfo, self._run_query(f"SELECT * FROM files WHERE {condition}", *parameters)))
 
     def get_file(self, path: str) -> FileInfo | None:
         return next(iter(self._select_files("path = ?", path)), None)
@@ -160,7 +160,7 @@ class Catalog:
 
     def find_directory(self, paths: Iterable[str]) -> str | None:
         """Return one of `paths` that has archive files below it."""
-        rows = self._query(
+        rows = self._run_query(
             "SELECT value FROM json_each(?) WHERE EXISTS"
             " (SELECT 1 FROM files WHERE files.path > value || '/' AND files.path < value || '0') LIMIT 1",
             _encode_list(paths),
@@ -168,7 +168,7 @@ class Catalog:
         return rows[0][0] if rows else None
 
     def _select_outputs(self, condition: str, *parameters: object) -> list[Output]:
-        rows = self._query(f"SELECT record FROM outputs WHERE {condition}", *parameters)
+        rows = self._run_query(f"SELECT record FROM outputs WHERE {condition}", *parameters)
         return [msgspec.msgpack.decode(record, type=Output) for (record,) in rows]
 
     def get_outputs(self, file_ids: Iterable[int]) -> list[Output]:
@@ -181,17 +181,17 @@ class Catalog:
         return self._select_outputs("path >= ? AND path < ? ORDER BY path LIMIT ?", start, end, limit)
 
     def get_output_sizes(self) -> dict[str, int]:
-        return dict(self._query("SELECT owner, size FROM output_sizes"))
+        return dict(self._run_query("SELECT owner, size FROM output_sizes"))
 
     def count_outputs(self) -> int:
-        return int(self._query("SELECT total(row_count) FROM output_sizes")[0][0])
+        return int(self._run_query("SELECT total(row_count) FROM output_sizes")[0][0])
 
     def list_segment_outputs(self, record: CatalogSegment) -> list[Output]:
         """Return the segment's outputs that no later segment replaces or removes."""
         return self._select_outputs("segment_index = ?", record.index)
 
     def _select_jobs(self, condition: str, *parameters: object) -> list[FinishedJob]:
-        rows = self._query(f"SELECT record FROM jobs WHERE {condition}", *parameters)
+        rows = self._run_query(f"SELECT record FROM jobs WHERE {condition}", *parameters)
         return [decode_value(record, FinishedJob) for (record,) in rows]
 
     def get_job(self, job_id: int) -> FinishedJob | None:

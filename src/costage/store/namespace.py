@@ -173,7 +173,7 @@ class Namespace:
             files.update((output.file_id, output) for output in outputs if not self._is_in_state(output.path))
         return {file_id: _convert_to_info(file) for file_id, file in files.items() if file is not None}
 
-    def _scan(self, start: str, end: str) -> Iterator[File]:
+    def _scan_range(self, start: str, end: str) -> Iterator[File]:
         """Iterate over the files from `start` up to `end`, in path order."""
         outputs_start, outputs_end = _get_range(OUTPUT_ROOT)
         sources: list[Iterator[File]] = []
@@ -189,7 +189,7 @@ class Namespace:
         return heapq.merge(*sources, key=_get_path)
 
     def is_directory(self, path: str) -> bool:
-        return path in ("/", OUTPUT_ROOT) or any(self._scan(*_get_range(path)))
+        return path in ("/", OUTPUT_ROOT) or any(self._scan_range(*_get_range(path)))
 
     def _require_directory(self, path: str) -> None:
         if not self.is_directory(path):
@@ -199,7 +199,7 @@ class Namespace:
         """Yield the files in `directory` and the paths of its subdirectories, from `start` up to `end`."""
         name_offset = len(_get_range(directory)[0])
         while start < end:
-            for file in self._scan(start, end):
+            for file in self._scan_range(start, end):
                 if (name_end := file.path.find("/", name_offset)) >= 0:
                     yield file.path[:name_end]
                     start = _get_range(file.path[:name_end])[1]
@@ -242,7 +242,7 @@ class Namespace:
         if request.start_after:
             cursor = normalize_path(request.start_after)
             start = max(start, _get_range(cursor)[1] if self.is_directory(cursor) else _get_successor(cursor))
-        children = self._scan(start, end) if request.is_recursive else self._scan_children(path, start, end)
+        children = self._scan_range(start, end) if request.is_recursive else self._scan_children(path, start, end)
         entries = [self._build_entry(child) for child in itertools.islice(children, request.limit + 1)]
         output_root = self._build_entry(OUTPUT_ROOT)
         if path == "/" and not request.is_recursive and start <= OUTPUT_ROOT + "/" and output_root not in entries:
@@ -309,7 +309,7 @@ class Namespace:
             return iter([file])
         if _WILDCARD.search(pattern) and not self.is_directory(pattern):
             return self._match_components("", pattern.split("/")[1:])
-        return self._scan(*_get_range(pattern))
+        return self._scan_range(*_get_range(pattern))
 
     def _match_components(self, directory: str, components: list[str]) -> Iterator[File | None]:
         """Match as a shell does: `*` stays within one name, and `**` spans any number of directories."""
@@ -318,7 +318,7 @@ class Namespace:
             directory, components = pending.pop()
             yield None
             if components in ([], ["**"]):
-                yield from self._scan(*_get_range(directory))
+                yield from self._scan_range(*_get_range(directory))
                 continue
             component, *remainder = components
             if component == "**":

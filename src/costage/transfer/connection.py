@@ -113,7 +113,7 @@ class BlockConnection(asyncio.BufferedProtocol):
         self._low_water_mark = 1
         self._silent_time = 0.0
         self._silence_timer: asyncio.TimerHandle | None = None
-        self._connect_task = self._loop.create_task(self._connect())
+        self._connect_task = self._loop.create_task(self._open_socket())
 
     @property
     def pending_count(self) -> int:
@@ -150,7 +150,7 @@ class BlockConnection(asyncio.BufferedProtocol):
         request = self._add_request(length, callback, context)
         body = encode_extents(extents)
         header = encode_request_header(Operation.READ_PAGES, len(body), request.request_id, key, 0, grant, slack)
-        self._send(header + body)
+        self._send_parts(header + body)
         return request
 
     def request_relay(self, key: PieceKey, grant: bytes, block_number: int, length: int, origin: str) -> None:
@@ -160,7 +160,9 @@ class BlockConnection(asyncio.BufferedProtocol):
 
     def report_corruption(self, key: PieceKey, grant: bytes, block_number: int) -> None:
         """Make the server verify its copy of a block, and quarantine it if it is corrupt."""
-        self._send(encode_request_header(Operation.REPORT_CORRUPTION, 0, next(self._ids), key, block_number, grant))
+        self._send_parts(
+            encode_request_header(Operation.REPORT_CORRUPTION, 0, next(self._ids), key, block_number, grant)
+        )
 
     def start_write(self, key: PieceKey, grants: bytes = b"") -> "PieceWrite":
         return PieceWrite(self, key, select_write_grant(grants, key.generation), next(self._ids))
@@ -179,12 +181,12 @@ class BlockConnection(asyncio.BufferedProtocol):
         future.add_done_callback(lambda _: request.cancel())
         body_length = sum(map(len, body_parts))
         header = encode_request_header(operation, body_length, request.request_id, key, block_number, grant)
-        self._send(header, *body_parts)
+        self._send_parts(header, *body_parts)
         return future
 
     def abort_write(self, write_id: int) -> None:
         header = encode_request_header(Operation.ABORT_WRITE, WRITE_PREFIX.size, next(self._ids))
-        self._send(header + WRITE_PREFIX.pack(write_id))
+        self._send_parts(header + WRITE_PREFIX.pack(write_id))
 
     def cancel_request(self, request: PendingRequest) -> None:
         if self._pending.pop(request.request_id, None) is None:
@@ -198,11 +200,11 @@ class BlockConnection(asyncio.BufferedProtocol):
         """Use `capability`, which must name the same user, for all later requests."""
         self._capability = capability
         if self._challenge is not None:
-            self._send(encode_authentication(self._capability, self.server.name, self._challenge))
+            self._send_parts(encode_authentication(self._capability, self.server.name, self._challenge))
 
     def abort(self, reason: str = "closed by the client") -> None:
         """Close the connection, and fail its pending requests with a `ConnectionFailedError` that names `reason`."""
-        self._fail(self._build_error(ConnectionFailedError, reason))
+        self._fail_connection(self._build_error(ConnectionFailedError, reason))
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
@@ -216,7 +218,7 @@ class BlockConnection(asyncio.BufferedProtocol):
         if self._tls_context is not None:
             configure_wide_area_socket(transport.get_extra_info("socket"))
             # TLS hides the proof from everyone but the server, so it needs no challenge. That saves a round trip.
-            self._authenticate(b"")
+            self._answer_challenge(b"")
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.abort(f"connection lost: {exc or 'closed by the server'}")
@@ -299,9 +301,9 @@ class BlockConnection(asyncio.BufferedProtocol):
             self._complete_request(request)
         elif request_id == CONNECTION_REQUEST_ID:
             if error is not None:
-                self._fail(error)
+                self._fail_connection(error)
             elif self._challenge is None and metadata:
-                self._authenticate(metadata)
+                self._answer_challenge(metadata)
         return None
 
     def _complete_request(self, request: PendingRequest) -> None:
@@ -320,10 +322,10 @@ class BlockConnection(asyncio.BufferedProtocol):
     def _send_soon(self, message: bytes) -> None:
         """Send the messages of one loop iteration together, so that they wake the server once."""
         if not self._unsent:
-            self._loop.call_soon(self._send)
+            self._loop.call_soon(self._send_parts)
         self._unsent.append(message)
 
-    def _send(self, *parts: Buffer) -> None:
+    def _send_parts(self, *parts: Buffer) -> None:
         self._unsent += parts
         if self.error is not None:
             self._unsent.clear()
@@ -332,12 +334,12 @@ class BlockConnection(asyncio.BufferedProtocol):
             if not self._transport.is_closing():
                 self._transport.writelines(unsent if parts else [b"".join(unsent)])
 
-    def _authenticate(self, challenge: bytes) -> None:
+    def _answer_challenge(self, challenge: bytes) -> None:
         self._challenge = challenge
         unsent, self._unsent = self._unsent, []
-        self._send(encode_authentication(self._capability, self.server.name, challenge), *unsent)
+        self._send_parts(encode_authentication(self._capability, self.server.name, challenge), *unsent)
 
-    async def _connect(self) -> None:
+    async def _open_socket(self) -> None:
         try:
             await self._loop.create_connection(lambda: self, *split_address(self.server.address), ssl=self._tls_context)
         except OSError as error:
@@ -358,7 +360,7 @@ class BlockConnection(asyncio.BufferedProtocol):
     def _build_error(self, error_type: type[CostageError], message: str) -> CostageError:
         return error_type(f"block server {self.server.name} at {self.server.address}: {message}")
 
-    def _fail(self, error: CostageError) -> None:
+    def _fail_connection(self, error: CostageError) -> None:
         if self.error is not None:
             return
         self.error = error
