@@ -24,6 +24,28 @@ A model that wrote none of the code read it against the sources below, and check
 The mount had no mismatch. Two guesses were wrong: its one-hour attribute cache cannot hold a stale size, because an
 import refuses another size; and the mover never stages an empty file, which the specification lets a server reject.
 
+## Second review: changes to outputs
+
+Another model read the code that renames, copies, overwrites and removes outputs, and the direct read path.
+
+| Fault | Effect | Fix |
+| --- | --- | --- |
+| fsspec expanded an existing name as a glob. | `rm`, `mv`, `get` and `cat` of `a[1]` acted on `a1`. The new test failed before the fix. | An existing name is literal, and gets the target that a plain name would. |
+| `mv` renamed its files without comparing their targets. | Moving `x/a` and `y/a` into one directory, swapping two files, or moving `d/` up while `d/z` and `d/d/z` exist lost a file. The new test failed before the fix. | `mv` lists all moves first, and refuses a collision. |
+| The gateway applied `If-Match` to reads only. | A conditional `PUT` or `DELETE` destroyed a newer version. The new test failed before the fix. | `PUT`, `DELETE`, `MOVE` and `COPY` return 412. |
+| `get` synchronized the file, but not its directory. | A power loss after `get` and `rm` could lose the only copy. Found by reading; the test checks the calls. | The directory is synchronized too. |
+
+No fault was found in these:
+
+- The mount, in a cluster test: cached pages after an overwrite by another client, append, truncate, and renames onto
+  the same path, into a subdirectory, and between a file and a directory.
+- An interrupted `get` over an existing file, in a cluster test.
+- `client/direct.py`, by reading: each reply is a new `bytes` object, verified against the content id and the block
+  number before it is stored or returned. The `put` and `rm` commands were also only read.
+
+One guess was wrong: fsspec's `walk` omits a directory after an `OSError`, but an outage raises another type, so a
+recursive `get` fails instead of skipping files. A test now covers that.
+
 ## Structure
 
 - Atomic file replacement existed three times, because `store/durable.py` was in a layer that `protocol` and `access`
@@ -40,5 +62,8 @@ import refuses another size; and the mover never stages an empty file, which the
 - The gateway accepts tokens only; the specification also names X.509 with VOMS. A body above 4 MiB is refused.
 - One `path_prefix` serves the REST API and the door, so a dCache whose door and bulk service have different roots is
   not supported.
-- About 20 private methods, most in `blockserver/` and `transfer/`, and some public ones still have one-word names.
+- After 17 more renames, `BlockingConnection._receive` and several dozen public methods still have one-word names.
+- The gateway checks `If-Match` before the change, not in the broker's commit, so another writer can save in between.
+- fsspec's `put` still expands a local name such as `a[1]` as a glob, as `fsspec.open` and `open_files` may for a URL.
+- A copy of an incomplete output is marked complete.
 - Five cluster test modules repeat a three-line `topology` fixture.

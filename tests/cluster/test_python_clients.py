@@ -2,11 +2,13 @@
 
 import multiprocessing
 import operator
+import os
 import pickle
 import subprocess
 import sys
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
+from unittest import mock
 
 import fsspec
 import h5py
@@ -265,3 +267,19 @@ def test_failed_listing_fails_a_recursive_download(testbed, tmp_path):
             filesystem.get(root, str(tmp_path), recursive=True)
 
     testbed.run_function("east", download_tree)
+
+
+def test_download_replaces_a_local_file_atomically_and_durably(testbed, tmp_path):
+    def download_file():
+        filesystem, path, local_path = fsspec.filesystem("costage"), "/data/python/digits.txt", tmp_path / "copy"
+        local_path.write_bytes(b"old")
+        with pytest.raises(KeyboardInterrupt):
+            filesystem.get_file(path, local_path, mock.Mock(relative_update=mock.Mock(side_effect=KeyboardInterrupt)))
+        assert [child.read_bytes() for child in tmp_path.iterdir()] == [b"old"]
+        synced_inodes = []
+        with mock.patch("os.fsync", lambda descriptor: synced_inodes.append(os.fstat(descriptor).st_ino)):
+            filesystem.get_file(path, local_path)
+        assert synced_inodes == [local_path.stat().st_ino, tmp_path.stat().st_ino]
+        return local_path.read_bytes()
+
+    assert testbed.run_function("east", download_file) == DIGITS

@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import BinaryIO, NamedTuple
 
 from costage.client.client import Client
+from costage.model.durable import create_directory, sync_directory
 from costage.model.errors import PathExistsError, PathIsDirectoryError, PathNotFoundError, UsageError
 from costage.model.paths import normalize_path
 from costage.protocol.user_api import MAX_LOCATE_PATH_COUNT, Entry, LocateFiles
@@ -64,7 +65,7 @@ def download_file(
         # Waits for a recall before the temporary file exists, so that Ctrl-C during the wait leaves none.
         source.read_ranges([(0, min(source.size, 1))])
         local_path = local_path.resolve()
-        local_path.parent.mkdir(parents=True, exist_ok=True)
+        create_directory(local_path.parent)
         temporary_path = local_path.with_name(f".costage-{os.urandom(8).hex()}.part")
         try:
             with temporary_path.open("xb") as target:
@@ -74,6 +75,7 @@ def download_file(
                 # The user may remove the output next, which leaves this file as the only copy.
                 os.fsync(target.fileno())
             temporary_path.replace(local_path)
+            sync_directory(local_path.parent)
         finally:
             temporary_path.unlink(missing_ok=True)
 
