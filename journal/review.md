@@ -30,7 +30,7 @@ Another model read the code that renames, copies, overwrites and removes outputs
 
 | Fault | Effect | Fix |
 | --- | --- | --- |
-| fsspec expanded an existing name as a glob. | `rm`, `mv`, `get` and `cat` of `a[1]` acted on `a1`. The new test failed before the fix. | An existing name is literal, and gets the target that a plain name would. |
+| fsspec expanded an existing name as a glob. | `rm`, `mv`, `get`, `put` and `cat` of `a[1]` acted on `a1`. The new test failed before the fix. | An existing name is literal, and gets the target that a plain name would. |
 | `mv` renamed its files without comparing their targets. | Moving `x/a` and `y/a` into one directory, swapping two files, or moving `d/` up while `d/z` and `d/d/z` exist lost a file. The new test failed before the fix. | `mv` lists all moves first, and refuses a collision. |
 | The gateway applied `If-Match` to reads only. | A conditional `PUT` or `DELETE` destroyed a newer version. The new test failed before the fix. | `PUT`, `DELETE`, `MOVE` and `COPY` return 412. |
 | `get` synchronized the file, but not its directory. | A power loss after `get` and `rm` could lose the only copy. Found by reading; the test checks the calls. | The directory is synchronized too. |
@@ -64,6 +64,6 @@ recursive `get` fails instead of skipping files. A test now covers that.
   not supported.
 - After 17 more renames, `BlockingConnection._receive` and several dozen public methods still have one-word names.
 - The gateway checks `If-Match` before the change, not in the broker's commit, so another writer can save in between.
-- fsspec's `put` still expands a local name such as `a[1]` as a glob, as `fsspec.open` and `open_files` may for a URL.
+- `fsspec.open_files` calls `glob` itself, so it still expands a name such as `a[1]`.
 - A copy of an incomplete output is marked complete.
 - Five cluster test modules repeat a three-line `topology` fixture.

@@ -237,6 +237,20 @@ def test_existing_name_is_not_expanded_as_a_glob(testbed, tmp_path):
     assert {path.name: path.read_bytes() for path in tmp_path.iterdir()} == {"a[1]": b"a[1]", "renamed": b"a[1]"}
 
 
+def test_put_does_not_expand_an_existing_local_name(testbed, tmp_path):
+    def upload_files():
+        filesystem, root = fsspec.filesystem("costage"), "/outputs/demo/local-globs"
+        filesystem.put(tmp_path / "d[1]/a", f"{root}/file")
+        filesystem.put([f"{tmp_path}/d[1]/a"], f"{root}/")
+        filesystem.put(tmp_path / "d[1]", root, recursive=True)
+        return {path.removeprefix(root): filesystem.cat(path) for path in filesystem.find(root)}
+
+    for name in ("d1", "d[1]"):
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "a").write_text(name)
+    assert testbed.run_function("east", upload_files) == dict.fromkeys(["/file", "/a", "/d[1]/a"], b"d[1]")
+
+
 def test_move_refuses_to_overwrite_its_own_files(testbed):
     def move_files():
         filesystem, root = fsspec.filesystem("costage"), "/outputs/demo/collisions"

@@ -1,17 +1,17 @@
 """The fsspec file system for `costage://` URLs."""
 
+import glob
 import os
 import posixpath
 import shutil
 from collections import OrderedDict, defaultdict
-from collections.abc import Callable
 from datetime import UTC, datetime
-from glob import has_magic
 from pathlib import Path
 from typing import Any
 
 from fsspec import AbstractFileSystem
 from fsspec.callbacks import DEFAULT_CALLBACK, Callback
+from fsspec.implementations.local import LocalFileSystem
 from fsspec.utils import isfilelike, stringify_path
 
 from costage.access.entries import get_modification_time
@@ -43,6 +43,24 @@ def _convert_range(start: int | None, end: int | None, size: int) -> tuple[int, 
     """Return the (offset, length) of slice bounds."""
     offset, end_offset, _ = slice(start, end).indices(size)
     return offset, max(end_offset - offset, 0)
+
+
+def _is_literal_name(filesystem: AbstractFileSystem, path: str) -> bool:
+    return glob.has_magic(path) and bool(filesystem.exists(path))
+
+
+def _resolve_target(
+    source_filesystem: AbstractFileSystem, source: Any, target_filesystem: AbstractFileSystem, target: Any
+) -> tuple[Any, Any]:
+    """Give a literal name the target of a plain one. fsspec would choose it by the rules for globs."""
+    source, target = (os.fspath(path) if isinstance(path, os.PathLike) else path for path in (source, target))
+    if not (isinstance(source, str) and isinstance(target, str) and _is_literal_name(source_filesystem, source)):
+        return source, target
+    if target.endswith("/") or target_filesystem.isdir(target):
+        target = posixpath.join(target, posixpath.basename(source))
+    if source_filesystem.isfile(source):
+        return [source_filesystem._strip_protocol(source)], [target_filesystem._strip_protocol(target)]
+    return source, target
 
 
 def _check_collisions(moves: list[list[str]]) -> None:
@@ -162,13 +180,10 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
         if len(self._content_ids) > MAX_TRACKED_OUTPUT_COUNT:
             self._content_ids.popitem(last=False)
 
-    def _is_literal_name(self, path: str) -> bool:
-        return has_magic(path) and self.exists(path)
-
     def expand_path(self, path: Any, recursive: bool = False, maxdepth: int | None = None, **options: Any) -> list[str]:
         """Never expand an existing name: as a glob, `a[1]` would read, move or remove `a1`."""
         paths = set(map(self._strip_protocol, [path] if isinstance(path, str | os.PathLike) else path))
-        names = set(filter(self._is_literal_name, paths))
+        names = {name for name in paths if _is_literal_name(self, name)}
         matches: set[str] = set()
         if not names or paths - names:
             matches.update(super().expand_path(sorted(paths - names), recursive, maxdepth, **options))
@@ -176,21 +191,21 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
             matches.update(self.find(name, maxdepth, options.get("withdirs", True)) if recursive else [name])
         return sorted(matches)
 
-    def _resolve_target(self, source: Any, target: Any, is_directory: Callable[[str], bool]) -> tuple[Any, Any]:
-        """Give a literal name the target of a plain one. fsspec would choose it by the rules for globs."""
-        source, target = (os.fspath(path) if isinstance(path, os.PathLike) else path for path in (source, target))
-        if not (isinstance(source, str) and isinstance(target, str) and self._is_literal_name(source)):
-            return source, target
-        if target.endswith("/") or is_directory(target):
-            target = posixpath.join(target, posixpath.basename(source))
-        return ([source], [target]) if self.isfile(source) else (source, target)
-
     def get(self, rpath: Any, lpath: Any, *arguments: Any, **options: Any) -> None:
-        lpath = os.path.expanduser(lpath) if isinstance(lpath, str | os.PathLike) else lpath
-        super().get(*self._resolve_target(rpath, lpath, os.path.isdir), *arguments, **options)
+        super().get(*_resolve_target(self, rpath, LocalFileSystem(), lpath), *arguments, **options)
+
+    def put(self, lpath: Any, rpath: Any, *arguments: Any, **options: Any) -> None:
+        lpath, rpath = _resolve_target(local := LocalFileSystem(), lpath, self, rpath)
+
+        def escape_name(path: Any) -> Any:
+            return glob.escape(local._strip_protocol(path)) if _is_literal_name(local, os.fspath(path)) else path
+
+        if not isinstance(rpath, list):
+            lpath = escape_name(lpath) if isinstance(lpath, str) else list(map(escape_name, lpath))
+        super().put(lpath, rpath, *arguments, **options)
 
     def copy(self, path1: Any, path2: Any, *arguments: Any, **options: Any) -> None:
-        super().copy(*self._resolve_target(path1, path2, self.isdir), *arguments, **options)
+        super().copy(*_resolve_target(self, path1, self, path2), *arguments, **options)
 
     def get_file(self, rpath: str, lpath: Any = None, callback: Callback = DEFAULT_CALLBACK, **options: Any) -> None:
         info = self.info(rpath)
