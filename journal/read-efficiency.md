@@ -60,6 +60,36 @@ These are one or two runs each, so gains below 20% are uncertain.
 | Verify all pages of a reply in one call | 40 to 25 µs for 90 pages |
 | Cutting pages with `struct.unpack`; CRC-32 instead of xxh3 | Slower by 7x and 2x for a block; not kept |
 
+## Overlapping a sparse read with the servers' latency
+
+Timestamps in a copy of the direct path, on 8 cores, divide a request of 96 extents (2.42 ms) into planning 0.33, five
+sends 0.23, waiting 0.46, receiving 0.24, verifying 0.36, cutting 0.21 and assembling 0.05; these are medians, and the
+benchmark's check is in the remainder. A server replies 0.65 ms after the send: waking and parsing 0.23, queueing 0.13,
+`preadv` 0.16, `send` 0.12. So the client planned while the servers were idle, and then was idle itself.
+
+The designs alternated every 12 requests against the same servers, with 192 requests each. Other processes were running,
+so differences below 5% are noise.
+
+| Design | Change of the median request time | Kept |
+| --- | --- | --- |
+| 1. Send each server's request before planning the next | +4%; the first send is 0.17 ms earlier | Yes |
+| 2. Compute the page seeds before waiting | +11%; 0.09 ms less after the replies | Yes |
+| 3. Receive into one buffer whose pages are sliced once | +5%; verifying takes 0.06 to 0.09 ms less | Yes |
+| 4. `memoryview.tobytes` instead of `bytes` | +6%; cutting takes at most 0.02 ms less | Yes |
+| 1 to 4 | 0 to +2% | |
+| 5. Receive replies in the order of their arrival | -3% | Yes |
+| 2 to 5 | -6% | |
+| **1 to 5** | **-10%** | |
+| Send the smallest request first | +6% | No |
+| 1 to 5, polling without sleeping | -16% | No: on a saturated machine, polling took 48% longer than sleeping |
+| 1 to 5, servers `sendmsg` from a mapping of the piece | -18% | No: a page fault would block the event loop on the disk |
+| 1 to 5, servers `sendfile` each extent | -17% | No: the same for a partly cached extent |
+| 1 to 5, servers send 128 KiB at a time | +1% | No |
+| 1 to 5, servers under `SCHED_BATCH` | -14% | No: the mean equals that of 1 to 5 |
+
+We had expected each of 1 to 4 to gain alone. None did: while replies were received in the order of the requests, the
+saved time became waiting for whichever server woke last.
+
 ## The remaining gaps
 
 **One reader against xrdcp.** Twice xrdcp's rate is 6.7 to 8.5 GB/s, more than a raw socket carries (5.6 to 6.2).

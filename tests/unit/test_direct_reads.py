@@ -55,6 +55,22 @@ def test_healthy_reads_need_no_planner_and_no_extra_bytes(session, monkeypatch, 
         check_sparse_read(file)
 
 
+def test_vector_reads_need_no_planner_and_their_results_outlive_the_buffer(session, monkeypatch, tolerate_delays):
+    monkeypatch.delattr("costage.client.ranges._fetch_parts")
+    generator = random.Random(0)
+    vectors = [
+        [(generator.randrange(len(CONTENT)), generator.choice([0, 1, 4096, 30000])) for _ in range(300)],
+        [(len(CONTENT) - 5000, 9000), (100, 9000), (200, 10), (100, 9000), (BLOCK_SIZE - 1, 2)],
+        [(BLOCK_SIZE - 5, BLOCK_SIZE + 10)],
+        # Each server gets several requests.
+        [(offset, 900_000) for offset in range(1, len(CONTENT), BLOCK_SIZE)],
+        [(offset, 1) for offset in range(0, len(CONTENT), 8192)],
+    ]
+    with open_input(session, "/data/large", timeout=20) as file:
+        results = list(map(file.read_ranges, vectors))
+    assert results == [[CONTENT[offset : offset + length] for offset, length in ranges] for ranges in vectors]
+
+
 def test_threads_that_seek_in_shared_and_separate_files_get_exact_bytes(session, tolerate_delays):
     contents = {"/data/large": CONTENT, "/data/reversed": CONTENT[::-1]}
     session.store_file("/data/reversed", contents["/data/reversed"])
@@ -103,9 +119,13 @@ def test_interrupt_inside_a_reply_leaves_the_file_usable(session, monkeypatch, t
             raise KeyboardInterrupt
         return receive(connection, length)
 
+    def interrupt_data_into(connection, buffer):
+        buffer[:] = interrupt_data(connection, len(buffer))
+
     with open_input(session, "/data/large") as file:
         with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
             patch.setattr(BlockingConnection, "_receive", interrupt_data)
+            patch.setattr(BlockingConnection, "_receive_into", interrupt_data_into)
             check_read(file)
         check_read(file)
 

@@ -4,21 +4,21 @@ Read-ahead has no idle time to use in such a process, and passing each block bet
 cost; see `journal/read-efficiency.md`. This path handles no fault: after any error or delay, the planner takes over.
 """
 
-import itertools
 import math
 import threading
 import time
 from collections import deque
 from collections.abc import Callable
-from dataclasses import dataclass
+from functools import cached_property
 from typing import TypeVar, TypeVarTuple
 
+from costage.client.fragments import Fragment, group_fragments, plan_parts
 from costage.client.reservation_monitor import ReservationMonitor, get_worker_thread_count
 from costage.model.errors import IntegrityError
 from costage.model.layout import BLOCK_SIZE, count_blocks
-from costage.model.tags import TAG_SIZE, TAGS_SIZE, Buffer, TaggedBlock, count_pages, verify_block, verify_pages
+from costage.model.tags import TAG_SIZE, TAGS_SIZE, PageBuffer, TaggedBlock, compute_page_seeds, verify_block
 from costage.protocol.block import MAX_READ_SIZE, Operation, PieceKey, encode_extents
-from costage.transfer.blocking import BlockingConnection
+from costage.transfer.blocking import BlockingConnection, iterate_readable_connections
 from costage.transfer.parts import PartKey, get_part_length
 from costage.transfer.reader import BlockReader
 from costage.transfer.routes import STEERING_MARGIN
@@ -38,12 +38,26 @@ _Arguments = TypeVarTuple("_Arguments")
 _Result = TypeVar("_Result")
 
 
-@dataclass(slots=True)
-class _PageRequest:
-    connection: BlockingConnection
-    keys: list[PartKey]
-    offsets: list[int]
-    """Where each part starts in the reply, and where the last ends."""
+class _PageReply:
+    """The constructor does all work that needs no data, so that it overlaps with the servers' latency."""
+
+    def __init__(
+        self, buffer: PageBuffer, content_id: int, keys: list[PartKey], slices: dict[int, list[slice]]
+    ) -> None:
+        self._buffer = buffer
+        self._seeds, self._length = compute_page_seeds(content_id, keys)
+        self._fragment_views: dict[int, list[memoryview]] = {}
+        view = buffer.view
+        for number, runs in keys:
+            self._fragment_views[number] = [view[fragment_slice] for fragment_slice in slices[number]]
+            view = view[get_part_length(runs, 0) :]
+
+    def receive_chunks(self, connection: BlockingConnection) -> dict[int, list[bytes]]:
+        """Return a verified copy of each fragment, by block number."""
+        tags = connection.receive_reply_into(len(self._seeds) * TAG_SIZE, self._buffer.view[: self._length])
+        if not self._buffer.verify_pages(self._seeds, self._length, tags):
+            raise IntegrityError("pages do not match their checksums")
+        return {number: list(map(memoryview.tobytes, views)) for number, views in self._fragment_views.items()}
 
 
 class DirectReader:
@@ -89,11 +103,11 @@ class DirectReader:
         """Return a verified block or None, and request up to `window` blocks. It is kept unless `is_whole` is set."""
         return self._run_locked(owner is self._owner, self._read_block, owner, file, number, window, is_whole)
 
-    def read_pages(self, file: SourceFile, keys: list[PartKey], store_part: Callable[[int, Buffer], None]) -> bool:
-        """Pass the number and the verified data of each part to `store_part`, and return whether all arrived."""
+    def read_fragments(self, file: SourceFile, fragments: list[Fragment]) -> list[bytes] | None:
+        """Return the verified bytes of each fragment, or None if the planner must read them."""
         if self.select_replica(None, file) is None:
-            return False
-        return bool(self._run_locked(False, self._read_pages, file, keys, store_part))
+            return None
+        return self._run_locked(False, self._read_fragments, file, fragments)
 
     def release_blocks(self, owner: object) -> None:
         if owner is self._owner:
@@ -151,7 +165,9 @@ class DirectReader:
             self._request_blocks(file, replica, min(window, MAX_PENDING_BLOCKS))
         while number not in self._blocks:
             length = min(BLOCK_SIZE, file.size - self._next_number * BLOCK_SIZE)
-            tags, data = self._receive_reply(self._pending.popleft(), TAGS_SIZE, length)
+            connection = self._pending.popleft()
+            tags, data = connection.receive_reply(TAGS_SIZE, length)
+            self._check_queue_delay(connection)
             if not verify_block(file.content_id, TaggedBlock(self._next_number, data, tags)):
                 raise IntegrityError(f"block {self._next_number} does not match its checksum")
             self._blocks[self._next_number] = data
@@ -170,38 +186,53 @@ class DirectReader:
         for connection in dict.fromkeys(self._pending):
             connection.send_requests(self._pool.capability)
 
-    def _read_pages(self, file: SourceFile, keys: list[PartKey], store_part: Callable[[int, Buffer], None]) -> bool:
-        # The planner verifies a whole block with one hash, which outweighs its overhead from the second block on.
-        if (replica := self.select_replica(None, file)) is None or sum([not runs for _, runs in keys]) > 1:
-            return False
-        self._set_owner(None, 0)
-        requests: list[_PageRequest] = []
-        open_requests: dict[BlockingConnection, _PageRequest] = {}
-        for number, page_runs in keys:
-            runs = page_runs or ((0, replica.layout.get_block_length(file.size, number)),)
-            connection, length = self._get_connection(file, replica, number), get_part_length(runs, 0)
-            if (request := open_requests.get(connection)) is None or request.offsets[-1] + length > MAX_READ_SIZE:
-                request = open_requests[connection] = _PageRequest(connection, [], [0])
-                requests.append(request)
-            request.keys.append((number, runs))
-            request.offsets.append(request.offsets[-1] + length)
-        key = PieceKey(file.content_id, replica.generation)
-        for request in requests:
-            body = encode_extents([(number, *run) for number, runs in request.keys for run in runs])
-            request.connection.queue_request(Operation.READ_PAGES, key, file.grant, body=body)
-            request.connection.send_requests(self._pool.capability)
-        for request in requests:
-            length = request.offsets[-1]
-            tags, data = self._receive_reply(request.connection, count_pages(length) * TAG_SIZE, length)
-            if not verify_pages(file.content_id, request.keys, data, tags):
-                raise IntegrityError("pages do not match their checksums")
-            view = memoryview(data)
-            for (number, _), (start, end) in zip(request.keys, itertools.pairwise(request.offsets), strict=True):
-                store_part(number, view[start:end])
-        return True
+    @cached_property
+    def _page_buffer(self) -> PageBuffer:
+        return PageBuffer(MAX_READ_SIZE)
 
-    def _receive_reply(self, connection: BlockingConnection, tags_length: int, length: int) -> tuple[bytes, bytes]:
-        reply = connection.receive_reply(tags_length, length)
+    def _read_fragments(self, file: SourceFile, fragments: list[Fragment]) -> list[bytes] | None:
+        groups, lengths = group_fragments(fragments)
+        # The planner verifies a whole block with one hash, which outweighs its overhead from the second block on.
+        if (replica := self.select_replica(None, file)) is None or list(lengths.values()).count(BLOCK_SIZE) > 1:
+            return None
+        self._set_owner(None, 0)
+        block_numbers: dict[BlockingConnection, list[int]] = {}
+        for number in groups:
+            block_numbers.setdefault(self._get_connection(file, replica, number), []).append(number)
+        # Each request is sent before the next is planned, so its server works meanwhile.
+        requests = []
+        for connection, numbers in block_numbers.items():
+            batch: list[Fragment] = []
+            batch_length = 0
+            for number in numbers:
+                if batch_length + lengths[number] > MAX_READ_SIZE:
+                    requests.append((connection, self._request_pages(connection, file, replica, batch)))
+                    batch, batch_length = [], 0
+                batch += groups[number]
+                batch_length += lengths[number]
+            requests.append((connection, self._request_pages(connection, file, replica, batch)))
+        replies: dict[BlockingConnection, list[_PageReply]] = {}
+        for connection, (keys, slices) in requests:
+            replies.setdefault(connection, []).append(_PageReply(self._page_buffer, file.content_id, keys, slices))
+        chunks: dict[int, list[bytes]] = {}
+        for connection in iterate_readable_connections(replies):
+            for reply in replies[connection]:
+                chunks |= reply.receive_chunks(connection)
+                self._check_queue_delay(connection)
+        return [chunk for number in groups for chunk in chunks[number]]
+
+    def _request_pages(
+        self, connection: BlockingConnection, file: SourceFile, replica: ReplicaDescription, fragments: list[Fragment]
+    ) -> tuple[list[PartKey], dict[int, list[slice]]]:
+        """Send one request, and return the result of `plan_parts` with whole blocks as page runs."""
+        keys, slices = plan_parts(fragments, file.size)
+        keys = [(number, runs or ((0, replica.layout.get_block_length(file.size, number)),)) for number, runs in keys]
+        body = encode_extents([(number, offset, length) for number, runs in keys for offset, length in runs])
+        key = PieceKey(file.content_id, replica.generation)
+        connection.queue_request(Operation.READ_PAGES, key, file.grant, body=body)
+        connection.send_requests(self._pool.capability)
+        return keys, slices
+
+    def _check_queue_delay(self, connection: BlockingConnection) -> None:
         if connection.queue_delay > 2 * STEERING_MARGIN:
             self._suspend_requests()
-        return reply

@@ -13,6 +13,7 @@ from another file or offset fail like a flipped bit, and a reconstruction is ver
 """
 
 import itertools
+import mmap
 import operator
 import struct
 from collections.abc import Callable, Iterable, Sequence
@@ -57,9 +58,12 @@ def _compute_seed(content_id: int, block_number: int) -> int:
     return xxh3_64_intdigest(_pack_identity(content_id, block_number)) >> 1
 
 
-def _compute_page_tags(seeds: Sequence[int], data: Buffer) -> bytes:
-    pages = map(_slice_view, itertools.repeat(memoryview(data)), _PAGE_SLICES)
+def _hash_pages(seeds: Sequence[int], pages: Iterable[memoryview]) -> bytes:
     return struct.pack(f"<{len(seeds)}Q", *map(xxh3_64_intdigest, pages, seeds))
+
+
+def _compute_page_tags(seeds: Sequence[int], data: Buffer) -> bytes:
+    return _hash_pages(seeds, map(_slice_view, itertools.repeat(memoryview(data)), _PAGE_SLICES))
 
 
 def _compute_block_tag(content_id: int, block_number: int, data: Buffer, other_tags: bytes) -> bytes:
@@ -81,13 +85,10 @@ def verify_block(content_id: int, block: TaggedBlock) -> bool:
     return len(tags) == TAGS_SIZE and tags[-TAG_SIZE:] == _compute_block_tag(content_id, number, data, tags[:-TAG_SIZE])
 
 
-def verify_pages(
-    content_id: int, parts: Iterable[tuple[int, Iterable[tuple[int, int]]]], data: Buffer, page_tags: Buffer
-) -> bool:
-    """Return whether `data` is the concatenated `parts`: ascending data block numbers with `(offset, length)` runs.
-
-    Parity pages have no tags of their own.
-    """
+def compute_page_seeds(
+    content_id: int, parts: Iterable[tuple[int, Iterable[tuple[int, int]]]]
+) -> tuple[list[int], int]:
+    """Return the seed of each page of `parts`, as `verify_pages` takes them, and their total length."""
     seeds: list[int] = []
     total_length = 0
     for block_number, runs in parts:
@@ -96,7 +97,33 @@ def verify_pages(
             first_seed = block_seed + offset // PAGE_SIZE
             seeds += range(first_seed, first_seed - (-length // PAGE_SIZE))
             total_length += length
+    return seeds, total_length
+
+
+def verify_pages(
+    content_id: int, parts: Iterable[tuple[int, Iterable[tuple[int, int]]]], data: Buffer, page_tags: Buffer
+) -> bool:
+    """Return whether `data` is the concatenated `parts`: ascending data block numbers with `(offset, length)` runs.
+
+    Parity pages have no tags of their own.
+    """
+    seeds, total_length = compute_page_seeds(content_id, parts)
     return len(data) == total_length and _compute_page_tags(seeds, data) == page_tags
+
+
+class PageBuffer:
+    """A reusable receive buffer. Its pages are sliced once, because slicing is a third of the cost of verification."""
+
+    def __init__(self, size: int) -> None:
+        # Only the pages that are written take memory.
+        self.view = memoryview(mmap.mmap(-1, size, mmap.MAP_PRIVATE))
+        self._pages = [self.view[offset : offset + PAGE_SIZE] for offset in range(0, size, PAGE_SIZE)]
+
+    def verify_pages(self, seeds: Sequence[int], length: int, page_tags: Buffer) -> bool:
+        """Return whether the buffer starts with the pages for which `compute_page_seeds` gave `seeds` and `length`."""
+        last_index = len(seeds) - 1
+        pages = [*self._pages[:last_index], self.view[last_index * PAGE_SIZE : length]]
+        return _hash_pages(seeds, pages) == page_tags
 
 
 def xor_buffers(buffers: Sequence[Buffer], length: int) -> bytearray:

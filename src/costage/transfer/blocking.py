@@ -1,8 +1,10 @@
 """A blocking connection to a block server at the client's site, with a short timeout and no recovery."""
 
 import itertools
+import select
 import socket
 import struct
+from collections.abc import Iterable, Iterator
 
 from costage.model.config import split_address
 from costage.model.records import Capability
@@ -50,18 +52,49 @@ class BlockingConnection:
 
     def receive_reply(self, metadata_length: int, data_length: int) -> tuple[bytes, bytes]:
         """Return the metadata and the data of the next reply, which must have these lengths."""
+        self._receive_header(metadata_length, data_length)
+        return self._receive(metadata_length), self._receive(data_length)
+
+    def receive_reply_into(self, metadata_length: int, buffer: memoryview) -> bytes:
+        """Return the metadata of the next reply, whose data must fill `buffer` exactly."""
+        self._receive_header(metadata_length, len(buffer))
+        metadata = self._receive(metadata_length)
+        self._receive_into(buffer)
+        return metadata
+
+    def fileno(self) -> int:
+        return self._socket.fileno()
+
+    def close(self) -> None:
+        self._socket.close()
+
+    def _receive_header(self, metadata_length: int, data_length: int) -> None:
         expected = block.STATUS_OK, metadata_length, next(self._reply_ids), data_length
         while (header := REPLY_HEADER.unpack(self._receive(REPLY_HEADER.size)))[:4] != expected:
             if any(header[:4]):  # A keepalive has zeros.
                 raise ConnectionError(f"reply with the header {header}: expected {expected}")
         self.queue_delay = header[4]
-        return self._receive(metadata_length), self._receive(data_length)
 
-    def close(self) -> None:
-        self._socket.close()
+    def _receive_into(self, buffer: memoryview) -> None:
+        if (count := self._socket.recv_into(buffer, 0, socket.MSG_WAITALL)) != len(buffer):
+            raise ConnectionError(f"received {count} of {len(buffer)} bytes")
 
     def _receive(self, length: int) -> bytes:
         data = self._socket.recv(length, socket.MSG_WAITALL)
         if len(data) != length:
             raise ConnectionError(f"received {len(data)} of {length} bytes")
         return data
+
+
+def iterate_readable_connections(connections: Iterable[BlockingConnection]) -> Iterator[BlockingConnection]:
+    """Yield each of `connections` once, as soon as it has data or an error."""
+    pending = {connection.fileno(): connection for connection in connections}
+    poller = select.poll()
+    for descriptor in pending:
+        poller.register(descriptor, select.POLLIN)
+    while pending:
+        if not (events := poller.poll(TIMEOUT * 1000)):
+            raise TimeoutError(f"{len(pending)} block servers did not reply within {TIMEOUT} s")
+        for descriptor, _ in events:
+            poller.unregister(descriptor)
+            yield pending.pop(descriptor)
