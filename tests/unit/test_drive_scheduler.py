@@ -1,4 +1,5 @@
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -263,3 +264,12 @@ def test_busy_cartridge_is_skipped_and_retried(shell):
     shell.advance_time(1)
     shell.run_drive()
     assert shell.list_read_paths() == ["B0", "A0"]
+
+
+def test_a_pass_does_not_scan_the_orders_for_each_file(shell):
+    names = [f"A{position}" for position in range(500)]
+    with mock.patch.object(shell.scheduler, "_list_unread", wraps=shell.scheduler._list_unread) as spy:
+        shell.exchange_report([create_order(name, size=1) for name in reversed(names)])
+        shell.run_drive()
+    assert shell.list_read_paths() == names
+    assert spy.call_count < 10

@@ -5,7 +5,7 @@ broker has confirmed that, so no failure of a destination or of the broker cause
 """
 
 import math
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 
@@ -81,6 +81,8 @@ class DriveScheduler:
         self._cartridge: str | None = None
         self._holds_cartridge = False
         self._head_position = self._sweep_count = 0
+        self._sweep: deque[RecallOrder] = deque()
+        """The rest of the current pass. It saves a scan of all orders for each file, until a reply or a fault."""
         self._mount_retry_times: dict[str, float] = {}
         self._read_retry_times: dict[int, float] = {}
         self._prefetch_time = -math.inf
@@ -117,6 +119,7 @@ class DriveScheduler:
             return []
         self.epoch, self._answered_at, self.cluster_map = reply.epoch, report.sent_at, reply.cluster_map
         self._orders = {order.file.content_id: order for order in reply.orders}
+        self._sweep.clear()
         returned_ids, confirmed_results = set(report.returned_file_ids), set(report.results)
         self._returned = {key: order for key, order in self._returned.items() if order.file.file_id not in returned_ids}
         commands: list[Command] = []
@@ -140,6 +143,8 @@ class DriveScheduler:
         commands: list[Command] = []
         if isinstance(event, messages.DriveEvent):
             self._drive_command = None
+        if not isinstance(event, messages.ReadSucceeded | messages.SendSucceeded):
+            self._sweep.clear()
         match event:
             case messages.CartridgeMounted(cartridge):
                 if cartridge != self._cartridge:
@@ -224,8 +229,11 @@ class DriveScheduler:
             for content_id, order in self._orders.items()
             if content_id not in self._results
             and content_id not in self._returned
-            and not (content_id in self._spool and self._spool[content_id].is_verified)
+            and not self._is_verified(content_id)
         ]
+
+    def _is_verified(self, content_id: int) -> bool:
+        return content_id in self._spool and self._spool[content_id].is_verified
 
     def _needs_tape(self, order: RecallOrder) -> bool:
         spool_file = self._spool.get(order.file.content_id)
@@ -239,7 +247,7 @@ class DriveScheduler:
         if is_prefetching and now >= self._prefetch_time:
             orders = filter(self._needs_tape, self._list_readable(now))
             return [messages.PrefetchFiles([order.file for order in orders])]
-        if has_lease and (order := self._choose_order(now, self._list_readable(now))):
+        if has_lease and (order := self._continue_sweep() or self._choose_order(now, self._list_readable(now))):
             if self._needs_tape(order) and not (self._holds_cartridge and _get_cartridge(order) == self._cartridge):
                 return [messages.MountCartridge(_get_cartridge(order))]
             deletions = self._reserve_spool_space(order)
@@ -267,6 +275,11 @@ class DriveScheduler:
                 orders.append(order)
         return orders
 
+    def _continue_sweep(self) -> RecallOrder | None:
+        while self._sweep and self._is_verified(self._sweep[0].file.content_id):
+            self._sweep.popleft()
+        return self._sweep[0] if self._sweep else None
+
     def _choose_order(self, now: float, orders: list[RecallOrder]) -> RecallOrder | None:
         if self._drive_error and now < self._check_time:
             return None
@@ -283,7 +296,8 @@ class DriveScheduler:
         candidates = [order for order in mounted if order.file.position >= self._head_position]
         if not candidates and (other is None or self._sweep_count < MAX_SWEEP_COUNT):
             candidates = mounted
-        return min(candidates, key=lambda order: order.file.position) if candidates else other
+        self._sweep = deque(sorted(candidates, key=lambda order: order.file.position))
+        return self._sweep[0] if self._sweep else other
 
     def _reserve_spool_space(self, order: RecallOrder) -> list[Command] | None:
         """Return the deletions of spool files without an order that make room for the file, or None if none do."""
