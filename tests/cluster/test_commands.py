@@ -7,6 +7,7 @@ import random
 import shlex
 import signal
 import subprocess
+import time
 
 import pytest
 
@@ -122,7 +123,9 @@ def test_stage_caches_at_the_site(run_costage, read_json):
 
 
 def test_trees_survive_get_put_and_rm(run_costage, tmp_path):
-    run_costage("get -r /data/get first")
+    start_time = time.monotonic()
+    notice_count = run_costage("get -r /data/get first").stderr.count("is not available yet")
+    assert notice_count <= 1 + (time.monotonic() - start_time) / 10
     run_costage("put -r first /outputs/demo/tree")
     (tmp_path / "second").mkdir()
     run_costage("get -r /outputs/demo/tree second", site="west")

@@ -5,9 +5,11 @@ import threading
 from collections.abc import Callable
 
 from costage.cli._output import show_progress
-from costage.client.copying import Copy
+from costage.client.copying import COPY_BUFFER_SIZE, Copy
 
 PARALLEL_COPY_COUNT = 8
+PARALLEL_SMALL_COPY_COUNT = 32
+"""Round trips, not bandwidth, limit the copies of small files."""
 CLEANUP_TIMEOUT = 1.0
 
 
@@ -36,8 +38,10 @@ def run_copies(copies: list[Copy], copy_file: Callable[[Copy, Callable[[int], No
         except Exception as error:
             events.put(error)
 
+    has_large_file = any(copy.entry.size > COPY_BUFFER_SIZE for copy in copies)
+    thread_count = PARALLEL_COPY_COUNT if has_large_file else PARALLEL_SMALL_COPY_COUNT
     # Daemon threads, unlike an executor's, let Ctrl-C end the process while a copy waits for tape.
-    threads = [threading.Thread(target=copy_pending_files, daemon=True) for _ in copies[:PARALLEL_COPY_COUNT]]
+    threads = [threading.Thread(target=copy_pending_files, daemon=True) for _ in copies[:thread_count]]
     total_size = sum(copy.entry.size for copy in copies)
     copied_size = copied_count = 0
     try:

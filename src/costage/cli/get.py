@@ -1,5 +1,8 @@
 """`costage get`"""
 
+import logging
+import math
+
 import click
 
 from costage.cli._copies import run_copies
@@ -8,6 +11,19 @@ from costage.cli._output import print_message
 from costage.client.client import Client
 from costage.client.copying import download_file, plan_download, request_recalls
 from costage.model.units import parse_duration
+
+WAIT_NOTICE_INTERVAL = 10.0
+
+
+class _WaitNoticeFilter(logging.Filter):
+    """Keeps a copy of thousands of cold files from printing a notice for each."""
+
+    _printed_at = -math.inf
+
+    def filter(self, record: logging.LogRecord) -> bool:
+        if is_due := record.created >= self._printed_at + WAIT_NOTICE_INTERVAL:
+            self._printed_at = record.created
+        return is_due
 
 
 @click.command("get")
@@ -29,6 +45,7 @@ def command(path: str, local: str, recursive: bool, no_clobber: bool, timeout: s
         if not copy.entry.is_complete:
             print_message(f"{copy.entry.path} is incomplete: its writer has not closed it")
     if len(copies) > 1:
+        logging.getLogger("costage.client.locations").addFilter(_WaitNoticeFilter())
         request_recalls(client, copies)
     run_copies(
         copies,

@@ -3,12 +3,15 @@
 import glob
 import os
 import shutil
+import threading
 from collections.abc import Sequence
 from fnmatch import fnmatchcase
 from pathlib import Path
 
-from costage.model.errors import CostageError
 from costage.worker.errors import ShareError
+
+_PARALLEL_SAVE_COUNT = 8
+"""The save of a small output takes several round trips between sites."""
 
 
 def import_arguments(
@@ -66,8 +69,22 @@ def save_outputs(directory: Path, output_globs: Sequence[str], output_directory:
     from costage.client.output import upload_file
     from costage.client.session import Session
 
-    for name in find_outputs(directory, output_globs):
-        try:
-            upload_file(Session(), directory / name, f"{output_directory}/{name}", overwrite=True)
-        except (CostageError, OSError) as error:
-            raise ShareError("output_failed", f"cannot save {directory / name}: {error}") from None
+    names = find_outputs(directory, output_globs)
+    pending_names = iter(names)
+    failures: list[str] = []
+
+    def save_pending_files() -> None:
+        while not failures and (name := next(pending_names, None)):
+            try:
+                upload_file(Session(), directory / name, f"{output_directory}/{name}", overwrite=True)
+            except Exception as error:
+                failures.append(f"cannot save {directory / name}: {error}")
+
+    # An executor's threads would keep the process alive after the grace period if a save never returns.
+    threads = [threading.Thread(target=save_pending_files, daemon=True) for _ in names[:_PARALLEL_SAVE_COUNT]]
+    for thread in threads:
+        thread.start()
+    for thread in threads:
+        thread.join()
+    if failures:
+        raise ShareError("output_failed", failures[0])
