@@ -20,7 +20,7 @@ CONNECT_TIMEOUT = 3.0
 HEDGE_DELAY = 0.5
 """How long the last known leader may stay silent before the other brokers get the request too."""
 LEADER_SILENCE = 1.0
-MAX_FORWARDED_COUNT = 64
+MAX_FORWARDED_COUNT = 16
 """Users' requests, other than long polls, that one agent has in flight to one broker."""
 RETRY_INTERVAL = 0.2
 MAX_RETRY_INTERVAL = 1.0
