@@ -30,6 +30,8 @@ Rates are from an idle 32-core virtual machine, three runs each, with files of 1
 | Higher `malloc` trim and mmap thresholds | 347 to 363 MB/s | 318 to 375 MB/s | no |
 | Enlarge the receive buffer of a new connection with `SO_RCVLOWAT` (a loaded 8-core machine, two runs) | first 150 MB in 3.6 and 6.1 s | 0.95 and 1.0 s | yes |
 | All, with a drive of 600 MB/s; the block server was improved in between as well | 282 to 342 MB/s | 423 to 442 MB/s | |
+| The same with files of 1 GB | 269 to 318 MB/s | 399 to 427 MB/s | |
+| The same with files of 4 MB | 191 to 202 MB/s | 265 to 296 MB/s | |
 
 The first guess was contention for the GIL, and the planned fix a separate sending process. The profile showed 72% of the
 samples in one `write` call instead: faults for new page cache. Removing those saved CPU time and gained no rate, because
@@ -57,6 +59,7 @@ Both were made in one commit, and each is listed with the figure that it aimed a
 duration of a fill's peers, 11 s here. Blocks that were due at once looked late behind the fill's own queue, so every
 coordinator spent its whole hedging budget on the busy link.
 
-Fills are also paced at 60% of their coordinator's rate, and those up to 32 MiB no longer ask each server what it has. Neither
-was measured alone. A fill costs all servers together 6.6 to 10.8 CPU-s/GB, which includes TLS at both ends and new page cache;
+Fills are also paced at 60% of their coordinator's rate, and those up to 32 MiB no longer ask each server what it has. The gain of
+neither was measured. Pacing and slack cost little: 80 MB in 2 MB files cross a 24 MB/s link in 4.5 to 5.1 s with both, 4.4 to
+5.0 s without pacing, and 4.5 to 4.9 s without slack. A fill costs all servers together 6.6 to 10.8 CPU-s/GB, which includes TLS at both ends and new page cache;
 that is about twice the sum of its terms, and the rest was not profiled.
