@@ -33,9 +33,13 @@ Makespans in seconds, with costage's ratio of completed jobs an hour. Each row r
 | Seed 1 | 188, 1 job revoked | 219 (1.15x) | 211 (1.11x) |
 | Seed 2 | 170 | 180 (1.06x) | 177 (1.04x) |
 | Seed 3 | 202 | 235 (1.16x) | 194 (0.96x) |
-| Seed 1, Zipf exponent 0.6 | 190, 3 jobs not completed | ZIPF06 | 228 (1.14x) |
-| Seed 1, Zipf exponent 1.4 | 189 | ZIPF14 | 193 (1.02x) |
+| Seed 1, Zipf exponent 0.6 | 190, 3 jobs revoked | 262 (1.31x) | 228 (1.14x) |
+| Seed 1, Zipf exponent 1.4 | 189 | 230 (1.22x) | 193 (1.02x) |
 | Six datasets that fit every cache (XCache with its own disks) | 148 | 170 (1.15x) | 157 (1.06x) |
+
+On seeds 1 to 3, 50 to 67% of jobs are on-rate with costage, 0 to 3% with XCache, and 42 to 68% with stage-then-run.
+Stage-then-run on costage's storage took 234 s on seed 3, but had 92% of its jobs on-rate, and so a higher goodput than
+costage's own scheduler: 38.7 against 23.8 MB/s.
 
 ## Why
 
