@@ -71,6 +71,8 @@ the same ranges arrive as a few vector reads.
 | Fetch at least 256 KiB a read | 1.61x |
 | Read through small forward gaps, so that read-ahead starts | 1.58x |
 | Predict each run's length from the previous runs (commit 1283958) | 1.72x |
+| Receive every read on the calling thread (`direct.MIN_RATE = 0`); one run on a loaded machine | 1.79x, against 1.77x |
+| `--direct-io`, in the same two runs | 1.56x |
 
 Only fetching the whole file in advance would approach the floor. That triples the bytes of this analysis, and a job's
 reservation is for the bytes that it asks for. The two small gains also cost extra bytes and lie within the spread.

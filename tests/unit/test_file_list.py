@@ -46,3 +46,9 @@ def test_any_text_gives_absolute_paths_or_a_usage_error(text):
             assert path.startswith("/")
             assert path.isprintable()
             assert ".." not in path.split("/")
+
+
+@pytest.mark.parametrize("line", ["/data/a.root\t3000", "3 MB  east,tape  /data/a.root"])
+def test_extra_columns_are_named_as_the_cause(line):
+    with pytest.raises(UsageError, match="without other columns"):
+        parse_file_list(line, "list")

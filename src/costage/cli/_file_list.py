@@ -36,7 +36,10 @@ def parse_file_list(text: str, source: str) -> list[str]:
             paths.append(normalize_path(item))
         except UsageError as error:
             # A title cannot be told from a relative path, and skipping a path would give a wrong result.
-            raise UsageError(f"{source}, line {line_number}: {error}; start titles and comments with '#'") from None
+            has_columns = "/" in item and len(item.split()) > 1
+            hint = "give one path a line, without other columns, and " if has_columns else ""
+            message = f"{source}, line {line_number}: {error}; {hint}start titles and comments with '#'"
+            raise UsageError(message) from None
     if not paths:
         raise UsageError(f"the file list {source} is empty")
     return paths
