@@ -88,7 +88,18 @@ so differences below 5% are noise.
 | 1 to 5, servers under `SCHED_BATCH` | -14% | No: the mean equals that of 1 to 5 |
 
 We had expected each of 1 to 4 to gain alone. None did: while replies were received in the order of the requests, the
-saved time became waiting for whichever server woke last.
+saved time mostly became waiting.
+
+Commit 300826d has 1 to 5, and also slices the fragments before waiting, which was not timed alone. It alternated with its
+parent on 16 idle cores, in three invocations each of `python -m benchmarks.cached_reads --scenarios sparse`:
+
+| | Requests/s: median (range) of nine runs | XCache | Ratio of each invocation | Bytes |
+| --- | --- | --- | --- | --- |
+| Before | 498 (444 to 544) | 701 (606 to 888) | 0.77, 0.68, 0.70 | 1.27x |
+| After | 630 (593 to 716) | 674 (333 to 784) | 0.94, 1.05, 0.92 | 1.27x |
+
+The earlier code had reached 0.86x on another such machine, so the ratio depends on the host. The change costs a buffer of
+up to 4 MiB for each direct reader. Reads of data outside the page cache were not measured again.
 
 ## The remaining gaps
 
@@ -104,9 +115,10 @@ and clean-up took 18 s instead of 2; the cause is unknown.
 
 **Sparse reads.** Through the planner, a request of 96 extents took 3.2 ms: ranges to pages 0.26, two thread wake-ups
 0.23, planning 0.37, five sends 0.30, waiting for the first reply 0.41, receiving 0.40, verifying and cutting 0.85,
-assembling 0.12, and the benchmark's check 0.28. The direct path drops the wake-ups and the planner, and takes 2.0 to
-2.7 ms; XCache takes 1.5 to 2.0. The difference is work that XCache omits: verifying 460 pages (0.35 ms), 27% more bytes,
-and waking five servers instead of one. The bare prototype misses the target too.
+assembling 0.12, and the benchmark's check 0.28. The direct path drops the wake-ups and the planner, and takes 1.4 to
+1.7 ms; XCache's median is 1.5. The target is still missed, at 0.94x. The difference is work that XCache omits: verifying
+460 pages, 27% more bytes, and waking five servers instead of one. Removing the servers' copy gained 7 to 9% in a
+prototype, but needs a cheap test that every page of an extent is cached.
 
 **Servers in the main benchmark.** Their profile is flat: 35% interpreter, 14% allocating page cache for writes (the
 hypervisor faults each new page in), 12% TLS, 13% scheduling and soft interrupts. We found no single large term.
