@@ -96,3 +96,6 @@ not confirmed: the drives finish about 15 s earlier, but a longer tail of jobs t
 
 Of the jobs that read only locally, 80% were on-rate, and of those with remote reads 29%. For two thirds of the jobs
 that missed their rate, most of the wait was the first read.
+
+Without faults, the same seed gave 52.9, 46.3 and 39.7%, with 48, 40 and 35 jobs on-rate. Seed 102 with faults and the
+exponent 1.4 gave 42.4, 39.0 and 38.4%.
