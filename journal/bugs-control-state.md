@@ -18,3 +18,9 @@
 | 1,000 submissions in 10 s left the cluster without a stable leader for good. | The scale benchmark | [Scale](control-plane-scale.md) |
 | With two servers of a layout unreachable, one pass over the running jobs took seconds, and the leader lost its term. | The scale benchmark | Reachability is vectorized. |
 | After a restore that reused a layout id, a standby's space accounting crashed on cells of the old shape. | The restore test, in a run of the whole suite | A reload removes such a layout first. |
+
+An etcd member restarted on a full disk took etcd's exit for damaged data and deleted it (found by the checker). It now
+exits unless it can allocate 128 MiB. The fix has no cluster test yet.
+
+Open: `tests/cluster/test_durability.py -k destruction` failed once. After the second site's destruction every output
+was readable, but 16 of 167 had pieces at only one site. The cause is not known; empty outputs are suspected.

@@ -8,6 +8,7 @@ import os
 import shutil
 import signal
 import socket
+import tempfile
 import time
 from collections.abc import AsyncIterator
 from pathlib import Path
@@ -26,6 +27,8 @@ _BARRIER_KEY = b"/costage/barrier"
 _QUORUM_TIMEOUT = 20.0
 _POLL_INTERVAL = 0.05
 _PR_SET_PDEATHSIG = 1
+_MIN_FREE_SIZE = 128 * 1024 * 1024
+"""etcd preallocates two write-ahead log files of 64 MB."""
 
 _logger = logging.getLogger(__name__)
 
@@ -95,6 +98,8 @@ class MemberLauncher:
             # Without a quorum of the others, this member's vote is needed, whatever the age of its disk.
             if not await self._commit_barrier() or await self._catch_up():
                 return
+            # etcd also exits on a full or read-only disk, whose data is intact and must not be deleted.
+            self._require_free_space()
             _logger.warning("the data in %s is old or damaged", self._directory)
         elif await self._is_cluster_new():
             self._cluster_state = "new"
@@ -107,6 +112,13 @@ class MemberLauncher:
             except UnavailableError as error:
                 _logger.warning("cannot rejoin yet: %s", error)
             await asyncio.sleep(0.5)
+
+    def _require_free_space(self) -> None:
+        try:
+            with tempfile.TemporaryFile(dir=self._directory) as probe_file:
+                os.posix_fallocate(probe_file.fileno(), 0, _MIN_FREE_SIZE)
+        except OSError as error:
+            raise UnavailableError(f"cannot allocate {_MIN_FREE_SIZE} bytes in {self._directory}: {error}") from error
 
     async def _fetch_member_lists(self) -> list[list[_Member]]:
         """Return the view of each other member that answers. The peer port answers even without a quorum."""
