@@ -42,6 +42,12 @@ def run_costage(*arguments, input=b""):
     raise (FileNotFoundError if "no such" in message.lower() else CommandError)(message)
 
 
+def wait_for_agent():
+    while True:
+        with suppress(costage.UnavailableError):
+            return costage.Client().get_identity()
+
+
 def describe_metadata(size, checksum):
     return f"{size}:{checksum.rpartition(':')[2]}"
 
@@ -144,6 +150,7 @@ class MountInterface(FileInterface):
         """Without the `mount_point` of a job, run `costage mount` until this process exits."""
         self._mount_point = mount_point or tempfile.mkdtemp(prefix="history-mount-")
         if mount_point is None:
+            wait_for_agent()  # Like every command, `costage mount` gives up after 30 s without an answer.
             process = subprocess.Popen([*COSTAGE_COMMAND, "mount", self._mount_point])
             atexit.register(lambda: (process.terminate(), process.wait()))
             while not os.path.ismount(self._mount_point):
