@@ -63,11 +63,33 @@ their unsynced writes, and the network is partitioned both ways or one way. The 
 so the fault log is measured and not transcribed. Clients write all the time, so power fails within a second of an
 acknowledgement again and again; the report counts those.
 
+## Runs
+
+Faults count a power loss once for each machine. The testbeds ran three to five at a time on an 8-core virtual machine,
+which overloaded it. The schedule gained variants between runs, so an early seed now gives other faults.
+
+| Runs | Minutes | Faults | Verified reads | Acknowledged writes | Jobs | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| Testbed, seeds 11 to 23 | 62 | 873 | 107,192 | 7,699 | 773 | Five of the bugs below |
+| Testbed, seeds 31 to 41 with low thresholds, and 19 again | 54 | 671 | 105,955 | 10,010 | 778 | The lost etcd quorum |
+| Testbed, all servers at 7.5% of their rate, mostly 75 s jobs | 3 | 13 | 6,100 | 634 | 16 | 10 notices of a reduced rate; no violation |
+| 15 machines, seed 21 | 4 | 53 | 10,380 | 1,175 | 65 | One false report |
+| 15 machines, seed 22, commit 89be49e | 30.5 | 243 | 38,983 | 4,566 | 219 | **Failed:** no broker from minute 17 on |
+| 15 machines, seed 22, commit 42adc8f | 30.5 | 307 | 64,950 | 8,127 | 440 | **No violation** |
+
+The last run used all five interfaces and read 33 GB. It had 132 power losses of machines, among them three of the whole
+cluster, 31 partitions, and three sites erased under load. 138 writes were acknowledged less than 1 s before a power loss.
+Each of 10 starved workers got its notice in time, and each of 62 repeated recalls had a real and logged cause. The longest
+read took 58 s. At the end the five machines of the active broker's site were destroyed, and all 1,209 outputs were read
+back. The disks were checked twice: 2 minutes after the load, pieces of 19 versions without a name still waited for
+the periodic audit, and after 4 minutes none did.
+
 ## Bugs
 
 | Bug | Found by | Fix |
 | --- | --- | --- |
 | **Lost control state.** A broker that restarted while etcd was unreachable loaded an agent's snapshot, and so did not know which pages had changed since etcd's checkpoint. Its next checkpoint omitted them and trimmed their deltas. Removed outputs came back, and a missing job record crashed every broker that loaded the state, for good. | `stale_output` and `blocked_operation` on 15 machines. The first symptom came after 14 minutes, since brokers that never reloaded still had the right state. | Brokers load only from etcd, and a checkpoint refuses a state that is based on a later position. |
+| **Lost etcd quorum.** A member that restarted on a full disk took etcd's exit for damage, removed itself and deleted its intact data. Ten seconds later another site was destroyed, which left one of two voters. | `blocked_operation`, seed 38 | The launcher exits instead, unless it can allocate 128 MiB. |
 | **A read blocked for ever.** A piece was truncated and then reappeared. The server told the agent that it had the block, but served reads from its cached, empty index. With a second block lost, the replica was neither readable nor judged damaged, so no recall started. | `blocked_read`, seed 19 | The server reopens a piece whose index on the disk differs. |
 | A starved job on the mount got its only notice, SIGTERM, after 2.1 to 2.8 s: the agent first waited 2 s for reads to raise an error, which mounted reads never do. | `starved_without_notice`, seed 16 and 15 machines | The job's supervisor sends the signal itself. |
 | After an agent lost its disk, its jobs were reported failed but ran on: 6 workers in 5 slots. | `oversubscribed_slots`, seed 16 and 15 machines | The supervisor stops when its directory disappears. |
@@ -89,6 +111,7 @@ These reports were errors of the checker.
 | A block was never collected, and a file was recalled although it had a copy. | The fault `swap` had moved an intact block into another file's piece. | Such a block is not counted. |
 | A read waited although a copy was reachable. | The file's last block has one byte, and the observer cannot see it. | The delay rule skips such files. |
 | Reads never returned on 15 machines. | A power loss had killed the injector before it repaired a stalled drive. | A restart ends the host's faults. |
+| `costage mount` exited at its start. | Its host was cut off for the 30 s after which commands are documented to give up. | The client first waits for an agent. |
 | Clients still waited 120 s after the last fault. | Two 75 s jobs were queued one behind the other. | Workers end with the load. |
 
 ## Not covered
