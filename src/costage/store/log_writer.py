@@ -9,13 +9,14 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from costage.model.errors import IntegrityError, NotLeaderError, UnavailableError
+from costage.model.errors import IntegrityError, NotLeaderError, ProtocolError, UnavailableError
 from costage.model.state import Change, Delta
 from costage.protocol.store_api import Position
 from costage.store import log
 from costage.store.codec import decode_value, encode_value
 from costage.store.etcd import (
     MAX_FRAGMENT_COUNT,
+    MAX_REQUEST_SIZE,
     EtcdClient,
     Operation,
     TransactionReply,
@@ -34,6 +35,8 @@ LEASE_DURATION = 2.2
 """How long after sending a successful heartbeat the leader may answer from memory."""
 TAKEOVER_TIMEOUT = 2.5
 """How long a standby must see no heartbeat. It exceeds the lease by more than any difference of clock rates."""
+MAX_DELTA_SIZE = MAX_REQUEST_SIZE - 2**16
+"""The largest compressed delta. The margin holds the keys and conditions of its transaction."""
 
 _MAX_PAGE_COUNT = 128 - MAX_FRAGMENT_COUNT  # etcd allows 128 operations in a transaction.
 _MAX_PAGE_BATCH_SIZE = 512 * 2**10
@@ -130,6 +133,9 @@ class LogWriter:
         """Append the changes that were applied to the state since the previous commit, as one delta."""
         delta = Delta(self.head.sequence + 1, self.epoch, now, changes)
         data = encode_value(log.Entry(self.head.digest, delta))
+        if len(data) > MAX_DELTA_SIZE:
+            # etcd would refuse every retry. This error makes the broker resign and discard the uncommitted changes.
+            raise ProtocolError(f"delta {delta.sequence} has {len(data)} bytes: the limit is {MAX_DELTA_SIZE}")
         position = log.compute_position(delta, data)
         conditions = [self._fence, compare_value(log.HEAD_KEY, encode_value(self.head))]
         writes = build_large_write(log.get_delta_key(position.sequence), data)
