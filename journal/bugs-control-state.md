@@ -20,7 +20,26 @@
 | After a restore that reused a layout id, a standby's space accounting crashed on cells of the old shape. | The restore test, in a run of the whole suite | A reload removes such a layout first. |
 
 An etcd member restarted on a full disk took etcd's exit for damaged data and deleted it (found by the checker). It now
-exits unless it can allocate 128 MiB. The fix has no cluster test yet.
+exits unless it can allocate 128 MiB. A unit test covers the fix; no cluster test does.
 
-Open: `tests/cluster/test_durability.py -k destruction` failed once. After the second site's destruction every output
-was readable, but 16 of 167 had pieces at only one site. The cause is not known; empty outputs are suspected.
+`LogWriter` retried for ever a delta above etcd's request limit of 64 MiB (found by reading the code). It now raises an
+error, on which the broker resigns and discards its uncommitted changes. Such a delta is not split.
+
+## Empty outputs were not rebuilt
+
+`tests/cluster/test_durability.py -k destruction` found that after the second site's destruction `stat` reported two
+sites for every output, but 16 of 167 had pieces at only one. An empty replica has no blocks, so every check of its
+blocks passed:
+
+- An inspection found it whole without asking a server. A site that returned with empty disks sealed its damaged
+  replicas again, and the second loss made them durable.
+- An audit never requested an inspection of it.
+- A copy that got no record from its sources wrote nothing, and succeeded.
+- After a layout change its piece was deleted as surplus, and the new server got none.
+- The simulator's `is_recoverable` had the same error, so no seed could find any of this.
+
+Every empty replica now has a piece on each server of its first row (`Layout.map_pieces`), and counts while one exists.
+Requiring pieces only of durable replicas was rejected: the broker makes a sealed cache replica durable without a copy.
+
+Open (from reading the code): a cache fill of a non-empty output copies its blocks but not its manifest. If that replica
+later becomes durable, it alone cannot restore the output's name after etcd has lost it.

@@ -55,3 +55,28 @@ def test_rebuild_reads_from_the_draining_server_when_parity_fails():
     assert state.layouts[replica.layout_id].get_server(key.content_id, 0) != data_server.name
     assert key not in data_server.disk.pieces
     assert ReplicaState.DAMAGED not in transitions
+
+
+@pytest.mark.parametrize("outage_factor", [0.0, 3.0], ids=["restarted", "lost"])
+def test_empty_output_is_rebuilt_at_a_site_that_returns_with_empty_disks(outage_factor):
+    cluster = Cluster(0, fault_names=["slow_server"])
+    cluster.run()
+    owner = next(iter(cluster.state.outputs.values())).owner
+    path = f"/outputs/{owner}/empty"
+    cluster.workload.start_action(lambda client, identity: client.save_output(identity, path, 0), owner)
+    cluster.wait_for_convergence()
+    file_id = cluster.state.outputs[path].file_id
+    servers = cluster.list_servers(cluster.state.files.list_replicas(file_id)[0].site)
+
+    for server in servers:
+        server.crash()
+        server.replace_disk(server.create_disk())
+    cluster.kernel.advance_time(outage_factor * cluster.config.server_lost_timeout)
+    for server in servers:
+        cluster.start_process(server)
+    cluster.wait_for_convergence()
+
+    sealed = [replica for replica in cluster.state.files.list_replicas(file_id) if replica.state is ReplicaState.SEALED]
+    assert len(sealed) >= 2
+    for replica in sealed:
+        assert cluster.copies.list_pieces(replica.site, PieceKey(replica.content_id, replica.generation))

@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from costage.model.errors import AccessDeniedError, AuthenticationError, IntegrityError, ProtocolError
+from costage.model.errors import AccessDeniedError, AuthenticationError, IntegrityError, ProtocolError, UnavailableError
 from costage.model.layout import BLOCK_SIZE, PAGE_SIZE, build_layout
 from costage.model.tags import TAG_SIZE, count_pages, verify_block
 from costage.protocol.block import (
@@ -292,3 +292,26 @@ async def test_copy_fills_another_site_then_repairs_only_missing_blocks(cluster)
     await cluster.get_admin("west-2").delete_pieces([key], is_final=False)
     assert (await admin.copy_file(repair)).incomplete_servers == []
     await check_destination()
+
+
+@pytest.mark.parametrize("record", [b"manifest", b""], ids=["output", "archive_file"])
+async def test_copy_of_an_empty_file_requires_a_source_piece_and_keeps_its_record(cluster, record):
+    source, destination = replicas = [
+        CopyReplica(index, build_layout(index, site, {f"{site}-{number}": 1 for number in range(2)}))
+        for index, site in enumerate(["east", "west"])
+    ]
+    for replica in replicas:
+        for name in replica.layout.servers:
+            cluster.start_server(name, replica.layout.site)
+    servers = [CopyServer(server.name, server.site, server.address) for server in cluster.servers.values()]
+    admin, key = cluster.get_admin("west-0"), PieceKey(77, 1)
+
+    with pytest.raises(UnavailableError, match="no source"):
+        await admin.copy_file(CopyFile(77, 0, [source], destination, servers))
+    await write_piece(cluster.get_connection("east-1"), PieceKey(77, 0), [], record=record)
+    for replica in replicas:
+        await admin.delete_pieces([key], is_final=False)
+        await admin.copy_file(CopyFile(77, 0, [replica], destination, servers))
+        for holder in map(cluster.get_admin, destination.layout.servers):
+            await wait_for_status(holder, lambda status: status.piece_count)
+            assert [piece.record for piece in await holder.describe_pieces([key])] == [record]

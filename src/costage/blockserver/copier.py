@@ -82,7 +82,7 @@ class Copier:
             key = PieceKey(request.content_id, request.destination.generation)
             servers = {server.name: server for server in request.servers}
             missing_blocks, record = await _find_missing_blocks(reader.pool, request, servers)
-            if not record and request.request_class is RequestClass.REPAIR:
+            if not record and (request.request_class is RequestClass.REPAIR or not request.size):
                 record = await _fetch_source_record(reader.pool, request, servers)
             numbers = [number for piece in missing_blocks.values() for number in piece]
             source_numbers = {
@@ -145,12 +145,17 @@ async def _fetch_source_record(pool: ConnectionPool, request: CopyFile, servers:
         for name in source.layout.get_row(request.content_id, 0)
         if source != request.destination and name in servers
     ]
+    has_source_piece = False
     try:
         for query in asyncio.as_completed(queries):
             with contextlib.suppress(UnavailableError):
                 for piece in await query:
                     if piece.record:
                         return piece.record
+                    has_source_piece = True
+        # The copy of an empty file reads no block, so nothing else would notice that its sources are unreachable.
+        if queries and not has_source_piece and not request.size:
+            raise UnavailableError(f"no source returned a piece of the empty content {request.content_id:016x}")
         return b""
     finally:
         await cancel_tasks(queries)
@@ -161,7 +166,7 @@ async def _find_missing_blocks(
 ) -> tuple[dict[str, list[int]], bytes]:
     """Return, by server, the destination's blocks that are not known to be stored, and the record for new pieces."""
     layout, content_id = request.destination.layout, request.content_id
-    missing_blocks = layout.map_blocks(content_id, request.size)
+    missing_blocks = layout.map_pieces(content_id, request.size)
     record = request.record
     if request.destination not in request.sources and request.size <= _MAX_BLIND_FILL_SIZE:
         return missing_blocks, record

@@ -102,6 +102,10 @@ class Layout(msgspec.Struct, frozen=True, tag=True, dict=True):
                 pieces.setdefault(self.get_server(content_id, block_number), []).append(block_number)
         return pieces
 
+    def map_pieces(self, content_id: int, size: int) -> dict[str, list[int]]:
+        """Return `map_blocks`, or for an empty file a piece without blocks on each server of its first row."""
+        return self.map_blocks(content_id, size) or {server: [] for server in self.get_row(content_id, 0)}
+
     def count_piece_blocks(self, content_id: int, size: int) -> dict[str, int]:
         """Return the block count of each piece of a file, by server. The cost does not depend on `size`."""
         counts, last_blocks = self._sum_full_stripes(content_id, size, 1)

@@ -72,7 +72,7 @@ class ReplicaWriter:
                 stripes.setdefault(layout.get_stripe_index(number), []).append(number)
             self._stripes = list(stripes.values())
         self._server_groups = {frozenset(map(self._get_server, stripe)) for stripe in self._stripes}
-        if record and not size:
+        if not size:
             self._server_groups.add(frozenset(layout.get_row(key.content_id, 0)))
         self._writes: dict[str, PieceWrite] = {}
         """The pieces that have neither been committed nor failed."""
@@ -120,6 +120,8 @@ class ReplicaWriter:
         return _connection_windows.setdefault(self._writes[server].connection, set())
 
     def _is_readable_without(self, servers: set[str]) -> bool:
+        if not self._size:
+            return all(group - servers for group in self._server_groups)  # The pieces of an empty file are identical.
         return all(len(group & servers) <= self._layout.parity_count for group in self._server_groups)
 
     def _raise_if_unsealable(self) -> None:

@@ -41,6 +41,8 @@ def build_block(content_id, number, stored):
 
 def is_recoverable(size, pieces):
     """Return whether the intact blocks of `pieces`, with parity, give every block of a file of `size` bytes."""
+    if not size:
+        return bool(pieces)
     missing, stripes = set(range(count_blocks(size))), []
     for piece in pieces:
         for number, (_, data_count, corruption) in piece.items():

@@ -140,12 +140,14 @@ class BlockServer(Process):
         return [build_block(key.content_id, number, piece[number]) for number in numbers]
 
     def _read_intact_blocks(self, key, numbers):
+        if key not in self.disk.pieces:
+            return None
         return {number: self.disk.pieces[key][number] for number in self.verify_piece(key) if number in numbers}
 
     async def _read_replica(self, request, replica, server_names):
         """Return by server the blocks that it holds where the layout of `replica` expects them."""
         key, futures, pieces = PieceKey(request.content_id, replica.generation), {}, {}
-        for name, numbers in replica.layout.map_blocks(request.content_id, request.size).items():
+        for name, numbers in replica.layout.map_pieces(request.content_id, request.size).items():
             if name in server_names:
                 server = self.cluster.servers[name]
                 futures[name] = self.cluster.network.call(
@@ -156,7 +158,7 @@ class BlockServer(Process):
                 pieces[name] = await future
             except UnavailableError:
                 continue
-        return pieces
+        return {name: piece for name, piece in pieces.items() if piece is not None}
 
     async def _copy_file(self, request):
         names, destination = [server.name for server in request.servers], request.destination
@@ -179,25 +181,28 @@ def list_up_servers(cluster_map):
 def write_replica(writer, layout, server_names, key, size, held_pieces=None):
     """Return a future that is done once the replica is sealed or cannot be. A straggler's write continues."""
     sealed, pending, failed = Future(), set(), set()
+    pieces = layout.map_pieces(key.content_id, size)
+
+    def is_readable_without(names):
+        return layout.is_readable(key.content_id, size, names) if size else not names.issuperset(pieces)
 
     def handle_reply(name, result):
         pending.discard(name)
         if isinstance(result, CostageError):
             failed.add(name)
-        if layout.is_readable(key.content_id, size, pending | failed):
+        if is_readable_without(pending | failed):
             sealed.set_result()
-        elif not layout.is_readable(key.content_id, size, failed):
+        elif not is_readable_without(failed):
             sealed.set_result(UnavailableError(f"cannot seal replica {key}: {sorted(failed)} failed"))
 
-    empty_pieces = dict.fromkeys(layout.get_row(key.content_id, 0), ())
-    for name, numbers in (layout.map_blocks(key.content_id, size) or empty_pieces).items():
+    for name, numbers in pieces.items():
         held = (held_pieces or {}).get(name, ())
         blocks = {number: StoredBlock(size, layout.data_count) for number in numbers if number not in held}
         if (blocks or not size) and name in server_names:
             pending.add(name)
             server, callback = writer.cluster.servers[name], functools.partial(handle_reply, name)
             writer.cluster.network.call(writer, server, server.write_piece, key, blocks, callback=callback)
-        elif blocks:
+        elif blocks or not size:
             failed.add(name)
     writer.call_later(0.001, handle_reply, None, None)
     return sealed

@@ -108,24 +108,25 @@ class Auditor:
                 self._deleter.delete_piece(name, piece.key)
         elif replica.state is ReplicaState.DELETING:
             self._deleter.delete_piece(name, piece.key)
-        elif not replica.size:
-            return  # The piece has no block, but it holds the manifest of an empty output.
-        elif not (expected_numbers := self._list_expected_blocks(audit, replica)):
+        elif (expected_numbers := self._list_expected_blocks(audit, replica)) is None:
             self._inspector.add_surplus_piece(replica.file_id, name)
         elif replica.state is ReplicaState.SEALED and set(piece.block_numbers).issuperset(expected_numbers):
             audit.unverified_file_ids.pop(replica.file_id, None)
 
-    def _list_expected_blocks(self, audit: _Audit, replica: Replica) -> list[int]:
+    def _list_expected_blocks(self, audit: _Audit, replica: Replica) -> list[int] | None:
+        """Return the block numbers of the server's piece, or None if the layout gives it no piece."""
         layout, cells = self._index.state.layouts[replica.layout_id], audit.cells.get(replica.layout_id)
+        if not replica.size:
+            return layout.map_pieces(replica.content_id, 0).get(audit.server.endpoint.name)
         if cells is None or cells.layout is not layout:
             cells = audit.cells[replica.layout_id] = ServerCells(layout, audit.server.endpoint.name)
-        return cells.list_blocks(replica.content_id, replica.size)
+        return cells.list_blocks(replica.content_id, replica.size) or None
 
     def _continue_scan(self, audit: _Audit) -> None:
         """Request an inspection of the replicas that the inventory did not show to be sealed and whole here."""
         for _ in range(min(SCAN_BATCH_SIZE, len(audit.unverified_file_ids))):
             replica = self._index.get_replica(audit.unverified_file_ids.popitem()[0])
-            if replica is not None and self._list_expected_blocks(audit, replica):
+            if replica is not None and self._list_expected_blocks(audit, replica) is not None:
                 self._inspector.request_inspection(replica.file_id)
         if not audit.unverified_file_ids:
             del self._audits[audit.server.endpoint.name]

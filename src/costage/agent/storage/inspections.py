@@ -47,7 +47,15 @@ class _Batch:
     """Has an entry for each server that answered."""
 
 
-def _is_readable_without(layout: Layout, block_numbers: list[int]) -> bool:
+def _map_expected_blocks(replica: Replica, layout: Layout) -> dict[str, list[int]]:
+    """Return the block numbers by server. Each piece of an empty file counts as one block, numbered by its column."""
+    pieces = layout.map_pieces(replica.content_id, replica.size)
+    return {name: numbers or [column] for column, (name, numbers) in enumerate(pieces.items())}
+
+
+def _is_readable_without(replica: Replica, layout: Layout, block_numbers: list[int]) -> bool:
+    if not replica.size:
+        return len(block_numbers) < len(layout.get_row(replica.content_id, 0))
     return max(Counter(map(layout.get_stripe_index, block_numbers)).values(), default=0) <= layout.parity_count
 
 
@@ -146,7 +154,7 @@ class Inspector:
             replica = self._index.get_replica(file_id)
             if replica is not None and replica.state is not ReplicaState.DELETING:
                 layout = self._index.state.layouts[replica.layout_id]
-                batch.replicas.append((replica, layout.map_blocks(replica.content_id, replica.size)))
+                batch.replicas.append((replica, _map_expected_blocks(replica, layout)))
                 block_count += count_blocks(replica.size)
         return batch
 
@@ -177,9 +185,12 @@ class Inspector:
         lost: list[int] = []
         unknown: list[int] = []
         is_repairable = False
+        key = get_piece_key(replica)
         for name, numbers in pieces.items():
             if name in batch.held_blocks:
-                held_numbers = set(batch.held_blocks[name].get(get_piece_key(replica), ()))
+                held_numbers = set(batch.held_blocks[name].get(key, ()))
+                if not replica.size and key in batch.held_blocks[name]:
+                    held_numbers.update(numbers)
                 missing_numbers = [number for number in numbers if number not in held_numbers]
                 lost += missing_numbers
                 if missing_numbers and self._poller.servers[name].is_writable:
@@ -193,7 +204,7 @@ class Inspector:
                 self._awaiting_answer[name][replica.file_id] = None
         layout = self._index.state.layouts[replica.layout_id]
         self.discard_facts(replica)
-        if _is_readable_without(layout, lost + unknown):
+        if _is_readable_without(replica, layout, lost + unknown):
             self._handle_verdict(replica, Verdict(True, is_repairable, layout))
         elif not lost:
             self._handle_verdict(replica, Verdict(False, False, None))
@@ -213,14 +224,18 @@ class Inspector:
         Return the layout in which the replica is readable with them, if there is one.
         """
         key = get_piece_key(replica)
+        if not replica.size and (names := [name for name, pieces in batch.held_blocks.items() if key in pieces]):
+            return _relocate_cells(layout, replica.content_id, {0: names[0]})
         found = {number: name for name, pieces in batch.held_blocks.items() for number in pieces.get(key, ())}
-        if _is_readable_without(layout, [number for number in lost + unknown if number not in found]):
+        if _is_readable_without(replica, layout, [number for number in lost + unknown if number not in found]):
             holders = {number: found[number] for number in lost + unknown if number in found}
             return _relocate_cells(layout, replica.content_id, holders)
         candidates = (self.former_holders | self._draining_servers).intersection(self._poller.servers)
         if silent_names := sorted(candidates.difference(batch.held_blocks, self._lost_servers)):
             self._awaiting_answer[silent_names[0]][replica.file_id] = None
-        elif replica.state is ReplicaState.SEALED and not _is_readable_without(layout, list(set(lost) - found.keys())):
+        elif replica.state is ReplicaState.SEALED and not _is_readable_without(
+            replica, layout, list(set(lost) - found.keys())
+        ):
             self.damaged[ReplicaKey(replica.file_id, replica.generation)] = None
         return None
 

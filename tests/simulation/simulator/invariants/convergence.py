@@ -61,10 +61,11 @@ def _iterate_missing_blocks(cluster, replica):
     key, layout = PieceKey(replica.content_id, replica.generation), cluster.state.layouts[replica.layout_id]
     if not cluster.copies.is_stored(replica.site, key):
         yield "undetected loss", replica
-    for name, numbers in layout.map_blocks(replica.content_id, replica.size).items():
+    for name, numbers in layout.map_pieces(replica.content_id, replica.size).items():
         server = cluster.servers[name]
-        piece = server.disk.pieces.get(key, {})
-        if not server.is_removed and any(number not in piece or piece[number].corruption for number in numbers):
+        piece = server.disk.pieces.get(key)
+        is_incomplete = piece is None or any(number not in piece or piece[number].corruption for number in numbers)
+        if is_incomplete and not server.is_removed:
             yield "unrepaired piece", (name, key, replica)
 
 

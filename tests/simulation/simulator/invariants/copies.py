@@ -106,8 +106,10 @@ class CopyChecker:
                 raise InvariantError("false seal", f"the disks have never held all blocks of {new}")
             if new.state is ReplicaState.DAMAGED and not new.size:
                 row = self._cluster.state.layouts[new.layout_id].get_row(new.content_id, 0)
-                if any(self.is_counted(self._cluster.servers[name]) for name in row):
-                    raise InvariantError("false damage", f"a server of the empty {new} is not lost")
+                if self.list_pieces(*copy, lambda server: server.name in row and self.is_counted(server)) and (
+                    not self.detect_loss(*copy)
+                ):
+                    raise InvariantError("false damage", f"a server that is not lost holds the empty {new}")
                 self._cluster.durability.record_site_failure(new.site, new.content_id)
             elif new.state is ReplicaState.DAMAGED:
                 for server in self._cluster.list_servers(new.site):
