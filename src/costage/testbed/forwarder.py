@@ -30,6 +30,7 @@ _TCP_OFFSET = _IP_OFFSET + 20
 _MAX_FRAME_SIZE = _IP_OFFSET + 2**16
 
 _MAX_JITTER_FRACTION = 0.1
+_IDLE_TIMEOUT = 60.0
 _MAX_BATCH_FRAME_COUNT = 64
 
 
@@ -138,9 +139,8 @@ class Direction:
         ]
 
     def send_due_frames(self) -> None:
-        # Sending up to one interval early cancels, on average, the time that frames wait to be received.
-        next_batch_time = time.monotonic() + self.state.batch_interval
-        while self.queue and self.queue[0][0] <= next_batch_time:
+        now = time.monotonic()
+        while self.queue and self.queue[0][0] <= now:
             frames = self.queue.popleft()[1]
             byte_count = 0
             for frame in frames:
@@ -152,15 +152,20 @@ class Direction:
             self.state.frame_count += len(frames)
 
 
+def _compute_timeout(forward: Direction, backward: Direction, limit: float) -> float:
+    """Return the time until the next frame is due, up to `limit`."""
+    now = time.monotonic()
+    return max(min([limit, *(each.queue[0][0] - now for each in (forward, backward) if each.queue)]), 0)
+
+
 def run_forwarder(forward: Direction, backward: Direction) -> None:
     with suppress(PermissionError):  # A real link does not slow down when the hosts are busy.
         os.nice(-15)
     directions = {direction.source.fileno(): direction for direction in (forward, backward)}
     while True:
-        due_times = [direction.queue[0][0] for direction in (forward, backward) if direction.queue]
-        timeout = max(min(due_times) - time.monotonic(), 0) if due_times else None
+        timeout = _compute_timeout(forward, backward, _IDLE_TIMEOUT)
         frame_counts = [directions[source].receive_frames() for source in select.select(directions, (), (), timeout)[0]]
         forward.send_due_frames()
         backward.send_due_frames()
         if _MAX_BATCH_FRAME_COUNT not in frame_counts:
-            time.sleep(forward.state.batch_interval)
+            time.sleep(_compute_timeout(forward, backward, forward.state.batch_interval))
