@@ -89,7 +89,7 @@ the periodic audit, and after 4 minutes none did.
 | Bug | Found by | Fix |
 | --- | --- | --- |
 | **Lost control state.** A broker that restarted while etcd was unreachable loaded an agent's snapshot, and so did not know which pages had changed since etcd's checkpoint. Its next checkpoint omitted them and trimmed their deltas. Removed outputs came back, and a missing job record crashed every broker that loaded the state, for good. | `stale_output` and `blocked_operation` on 15 machines. The first symptom came after 14 minutes, since brokers that never reloaded still had the right state. | Brokers load only from etcd, and a checkpoint refuses a state that is based on a later position. |
-| **Lost etcd quorum.** A member that restarted on a full disk took etcd's exit for damage, removed itself and deleted its intact data. Ten seconds later another site was destroyed, which left one of two voters. | `blocked_operation`, seed 38 | The launcher exits instead, unless it can allocate 128 MiB. |
+| **Lost etcd quorum.** A member that restarted on a full disk took etcd's exit for damage, removed itself and deleted its intact data. Ten seconds later another site was destroyed, which left one of two voters. | `blocked_operation`, seed 38 | The launcher exits instead, unless it can allocate 128 MiB. Seed 38 then kept its quorum. |
 | **A read blocked for ever.** A piece was truncated and then reappeared. The server told the agent that it had the block, but served reads from its cached, empty index. With a second block lost, the replica was neither readable nor judged damaged, so no recall started. | `blocked_read`, seed 19 | The server reopens a piece whose index on the disk differs. |
 | A starved job on the mount got its only notice, SIGTERM, after 2.1 to 2.8 s: the agent first waited 2 s for reads to raise an error, which mounted reads never do. | `starved_without_notice`, seed 16 and 15 machines | The job's supervisor sends the signal itself. |
 | After an agent lost its disk, its jobs were reported failed but ran on: 6 workers in 5 slots. | `oversubscribed_slots`, seed 16 and 15 machines | The supervisor stops when its directory disappears. |
@@ -120,4 +120,6 @@ These reports were errors of the checker.
   Slurm, and the simulator covers skew.
 - Files have at most 7 MiB, and workers read 2 MB/s, so direct reads are exercised only with `--low-thresholds`.
 - That a revocation was necessary, or hit the fewest jobs.
+- The disks of outputs below 192 bytes, which have no header. Those are only read back, so the checker missed that empty
+  outputs were not rebuilt.
 - The disks are sampled every 0.2 s, and show the page cache. Only the power losses test fsync.
