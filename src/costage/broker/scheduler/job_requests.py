@@ -90,6 +90,8 @@ class JobRequests:
         return found
 
     def _check_access(self, identity: Identity, kind: JobKind, files: list[FileInfo]) -> None:
+        if not files:  # A retry whose inputs were all removed. The job then fails with that reason.
+            return
         # A scope that covers the directory of all files covers each, unless some are outputs of different users.
         directory = posixpath.commonpath([files[0].path, files[-1].path])
         if directory not in ("/", OUTPUT_ROOT):
