@@ -84,6 +84,23 @@ read took 58 s. At the end the five machines of the active broker's site were de
 back. The disks were checked twice: 2 minutes after the load, pieces of 19 versions without a name still waited for
 the periodic audit, and after 4 minutes none did.
 
+### Closing check
+
+These runs used commit 2c32c94 and all five interfaces. The five defects were also caught again.
+
+| Run | Minutes | Faults | Verified reads | Acknowledged writes | Jobs | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 15 machines, seed 24, with a power loss of the whole cluster; the archive's machines destroyed at the end | 5 | 54 | 10,254 | 1,334 | 80 | No violation |
+| Testbed, seed 42 | 4.7 | 66 | 10,958 | 1,045 | 64 | One `missing_reason` |
+| Testbed, seed 43, low thresholds | 4.7 | 66 | 9,439 | 975 | 77 | Two `delayed_read` |
+
+- `missing_reason`: a job that was about to start showed as queued with the reason "all of its resources are free", which
+  has no number.
+- `delayed_read`: two reads of one cold file took 65 s, and returned the right bytes. The recall reached the disks 1 s
+  after overlapping faults had stopped etcd and the brokers, which answered again 55 s later. A replica is unknown to
+  readers until its seal commits, so promise 5 allows this delay. The rule assumes that a copy is published within 5 s,
+  and was left that strict: expect this report again under long chains of faults.
+
 ## Bugs
 
 | Bug | Found by | Fix |
