@@ -142,7 +142,11 @@ class Decider:
             if self._planner.has_slow_startup(booking) and (decision := self._wait_for_local_space(booking)):
                 return decision
             booking.expected_start = now
-            return Decision(booking, Reason("starting", "all of its resources are free"), is_admitted=True)
+            return Decision(
+                booking,
+                Reason("starting", f"the resources of its {booking.job.worker_count} workers are free"),
+                is_admitted=True,
+            )
         if booking.is_staged or booking.admission_order < math.inf:
             return Decision(booking, reason)
         runtime = self._resources.runtimes.predict_runtime(booking.job_input)
