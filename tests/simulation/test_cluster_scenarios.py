@@ -80,3 +80,25 @@ def test_empty_output_is_rebuilt_at_a_site_that_returns_with_empty_disks(outage_
     assert len(sealed) >= 2
     for replica in sealed:
         assert cluster.copies.list_pieces(replica.site, PieceKey(replica.content_id, replica.generation))
+
+
+def test_restarted_agent_deletes_surplus_pieces_only_after_it_has_caught_up():
+    cluster = Cluster(0, fault_names=["slow_server"])
+    cluster.run()
+    replica = next(item for item in cluster.state.files.iterate_replicas() if item.size)
+    key = PieceKey(replica.content_id, replica.generation)
+    agent = next(agent for agent in cluster.agents if agent.site == replica.site)
+    cluster.add_server(replica.site)
+    cluster.wait_for_convergence()
+    server = next(server for server in cluster.list_servers(replica.site) if key not in server.disk.pieces)
+
+    agent.crash()
+    server.disk.pieces[key] = cluster.copies.list_pieces(replica.site, key)[0]
+    cluster.etcd.outage_count += 1
+    cluster.start_process(agent)
+    cluster.kernel.advance_time(10.0)
+    assert key in server.disk.pieces
+
+    cluster.etcd.outage_count -= 1
+    cluster.kernel.advance_time(2.0)
+    assert key not in server.disk.pieces

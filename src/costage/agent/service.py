@@ -49,6 +49,7 @@ class AgentService:
         authority = load_authority(security_directory)
         self._config_path = config_path
         self._address = process.address
+        self._has_caught_up = follower.has_caught_up
         self._pool = ConnectionPool(
             process.site, authority.issue_service_capability(process.name), create_client_context(security_directory)
         )
@@ -107,7 +108,9 @@ class AgentService:
             async with asyncio.TaskGroup() as tasks:
                 for component in (self._jobs, self._storage, self._reporter, self._monitor, self._uploads):
                     tasks.create_task(component.run_forever())
-                await self._watch_config()
+                tasks.create_task(self._watch_config())
+                await self._has_caught_up.wait()
+                self._reconciler.handle_synchronized()
 
     async def _handle_request(self, identity: Identity, request: Request[Any]) -> Any:
         if isinstance(request, WatchReservation):

@@ -118,6 +118,7 @@ class Agent(Process):
             self.disk.sequence = state.sequence
             if not self._is_synchronized:
                 self.tracker.handle_synchronized(has_empty_disk=self.disk.is_new)
+                self._reconciler.handle_synchronized()
                 self._is_synchronized, self.disk.is_new = True, False
             self._request_step()
         self._apply_job_effects()

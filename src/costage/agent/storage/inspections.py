@@ -95,6 +95,11 @@ class Inspector:
         """By server, the file ids to inspect again when it answers, and when it accepts writes."""
         self._surplus_pieces: dict[int, dict[str, None]] = {}
         """By file id, the servers that hold a piece although the layout no longer gives them a block."""
+        self._is_synchronized = False
+
+    def handle_synchronized(self) -> None:
+        self._is_synchronized = True
+        self._queue.update(dict.fromkeys(self._surplus_pieces))
 
     def count_pending(self) -> int:
         return len(self._queue) + (len(self._batch.replicas) if self._batch else 0)
@@ -172,7 +177,7 @@ class Inspector:
         for replica, pieces in batch.replicas:
             # The answers say nothing about a replica that changed, or came under new doubt, after they were requested.
             is_current = replica.file_id not in self._queue and self._index.get_replica(replica.file_id) == replica
-            if is_current and self._judge_replica(replica, pieces, batch):
+            if is_current and self._judge_replica(replica, pieces, batch) and self._is_synchronized:
                 for name in self.take_surplus_servers(replica.file_id):
                     # The audit at a lost server's return finds its surplus pieces again.
                     if name not in pieces and (name not in self._lost_servers or self._poller.find_reachable(name)):

@@ -66,6 +66,10 @@ class StorageReconciler:
             if server.site == self._site:
                 self._poller.add_server(CopyServer(server.name, server.site, server.address), server.rate)
 
+    def handle_synchronized(self) -> None:
+        """Start to delete surplus pieces. Until the state has caught up after a restart, its layouts may be stale."""
+        self._inspector.handle_synchronized()
+
     def handle_reply(self, now: float, call_id: int, reply: Any) -> None:
         """`reply` is the result of a `StartCall`'s request, or the `CostageError` with which it failed."""
         self._calls.handle_reply(now, call_id, reply)
