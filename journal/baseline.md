@@ -16,3 +16,17 @@ run 2: block servers 383, workers 312, link forwarders 136, movers 94, agents 72
 
 Runs 2 and 3 also exposed three bugs that no test had: workers that died with SIGSEGV at exit, a reply header that the
 scrubber overwrote, and a submission that found no broker for 30 s.
+
+## Against 2c32c94
+
+The workload was rescaled after the tag (`benchmark-scale.md`). To compare, copy `benchmarks/goodput/*.py` and the testbed's
+`forwarder.py` and `network.py` into the baseline's checkout, and compile its bytecode. On-rate goodput in MB/s, alternately on
+8 cores of an idle 32-core virtual machine, with the three seeds side by side:
+
+| Seed | Baseline | 2c32c94 |
+| --- | --- | --- |
+| 201 | 4.5, 6.3, 1.3 | 40.0, 41.8, 39.5 |
+| 202 | 2.2, 8.6, 9.4 | 40.8, 33.0, 43.1 |
+| 203 | 4.6, 12.6, 11.8 | 39.8, 52.9, 51.6 |
+
+The gain is in jobs that stay on rate. The makespans overlap, and turnaround did not improve.

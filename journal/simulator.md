@@ -50,10 +50,24 @@ These reports were errors of the checks:
 | No fix | 1,000 | 54, most of them jobs for a destroyed site |
 | The storage and mover fixes | 10,000 | 32, all failures to converge |
 | The eviction fixes (commit 12088da) | 10,000 | 4 |
+| The scheduler, drain and scale work (2c32c94) | 10,002 | 18 |
+| The two fixes below (c4bfe4f) | 10,000 | 3 |
 
-The last sweep took under five minutes on two 8-core virtual machines. Its first 4,000 seeds injected 36,000 faults
+The sweep at 12088da took under five minutes on two 8-core virtual machines. Its first 4,000 seeds injected 36,000 faults
 into 18,600 admissions, 30,500 saves and 91,000 verified reads. Seeds 8181 and 9000 were the drain with undetected
 corruption above. Seeds 3572 and 3993 are the last bug in `bugs-simulation.md`.
+
+At 2c32c94, most failures were a new IndexError in the retry of a job whose inputs had all been removed. In seed 1679, a
+restarted and partitioned agent deleted a piece that was surplus only in its stale layout. That deletion now waits until
+the agent has caught up once; an agent that falls behind later is not covered.
+
+Three seeds still fail at c4bfe4f. None loses an output or returns wrong data.
+
+| Seed | Check | Cause |
+| --- | --- | --- |
+| 5764 | repeated recall | After a power loss, a mover held part of a file. Its drive then failed on another file, and a second mover read that part again, logged as `read_failed`. |
+| 9928 | false damage | A drain moved parity to a server that was dead but not yet known to be, and another server of the stripe was dead too. The replica was discarded although the draining server still held the parity. |
+| 8120 | unrepaired piece | A server is full, partly with the unaccounted blocks of moved cells, so three repairs never finish. |
 
 ## Limits that remain
 
