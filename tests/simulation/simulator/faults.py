@@ -161,7 +161,7 @@ class FaultInjector:
             server.replace_disk(server.create_disk())
 
     async def inject_drain(self):
-        """Drain servers, and discard their disks as soon as the broker calls that safe."""
+        """Drain servers, and discard their disks as soon as the broker calls that safe. It excuses no loss."""
         cluster, servers = self._cluster, self._draw_leaving_servers()
         names = tuple(server.name for server in servers)
         # The archive site is never lost for good, so the operator can always finish.
@@ -190,9 +190,7 @@ class FaultInjector:
             cluster.remove_process(server)
             while server.disk.pieces:
                 key, piece = server.disk.pieces.popitem()
-                others = cluster.copies.list_pieces(server.site, key)
-                has_undetected_corruption = any(block.corruption for other in others for block in other.values())
-                cluster.copies.record_damage(server, [key] if has_undetected_loss or has_undetected_corruption else [])
+                cluster.copies.record_damage(server, [key] if has_undetected_loss else [])
                 cluster.durability.check_deletion(server, key, piece)
 
     async def inject_site_destruction(self):
