@@ -24,7 +24,7 @@ uniform draw from 17 kinds seldom gives.
 Limiting the faults to what the promises survive would need a second model of the system. The faults are unlimited
 instead, and the checks track which copies a fault made unreadable. A repeated recall is accepted only after such a
 loss or a failed read, and an output may be lost only if two sites lost it before a repair. A completed drain counts as
-the system's own deletion, unless another server of the site has a failure or a corrupt block that is not yet detected.
+the system's own deletion, unless another server of the site has a failure that is not yet detected.
 
 ## Wrong guesses
 
@@ -38,9 +38,8 @@ These reports were errors of the checks:
 | --- | --- |
 | A job for a destroyed site never ends. | It waits with a reason, and the site might return. Its owner now cancels it. |
 | A second mover reads a block that a paused mover has just read. | The first was silent for `server_lost_timeout`, so its spool counts as lost. |
-| A repeat has no cause, or a corrupt file is read over four times. | The mover's ledger was lost with its disk, or the reads were in different windows. |
+| A corrupt file is read over four times. | The mover's ledger was lost with its disk, or the reads were in different windows. |
 | An empty replica is damaged although no block is missing. | It is lost with all servers of its row. |
-| A drain takes an output's copy at one site. | The stripe's other block was corrupt, and no read or scrub had found that yet. |
 | A former server keeps a piece. | The replica is degraded, so the piece is not surplus. |
 
 ## Sweeps
@@ -68,6 +67,14 @@ Three seeds still fail at c4bfe4f. None loses an output or returns wrong data.
 | 5764 | repeated recall | After a power loss, a mover held part of a file. Its drive then failed on another file, and a second mover read that part again, logged as `read_failed`. |
 | 9928 | false damage | A drain moved parity to a server that was dead but not yet known to be, and another server of the stripe was dead too. The replica was discarded although the draining server still held the parity. |
 | 8120 | unrepaired piece | A server is full, partly with the unaccounted blocks of moved cells, so three repairs never finish. |
+
+Those sweeps ran with two checks that we had relaxed after seeds failed them, so their counts are too low. Both failures
+were real, and both checks are strict again. The 10,000 seeds have not been run since.
+
+| Seeds | Check | Cause |
+| --- | --- | --- |
+| 9000 | unsafe deletion | A drain removes the parity beside a corrupt block that nothing has read yet, which leaves an output at one site. |
+| 314 and 1007, of the first 1,200 | missing cause | A mover's ledger was lost with its disk, and the permitted second recall is logged without a cause. |
 
 ## Limits that remain
 

@@ -17,8 +17,6 @@ class RecallChecker:
         self._read_times = {}
         """The tape log: by content id and offset, the time of the latest read."""
         self._permit_times = {}
-        self._unrecorded_ids = set()
-        """The files whose earlier read no disk may record, so that nobody can know the cause of a repeat."""
         self._abandoned_orders = set()
         """The names of lost movers, each with a file id that it may still be reading into its unreachable spool."""
         self._failure_times = defaultdict(list)
@@ -29,7 +27,6 @@ class RecallChecker:
 
     def record_ledger_loss(self, content_id):
         self._failure_times[content_id].clear()
-        self._unrecorded_ids.add(content_id)
 
     def record_failed_read(self, file):
         self.permit_repeat(file.content_id)
@@ -65,6 +62,6 @@ class RecallChecker:
         description = f"{mover.name} read {file.path} at offset {offset} again after {now - previous_time:.1f} s"
         if self._permit_times.get(file.content_id, -math.inf) < previous_time:
             raise InvariantError("repeated recall", f"{description}, with cause {cause}")
-        if cause is None and file.content_id not in self._unrecorded_ids:
+        if cause is None:
             raise InvariantError("missing cause", description)
         cluster.event_counts["justified repeat"] += 1
