@@ -9,6 +9,7 @@ import itertools
 import os
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
@@ -25,11 +26,10 @@ from costage.model.config import (
     validate_config,
 )
 from costage.model.errors import UsageError
-from costage.model.identity import Identity
 from costage.protocol import pki
 from costage.protocol.tokens import TokenIssuer
 from costage.testbed import archiving
-from costage.testbed.configuration import DirectoryLayout, build_config, save_topology
+from costage.testbed.configuration import DirectoryLayout, build_config, save_topology, write_tokens
 from costage.testbed.tape import ArchiveFile, TapeLibrary
 from costage.testbed.topology import ADMIN_USER, Topology, validate_topology
 
@@ -111,10 +111,7 @@ def create_deployment(
     layout.config.write_text(format_toml(config))
     save_topology(layout, topology)
     pki.create_security_directory(layout.security, pki.list_hosts(config))
-    layout.tokens.mkdir(mode=0o700)
-    issuer = TokenIssuer(layout.security)
-    for identity in (*(Identity(user.name) for user in topology.users), Identity(ADMIN_USER, is_admin=True)):
-        (layout.tokens / identity.user).write_text(issuer.issue_token(identity, _TOKEN_LIFETIME))
+    write_tokens(layout, topology, partial(TokenIssuer(layout.security).issue_token, lifetime=_TOKEN_LIFETIME))
 
 
 def configure_client(directory: Path, site: str, user: str) -> ClusterConfig:

@@ -23,7 +23,7 @@ from costage.model.identity import Identity
 from costage.protocol.rpc_base import ReplyT, Request
 from costage.tape.drive import TapeFile
 from costage.testbed import archiving, cleanup, linux, readiness
-from costage.testbed.configuration import DirectoryLayout, check_topology, save_topology
+from costage.testbed.configuration import DirectoryLayout, check_topology, save_topology, write_tokens
 from costage.testbed.control import call_supervisor
 from costage.testbed.faults import Faults
 from costage.testbed.remote_call import RemoteCall
@@ -68,7 +68,7 @@ class Testbed:
         supervisor = testbed._launch_supervisor(shaped, detached)
         try:
             testbed._wait_for_supervisor(supervisor)
-            testbed._write_tokens(topology)
+            write_tokens(testbed._layout, topology, testbed.issue_token)
             testbed.wait_until_ready()
         except BaseException:
             supervisor.terminate()
@@ -117,11 +117,6 @@ class Testbed:
                     return
             time.sleep(0.02)
         raise self._describe_exit("supervisor")
-
-    def _write_tokens(self, topology: Topology) -> None:
-        self._layout.tokens.mkdir(mode=0o700, exist_ok=True)
-        for identity in (*(Identity(user.name) for user in topology.users), Identity(ADMIN_USER, is_admin=True)):
-            (self._layout.tokens / identity.user).write_text(self.issue_token(identity))
 
     def issue_token(self, identity: Identity, lifetime: float = _TOKEN_LIFETIME) -> str:
         from costage.protocol.tokens import TokenIssuer  # Deferred: importing cryptography would slow every `exec`.

@@ -4,6 +4,7 @@ import os
 import tempfile
 import tomllib
 import zlib
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -24,7 +25,8 @@ from costage.model.config import (
     load_config,
 )
 from costage.model.errors import UsageError
-from costage.testbed.topology import MAX_SITE_HOST_COUNT, Topology, validate_topology
+from costage.model.identity import Identity
+from costage.testbed.topology import ADMIN_USER, MAX_SITE_HOST_COUNT, Topology, validate_topology
 
 # Host indexes within a site. Clients and workers share the agent's host; movers count down from the last index.
 _HOST_INDEXES = {"agent": 1, "etcd": 2, "broker": 3, "gateway": 4}
@@ -137,6 +139,12 @@ def _replace_file(path: Path, text: str) -> None:
 
 def save_topology(layout: DirectoryLayout, topology: Topology) -> None:
     _replace_file(layout.topology, format_toml(topology))
+
+
+def write_tokens(layout: DirectoryLayout, topology: Topology, issue_token: Callable[[Identity], str]) -> None:
+    layout.tokens.mkdir(mode=0o700, exist_ok=True)
+    for identity in (*(Identity(user.name) for user in topology.users), Identity(ADMIN_USER, is_admin=True)):
+        (layout.tokens / identity.user).write_text(issue_token(identity))
 
 
 def write_configuration(layout: DirectoryLayout, topology: Topology, tape: TapeConfig, account: str) -> ClusterConfig:
