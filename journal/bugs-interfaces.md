@@ -12,6 +12,8 @@
 | A starved job on the mount got its signal after 2.1 to 2.8 s, and none while its agent was down. | The history checker | The supervisor signals the workers itself. |
 | Workers kept running after their agent lost its disk and reported them as failed. | The history checker | The supervisor stops when its job directory vanishes. |
 | Stopping a testbed left its jobs' mounts behind. | Stopping a testbed during a job | The testbed unmounts for each `fusermount3` that it kills. |
+| `fsspec.open_files` took the existing name `a[1]` as a glob and opened `a1`. The dataset `d[1]/*` matched the files of `d1`. | Reading fsspec's source | `glob` and datasets take an existing prefix literally. |
+| A copy of an incomplete output was complete: fsspec's `copy`, the gateway's `COPY`, and `cp` on the mount. Renames were right. | Reading the code | One `copy_file` keeps the mark. The mount sees no copy request, so it infers one from the writer's open source and the equal size. |
 
 One limit remains: a worker of `Client.reserve` that can reach no agent until after the release raises its error, but
 cannot change the reservation's final state.

@@ -192,6 +192,30 @@ def test_only_a_missing_file_looks_missing_and_each_error_names_its_cause(testbe
     testbed.run_function("east", check_errors)
 
 
+@pytest.mark.parametrize("is_complete", [False, True])
+def test_copies_and_renames_are_complete_only_if_the_source_is(testbed, is_complete):
+    def copy_and_rename():
+        filesystem, gateway = fsspec.filesystem("costage"), GatewayConnection()
+        with costage.open(f"{root}/source", "wb") as file:
+            file.write(b"content")
+            if not is_complete:
+                file.fsync()
+                file.abort()
+        filesystem.copy(f"{root}/source", f"{root}/copy")
+        filesystem.mv(f"{root}/copy", f"{root}/fsspec")
+        gateway.fetch_reply("COPY", f"{root}/source", headers={"Destination": f"{root}/copy"})
+        gateway.fetch_reply("MOVE", f"{root}/copy", headers={"Destination": f"{root}/https"})
+        script = "cp source copy; mv copy cp; cat source > cat; wc -c source > summary"
+        subprocess.run(["sh", "-ec", script], cwd=f"{testbed.directory}/mount{root}", check=True)
+        warning = subprocess.run(["costage", "cat", f"{root}/source"], capture_output=True, check=True).stderr
+        assert (b"is incomplete" not in warning) == is_complete
+        return {Path(entry.path).name: entry.is_complete for entry in costage.Client().list_directory(root)}
+
+    root = f"/outputs/demo/copies-{is_complete}"
+    expected = dict.fromkeys(["source", "fsspec", "https", "cp", "cat"], is_complete) | {"summary": True}
+    assert testbed.run_function("east", copy_and_rename) == expected
+
+
 SKIPPING_ANALYSIS = """
 import signal, sys
 from pathlib import Path

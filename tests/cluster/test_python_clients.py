@@ -227,8 +227,13 @@ def test_existing_name_is_not_expanded_as_a_glob(testbed, tmp_path):
         filesystem.pipe({f"{root}/{name}": name.encode() for name in ("a1", "a[1]", "a*", "b1", "b2")})
         filesystem.get(f"{root}/a[1]", f"{tmp_path}/")
         filesystem.get(f"{root}/a[1]", tmp_path / "renamed")
+        assert [file.path for file in fsspec.open_files([f"costage://{root}/a[1]"])] == [f"{root}/a[1]"]
+        assert [file.path for file in fsspec.open_files(f"costage://{root}/a*")] == [f"{root}/a*"]
+        assert filesystem.glob("/outputs/*/globs/b[1]") == [f"{root}/b1"]
         filesystem.rm(f"{root}/a*")
         filesystem.mv(f"{root}/a[1]", f"{root}/d[1]/")
+        assert filesystem.glob(f"{root}/d[1]/*") == [f"{root}/d[1]/a[1]"]
+        assert costage.Client().stage(f"{root}/d[1]/*", dry_run=True).last_status.file_count == 1
         filesystem.mv(f"{root}/d[1]", f"{root}/sub/", recursive=True)
         filesystem.rm(f"{root}/b[12]")
         return {path.removeprefix(root): filesystem.cat(path) for path in filesystem.find(root)}

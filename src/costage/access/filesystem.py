@@ -3,7 +3,7 @@
 import glob
 import os
 import posixpath
-import shutil
+import warnings
 from collections import OrderedDict, defaultdict
 from datetime import UTC, datetime
 from pathlib import Path
@@ -16,9 +16,9 @@ from fsspec.utils import isfilelike, stringify_path
 
 from costage.access.entries import get_modification_time
 from costage.client.client import Client
-from costage.client.copying import download_file
+from costage.client.copying import copy_file, describe_incomplete_output, download_file
 from costage.client.output import upload_file
-from costage.model.errors import ConflictError, PathIsDirectoryError, PathNotFoundError, UsageError
+from costage.model.errors import AccessDeniedError, ConflictError, PathIsDirectoryError, PathNotFoundError, UsageError
 from costage.model.paths import URL_PREFIX, is_output_path, is_within, normalize_path
 from costage.protocol.user_api import Entry
 
@@ -46,7 +46,10 @@ def _convert_range(start: int | None, end: int | None, size: int) -> tuple[int, 
 
 
 def _is_literal_name(filesystem: AbstractFileSystem, path: str) -> bool:
-    return glob.has_magic(path) and bool(filesystem.exists(path))
+    try:
+        return glob.has_magic(path) and bool(filesystem.exists(path))
+    except AccessDeniedError:
+        return False  # A glob such as /outputs/*/a names no path that the token covers.
 
 
 def _resolve_target(
@@ -180,6 +183,14 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
         if len(self._content_ids) > MAX_TRACKED_OUTPUT_COUNT:
             self._content_ids.popitem(last=False)
 
+    def glob(self, path: str, maxdepth: int | None = None, **options: Any) -> Any:
+        """Take the longest existing prefix literally. `fsspec.open_files` passes plain names such as `a[1]` here."""
+        prefix = pattern = self._strip_protocol(path)
+        while glob.has_magic(prefix) and not _is_literal_name(self, prefix):
+            prefix = posixpath.dirname(prefix)
+        suffix = pattern.removeprefix(prefix) + "/" * path.endswith("/")
+        return super().glob(glob.escape(prefix) + suffix, maxdepth, **options)
+
     def expand_path(self, path: Any, recursive: bool = False, maxdepth: int | None = None, **options: Any) -> list[str]:
         """Never expand an existing name: as a glob, `a[1]` would read, move or remove `a1`."""
         paths = set(map(self._strip_protocol, [path] if isinstance(path, str | os.PathLike) else path))
@@ -209,6 +220,8 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
 
     def get_file(self, rpath: str, lpath: Any = None, callback: Callback = DEFAULT_CALLBACK, **options: Any) -> None:
         info = self.info(rpath)
+        if not info["is_complete"]:
+            warnings.warn(describe_incomplete_output(info["name"]), RuntimeWarning, stacklevel=2)
         if lpath is None or isfilelike(lpath) or "outfile" in options or info["type"] == "directory":
             super().get_file(rpath, lpath, callback, **options)
             return
@@ -242,8 +255,8 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
         if moves is not None:
             moves.append(self._strip_protocol([path1, path2]))
         else:
-            with self._open(path1) as source, self._open(path2, "wb") as target:
-                shutil.copyfileobj(source, target, self.blocksize)
+            self.invalidate_cache(path2)
+            copy_file(self._client, *self._strip_protocol([path1, path2]), overwrite=True, timeout=self._wait_timeout)
 
     def mv(self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None, **options: Any) -> None:
         """Rename each file. fsspec's copy and removal would delete a file whose destination is the file itself."""

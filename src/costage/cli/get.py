@@ -9,7 +9,7 @@ from costage.cli._copies import run_copies
 from costage.cli._files import complete_path
 from costage.cli._output import print_message
 from costage.client.client import Client
-from costage.client.copying import download_file, plan_download, request_recalls
+from costage.client.copying import describe_incomplete_output, download_file, plan_download, request_recalls
 from costage.model.units import parse_duration
 
 WAIT_NOTICE_INTERVAL = 10.0
@@ -43,7 +43,7 @@ def command(path: str, local: str, recursive: bool, no_clobber: bool, timeout: s
     copies = [copy for copy in copies if not (no_clobber and copy.local_path.exists())]
     for copy in copies:
         if not copy.entry.is_complete:
-            print_message(f"{copy.entry.path} is incomplete: its writer has not closed it")
+            print_message(describe_incomplete_output(copy.entry.path))
     if len(copies) > 1:
         logging.getLogger("costage.client.locations").addFilter(_WaitNoticeFilter())
         request_recalls(client, copies)

@@ -1,7 +1,8 @@
-"""Copying files and directory trees between the cluster and the local disk."""
+"""Copying files and directory trees inside the cluster, and between the cluster and the local disk."""
 
 import os
 import posixpath
+import shutil
 import stat
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -19,6 +20,25 @@ COPY_BUFFER_SIZE = 4 * 2**20
 class Copy(NamedTuple):
     entry: Entry
     local_path: Path
+
+
+def describe_incomplete_output(path: str) -> str:
+    return f"{path} is incomplete: its writer has not closed it"
+
+
+def copy_file(client: Client, path: str, new_path: str, *, overwrite: bool, timeout: float | None = None) -> None:
+    """Save the content of `path` as the output `new_path`. The copy of an incomplete output is incomplete."""
+    with client.open(new_path, "wb" if overwrite else "xb", timeout=timeout) as target:
+        while True:
+            entry = client.stat(path)
+            with client.open(path, timeout=timeout) as source:
+                # Otherwise `entry` may describe another version than `source`.
+                if client.stat(path).saved_at == entry.saved_at:
+                    shutil.copyfileobj(source, target, COPY_BUFFER_SIZE)
+                    break
+        if not entry.is_complete:
+            target.fsync()
+            target.abort()
 
 
 def plan_download(client: Client, path: str, destination: str, *, recursive: bool) -> list[Copy]:

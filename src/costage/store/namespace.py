@@ -312,7 +312,7 @@ class Namespace:
         return self._scan_range(*_get_range(pattern))
 
     def _match_components(self, directory: str, components: list[str]) -> Iterator[File | None]:
-        """Match as a shell does: `*` stays within one name, and `**` spans any number of directories."""
+        """`*` stays within one name, `**` spans any number of directories, and an existing directory is literal."""
         pending = [(directory, components)]
         while pending:
             directory, components = pending.pop()
@@ -321,6 +321,9 @@ class Namespace:
                 yield from self._scan_range(*_get_range(directory))
                 continue
             component, *remainder = components
+            if remainder and self.is_directory(f"{directory}/{component}"):
+                pending.append((f"{directory}/{component}", remainder))
+                continue
             if component == "**":
                 pending.append((directory, remainder))
                 remainder = components

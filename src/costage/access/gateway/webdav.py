@@ -2,7 +2,6 @@
 
 import asyncio
 import posixpath
-import shutil
 from urllib.parse import quote
 from xml.etree import ElementTree
 
@@ -12,7 +11,7 @@ from yarl import URL
 from costage.access.gateway.context import CLIENT, IDENTITY, decode_path, get_path, run_query
 from costage.access.gateway.downloads import CONTENT_TYPE, check_if_match, format_etag, format_modification_time
 from costage.client.client import Client
-from costage.client.copying import COPY_BUFFER_SIZE
+from costage.client.copying import copy_file
 from costage.model.errors import PathExistsError, PathIsDirectoryError, PathNotFoundError, UsageError
 from costage.model.paths import is_within
 from costage.protocol.upload_api import CheckOutputName
@@ -98,18 +97,13 @@ def _get_destination(request: web.Request) -> str:
     return decode_path(url.raw_path)
 
 
-def _copy_file(client: Client, path: str, new_path: str, *, overwrite: bool) -> None:
-    with client.open(new_path, "wb" if overwrite else "xb") as target, client.open(path) as source:
-        shutil.copyfileobj(source, target, COPY_BUFFER_SIZE)
-
-
 async def handle_move_or_copy(request: web.Request) -> web.Response:
     """Transfer a collection file by file. Unlike in RFC 4918, other files at the destination are never deleted."""
     client, path, new_path = request[CLIENT], get_path(request), _get_destination(request)
     if is_within(new_path, path) or is_within(path, new_path):
         raise web.HTTPForbidden(text=f"the destination {new_path} overlaps {path}\n")
     await run_query(lambda: check_if_match(request))
-    transfer_file = Client.rename_output if request.method == "MOVE" else _copy_file
+    transfer_file = Client.rename_output if request.method == "MOVE" else copy_file
     overwrite = request.headers.get("Overwrite", "T").upper() == "T"
     try:
         for entry in await run_query(lambda: list(client.list_directory(path, recursive=True))):

@@ -42,6 +42,8 @@ class OpenFiles:
         self._nodes = nodes
         self._tree = tree
         self._handles: dict[int, _Handle] = {}
+        self._incomplete_sources: dict[int, int] = {}
+        """By thread id: the handle of the file that the thread last opened for reading, if that file is incomplete."""
 
     def open_file(self, request: Request) -> Reply:
         return self.open_node(request, self._nodes.get_node(request.node_id), *abi.OPEN_IN.unpack_from(request.body))
@@ -58,13 +60,24 @@ class OpenFiles:
         try:
             if is_writable:
                 self._prepare_spool(node, flags).writers.record_open(request.thread_id)
-            elif node.spool is None:
-                self._handles[request.id] = handle._replace(source=self._open_source(node))
+                self._record_copy(request.thread_id, node)
+            else:
+                if node.spool is None:
+                    self._handles[request.id] = handle._replace(source=self._open_source(node))
+                self._incomplete_sources.pop(request.thread_id, None)
+                if not node.is_complete:
+                    self._incomplete_sources[request.thread_id] = request.id
         except Exception:
             self.close_handle(request.id)
             raise
         cache_flags = abi.FOPEN_DIRECT_IO * is_direct | abi.FOPEN_KEEP_CACHE * (not is_output_path(node.path))
         return [abi.OPEN_OUT.pack(request.id, cache_flags | abi.FOPEN_NOFLUSH * (not is_writable))]
+
+    def _record_copy(self, thread_id: int, node: Node) -> None:
+        """Note that a writer of `node` is reading an incomplete output. `cp` and `cat` give no other sign of a copy."""
+        source = self._handles.get(self._incomplete_sources.get(thread_id, 0))
+        if source and source.node is not node and node.spool:
+            node.spool.incomplete_source_size = source.node.get_size()
 
     def _open_source(self, node: Node) -> InputFile:
         try:
@@ -116,6 +129,7 @@ class OpenFiles:
         spool = self._find_spool(request)
         assert spool is not None
         spool.writers.record_write(request.thread_id)
+        self._record_copy(request.thread_id, self._nodes.get_node(request.node_id))
         spool.write_data(offset, request.body[abi.TRANSFER_IN.size :])
         return [abi.SIZE_OUT.pack(length)]
 

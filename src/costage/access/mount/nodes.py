@@ -45,6 +45,13 @@ class Node:
     def is_discarded(self) -> bool:
         return (spool := self.spool) is not None and spool.is_discarded
 
+    @property
+    def is_complete(self) -> bool:
+        return self.entry.is_complete and not self.is_being_written and not self.is_discarded
+
+    def get_size(self) -> int:
+        return spool.get_size() if (spool := self.spool) else self.entry.size
+
     def record_save(self, output: Output) -> None:
         fields = ("size", "checksum", "saved_at", "is_complete")
         self.entry = replace(self.entry, **{name: getattr(output, name) for name in fields})
@@ -56,11 +63,10 @@ class Node:
 
     def get_mode(self) -> int:
         mode = stat.S_IFDIR | 0o555 if self.entry.is_directory else stat.S_IFREG | 0o444
-        is_complete = self.entry.is_complete and not self.is_being_written and not self.is_discarded
-        return mode | stat.S_IWUSR * is_output_path(self.path) | stat.S_ISVTX * (not is_complete)
+        return mode | stat.S_IWUSR * is_output_path(self.path) | stat.S_ISVTX * (not self.is_complete)
 
     def encode_attributes(self) -> bytes:
-        size = spool.get_size() if (spool := self.spool) else self.entry.size
+        size = self.get_size()
         seconds, nanoseconds = divmod(int(get_modification_time(self.entry) * 1e9), 10**9)
         times = [seconds] * 3 + [nanoseconds] * 3
         return abi.ATTRIBUTES.pack(

@@ -27,6 +27,8 @@ class Spool:
         self.is_discarded = False
         """Some content is lost, so nothing more is saved."""
         self.is_unlinked = False
+        self.incomplete_source_size: int | None = None
+        """The size of an incomplete output that a writer was reading. Content of this size counts as its copy."""
         self._session = session
         self._on_save = on_save
         self._uploader = Uploader(session, path, overwrite=overwrite)
@@ -103,7 +105,8 @@ class Spool:
             case CloseAction.COMPLETE | CloseAction.LEAVE_INCOMPLETE:
                 with self._lock, self._discard_on_error():
                     if self.is_unfinished:
-                        self._save_version(is_complete=action is CloseAction.COMPLETE)
+                        is_copy = self.get_size() == self.incomplete_source_size
+                        self._save_version(is_complete=action is CloseAction.COMPLETE and not is_copy)
                         self.is_unfinished = False
 
     def change_name(self, new_path: str | None, change_saved_name: Callable[[], None], overwrite: bool = True) -> None:
