@@ -20,3 +20,10 @@ Wrong guesses:
   member that had answered in place of its own for 10 s. That is now 3 s, and the benchmark waits 5 s after the start.
 
 1 MB takes half a round trip more than 100 kB. Its transfer and hashing were not profiled separately.
+
+## A stale name check
+
+To save a round trip, an agent approved a free output name from its own copy of the state; the commit repeats the check.
+`MKCOL` and `mkdir` reused that request, but commit nothing, so just after a save they could report a new directory where
+one existed. A gateway test failed once in CI, after passing in every earlier run. The shortcut is now an explicit
+field that only uploads set, and the test of an isolated site fails without the fix.

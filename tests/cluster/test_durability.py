@@ -9,7 +9,7 @@ import costage
 from costage.client import upload
 from costage.client.session import Session
 from costage.model.errors import ConflictError, CostageTimeoutError, PathExistsError, UnavailableError
-from costage.protocol.upload_api import CommitUpload
+from costage.protocol.upload_api import CheckOutputName, CommitUpload
 from costage.testbed import ArchiveFile, Server, Site, Tape, Topology, wait_until
 from costage.testbed.tape_content import generate_content
 from tests import output_load
@@ -94,6 +94,10 @@ def test_isolated_site_with_the_active_broker_never_acknowledges(testbed):
             testbed.run_function(isolated_site, save_outputs, ["/outputs/demo/refused/1"], timeout=3)
         writers[other_site].wait_for_saves(3)
         assert len(writers[isolated_site].list_paths()) <= max_count
+        # MKCOL and mkdir send this request. An agent that has not seen the output must not call its name free.
+        request = CheckOutputName(writers[other_site].list_paths()[-1], overwrite=False)
+        with pytest.raises(UnavailableError):
+            testbed.run_function(isolated_site, lambda: Session().call(request, timeout=2))
     finally:
         testbed.faults.heal_network()
     testbed.run_function(other_site, check_outputs, [path for writer in writers.values() for path in writer.stop()])

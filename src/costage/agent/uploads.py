@@ -1,6 +1,7 @@
 """Tickets for writing outputs, and the writes of small ones."""
 
 import asyncio
+import contextlib
 import functools
 import itertools
 import time
@@ -68,12 +69,13 @@ class UploadIssuer:
             normalize_path(request.path),
             request.overwrite,
         )
-        try:
+        # A refusal always needs the current state: the caller may just have removed the output.
+        with contextlib.suppress(PathExistsError, IsADirectoryError):
             check_output_name(*arguments)
-        except (PathExistsError, IsADirectoryError):
-            # The caller may just have removed the output.
-            await self._follower.synchronize(1.0)
-            check_output_name(*arguments)
+            if request.allows_stale_success:
+                return
+        await self._follower.synchronize(1.0)
+        check_output_name(*arguments)
 
     async def open_upload(
         self, identity: Identity, request: OpenUpload, forward: Callable[[ReserveUpload], Awaitable[UploadReservation]]

@@ -99,8 +99,9 @@ class Uploader:
 
     def prepare_upload(self) -> None:
         """Raise now if the name is taken or forbidden. An outage is left for `save_file` to wait out."""
+        request = CheckOutputName(self.path, self._overwrite, allows_stale_success=True)
         with contextlib.suppress(UnavailableError):
-            self._session.call(CheckOutputName(self.path, self._overwrite), timeout=LOOKUP_ATTEMPT_TIMEOUT)
+            self._session.call(request, timeout=LOOKUP_ATTEMPT_TIMEOUT)
 
     def save_file(self, descriptor: int, *, is_complete: bool = True) -> Output:
         self._started_at = time.monotonic()

@@ -15,6 +15,8 @@ class CheckOutputName(Request[None], frozen=True):
 
     path: str
     overwrite: bool
+    allows_stale_success: bool = False
+    """Saves a round trip to etcd; only for a caller whose commit repeats the check."""
 
 
 class UploadSpec(msgspec.Struct, frozen=True):
