@@ -272,11 +272,13 @@ async def test_copy_fills_another_site_then_repairs_only_missing_blocks(cluster)
             assert await cluster.get_admin(name).verify_piece(key) == sorted(numbers)
             assert (await cluster.get_admin(name).describe_pieces([key]))[0].record == b"record"
 
-    async with ReplicaWriter(cluster.pool, source.layout, cluster.servers, source_key, size, get_block) as writer:
+    async with ReplicaWriter(
+        cluster.pool, source.layout, cluster.servers, source_key, size, get_block, record=b"record"
+    ) as writer:
         await writer.wait_until_finished()
     servers = [CopyServer(server.name, server.site, server.address) for server in cluster.servers.values()]
     admin = cluster.get_admin("west-0")
-    await admin.copy_file(CopyFile(content_id, size, [source], destination, servers, record=b"record"))
+    await admin.copy_file(CopyFile(content_id, size, [source], destination, servers, has_source_record=True))
     await check_destination()
 
     for number in (0, -2):

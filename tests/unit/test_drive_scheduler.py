@@ -199,7 +199,32 @@ def test_complete_spool_file_is_sent_after_a_restart_with_a_failed_drive(shell):
     shell.run_drive(read_count=1)
     assert len(shell.list_commands(messages.SendFile)) == 2
     assert len(shell.list_commands(messages.MountCartridge)) == 1
-    assert shell.exchange_report([]).returned_file_ids == (orders[1].file.file_id, orders[2].file.file_id)
+    assert shell.drive_command.entry.file == orders[1].file
+    shell.send_event(messages.DriveFailed("failed"))
+    assert shell.exchange_report([]).returned_file_ids == (orders[2].file.file_id, orders[1].file.file_id)
+
+
+@pytest.mark.parametrize("event", [messages.DriveFailed("failed"), messages.DriveStalled("no progress")])
+def test_interrupted_read_is_resumed_after_a_transient_drive_failure_and_returned_during_a_stall(shell, event):
+    order = create_order("A0")
+    shell.exchange_report([order])
+    shell.run_drive(read_count=0)
+    shell.restart({order.file.content_id: 5})
+    shell.exchange_report([order])
+    shell.send_event(event)
+    is_stalled = isinstance(event, messages.DriveStalled)
+    assert bool(shell.exchange_report([order]).returned_file_ids) == is_stalled
+    if not is_stalled:
+        shell.advance_time(1)
+        assert shell.drive_command.needs_mount
+        shell.run_drive()
+        assert shell.list_commands(messages.SendFile) == [messages.SendFile(order.file, EAST)]
+
+
+def test_reports_continue_after_those_of_a_process_whose_clock_was_ahead(shell):
+    report = shell.scheduler.build_report(0)
+    shell.scheduler.handle_orders(0, report, MoverOrders(1, [], ClusterMap({}, {}), latest_sent_at=3600))
+    assert shell.scheduler.build_report(1).sent_at > 3600
 
 
 def test_returned_order_is_not_read_until_the_broker_assigns_it_again(shell):

@@ -82,7 +82,7 @@ class Copier:
             key = PieceKey(request.content_id, request.destination.generation)
             servers = {server.name: server for server in request.servers}
             missing_blocks, record = await _find_missing_blocks(reader.pool, request, servers)
-            if not record and (request.request_class is RequestClass.REPAIR or not request.size):
+            if not record and (request.has_source_record or not request.size):
                 record = await _fetch_source_record(reader.pool, request, servers)
             numbers = [number for piece in missing_blocks.values() for number in piece]
             source_numbers = {

@@ -121,6 +121,13 @@ class RecallCompletion(Record, frozen=True):
     completed_at: float
 
 
+class FailedRecall(Record, frozen=True):
+    """The cause of the file's next recall within its window. Unlike `FileFailure`, it outlasts the retry of a job."""
+
+    file_id: int
+    failed_at: float
+
+
 class FileFailure(Record, frozen=True):
     """The file cannot be recalled, such as after repeated checksum mismatches."""
 

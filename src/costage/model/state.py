@@ -12,6 +12,7 @@ from costage.model.records import (
     PROVISIONAL_GENERATION_BASE,
     ClusterMap,
     Dataset,
+    FailedRecall,
     FileFailure,
     Output,
     Recall,
@@ -31,6 +32,7 @@ Change = (
     Archival
     | CatalogSegment
     | Dataset
+    | FailedRecall
     | FileFailure
     | Job
     | JobPlan
@@ -102,6 +104,7 @@ class ClusterState:
         self.layouts: dict[int, Layout] = {}
         self.recalls: dict[int, Recall] = {}
         self.recall_charges: dict[str, RecallCharge] = {}
+        self.failed_recalls: dict[int, FailedRecall] = {}
         self.file_failures: dict[int, FileFailure] = {}
         self.uploads: dict[int, Upload] = {}
         self.receipts: dict[int, Receipt] = {}
@@ -121,6 +124,7 @@ class ClusterState:
             "Layout": self.layouts,
             "Recall": self.recalls,
             "RecallCharge": self.recall_charges,
+            "FailedRecall": self.failed_recalls,
             "FileFailure": self.file_failures,
             "Upload": self.uploads,
             "Receipt": self.receipts,

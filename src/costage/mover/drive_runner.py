@@ -103,8 +103,10 @@ class DriveRunner:
             _logger.warning("recalling %s again, with cause %s", file.path, command.cause, extra=fields)
         self._ledger.save_entry(command.entry)
         try:
+            if command.needs_mount:
+                self._drive.mount_cartridge(file.cartridge or "")
             self._spool.recall_file(file, self._drive, self._record_progress)
-        except FileUnavailableError as error:
+        except (FileUnavailableError, CartridgeBusyError) as error:
             _logger.warning("the tape read of %s is deferred: %s", file.path, error)
             self._drive.check_health()
             return messages.ReadDeferred(file)

@@ -43,6 +43,7 @@ class ReadFile(msgspec.Struct, frozen=True):
     entry: LedgerEntry
     cause: RecallCause | None
     """Why bytes are read again within the recall window."""
+    needs_mount: bool = False
 
 
 class SendFile(msgspec.Struct, frozen=True):

@@ -37,6 +37,8 @@ class _SpoolFile:
     sending: RecallOrder | None = None
     send_time: float = -math.inf
     """The earliest time of the next send."""
+    is_resumable: bool = False
+    """A restart interrupted the read, and no read of the file has failed since, so its bytes may not be read again."""
 
 
 class DriveScheduler:
@@ -65,7 +67,7 @@ class DriveScheduler:
         self._ledger = {entry.file.content_id: entry for entry in sorted(ledger, key=lambda entry: entry.read_at)}
         """In order of `read_at`."""
         self._spool = {
-            content_id: _SpoolFile(is_complete=spool_sizes[content_id] >= entry.file.size)
+            content_id: _SpoolFile(spool_sizes[content_id] >= entry.file.size, is_resumable=spool_sizes[content_id] > 0)
             for content_id, entry in self._ledger.items()
             if content_id in spool_sizes
         }
@@ -75,7 +77,12 @@ class DriveScheduler:
         """Orders that the broker may have given to another mover."""
         self._sent_at = self._answered_at = -math.inf
         """The `sent_at` of the latest report, and of the latest answered report."""
+        self._clock_offset = 0.0
+        """Added to `sent_at`, so that it exceeds that of an earlier process whose clock was ahead."""
+        self._lease_end_time = -math.inf
+        """The broker gives the orders of a mover that is silent for `server_lost_timeout` to another one."""
         self._drive_command: Command | None = None
+        self._is_drive_stalled = False
         self._drive_error = ""
         self._check_time = -math.inf
         self._cartridge: str | None = None
@@ -97,7 +104,7 @@ class DriveScheduler:
         return bool(self._results or self._returned)
 
     def build_report(self, now: float) -> MoverReport:
-        self._sent_at = max(now, math.nextafter(self._sent_at, math.inf))
+        self._sent_at = max(now + self._clock_offset, math.nextafter(self._sent_at, math.inf))
         return MoverReport(
             mover=self._mover.name,
             mounted_cartridge=self._cartridge,
@@ -118,6 +125,8 @@ class DriveScheduler:
         if reply.epoch < self.epoch or report.sent_at <= self._answered_at:
             return []
         self.epoch, self._answered_at, self.cluster_map = reply.epoch, report.sent_at, reply.cluster_map
+        self._lease_end_time = report.sent_at - self._clock_offset + self._config.server_lost_timeout
+        self._clock_offset += max(reply.latest_sent_at - self._sent_at, 0)
         self._orders = {order.file.content_id: order for order in reply.orders}
         self._sweep.clear()
         returned_ids, confirmed_results = set(report.returned_file_ids), set(report.results)
@@ -142,7 +151,9 @@ class DriveScheduler:
     def handle_event(self, now: float, event: messages.Event) -> list[Command]:
         commands: list[Command] = []
         if isinstance(event, messages.DriveEvent):
-            self._drive_command = None
+            command, self._drive_command, self._is_drive_stalled = self._drive_command, None, False
+            if isinstance(event, messages.DriveFailed) and isinstance(command, messages.ReadFile):
+                self._spool[command.entry.file.content_id].is_resumable = False
         if not isinstance(event, messages.ReadSucceeded | messages.SendSucceeded):
             self._sweep.clear()
         match event:
@@ -158,7 +169,7 @@ class DriveScheduler:
                 self._drive_error, self._check_time = message, now + DRIVE_CHECK_INTERVAL
                 self._cartridge, self._holds_cartridge = None, False
             case messages.DriveStalled(message):
-                self._drive_error = message
+                self._drive_error, self._is_drive_stalled = message, True
             case messages.FilesPrefetched(ready_paths):
                 self._prefetched_paths, self._prefetch_time = ready_paths, now + PREFETCH_INTERVAL
             case messages.ReadDeferred(file):
@@ -187,7 +198,7 @@ class DriveScheduler:
         """Call this about every 0.1 s: retries and drive checks have no other timer."""
         commands = self._start_sends(now)
         if self._drive_error:
-            self._returned |= {order.file.content_id: order for order in self._list_unread() if self._needs_tape(order)}
+            self._returned |= {order.file.content_id: order for order in self._list_unread() if self._may_return(order)}
         if self._drive_command is None and (drive_commands := self._start_drive(now)):
             self._drive_command = drive_commands[-1]
             self._holds_cartridge &= isinstance(self._drive_command, messages.ReadFile)
@@ -239,19 +250,27 @@ class DriveScheduler:
         spool_file = self._spool.get(order.file.content_id)
         return order.file.size > 0 and not (spool_file and spool_file.is_complete)
 
+    def _is_resumable(self, order: RecallOrder) -> bool:
+        return order.file.content_id in self._spool and self._spool[order.file.content_id].is_resumable
+
+    def _may_return(self, order: RecallOrder) -> bool:
+        return self._needs_tape(order) and (self._is_drive_stalled or not self._is_resumable(order))
+
     def _start_drive(self, now: float) -> list[Command]:
         """Return the commands for an idle drive. The last one occupies it."""
-        # The broker gives the orders of a mover that is silent for this long to another one.
-        has_lease = now < self._answered_at + self._config.server_lost_timeout
+        has_lease = now < self._lease_end_time
         is_prefetching = self._queue_depth > 0 and not self._drive_error
         if is_prefetching and now >= self._prefetch_time:
             orders = filter(self._needs_tape, self._list_readable(now))
             return [messages.PrefetchFiles([order.file for order in orders])]
         if has_lease and (order := self._continue_sweep() or self._choose_order(now, self._list_readable(now))):
-            if self._needs_tape(order) and not (self._holds_cartridge and _get_cartridge(order) == self._cartridge):
+            is_mounted = self._holds_cartridge and _get_cartridge(order) == self._cartridge
+            needs_mount = self._needs_tape(order) and not is_mounted
+            # The drive's error may be transient, so a resumable read gets one attempt before another mover repeats it.
+            if needs_mount and not (self._drive_error and self._is_resumable(order)):
                 return [messages.MountCartridge(_get_cartridge(order))]
             deletions = self._reserve_spool_space(order)
-            return [] if deletions is None else [*deletions, self._start_read(now, order)]
+            return [] if deletions is None else [*deletions, self._start_read(now, order, needs_mount)]
         is_check_due = self._holds_cartridge or now >= self._check_time
         return [messages.CheckDrive()] if is_check_due and not is_prefetching else []
 
@@ -288,7 +307,7 @@ class DriveScheduler:
         self._mount_retry_times = {name: time for name, time in self._mount_retry_times.items() if time > now}
         orders = [order for order in orders if _get_cartridge(order) not in self._mount_retry_times]
         if self._queue_depth:
-            orders = [order for order in orders if order.file.path in self._prefetched_paths]
+            orders = [order for order in orders if order.file.path in self._prefetched_paths or self._drive_error]
         # An interrupted read holds spool space, which the other files may be waiting for.
         orders = [order for order in orders if order.file.content_id in self._spool] or orders
         mounted = [order for order in orders if _get_cartridge(order) == self._cartridge]
@@ -313,7 +332,7 @@ class DriveScheduler:
                 commands.append(self._delete_spool_file(self._ledger[content_id]))
         return commands
 
-    def _start_read(self, now: float, order: RecallOrder) -> Command:
+    def _start_read(self, now: float, order: RecallOrder, needs_mount: bool) -> Command:
         content_id = order.file.content_id
         cause = None
         if self._needs_tape(order):
@@ -322,7 +341,7 @@ class DriveScheduler:
             self._head_position = order.file.position
         self._spool.setdefault(content_id, _SpoolFile())
         self._record_read(LedgerEntry(order.file, order.requested_at, now, self._count_failures(order)))
-        return messages.ReadFile(self._ledger[content_id], cause)
+        return messages.ReadFile(self._ledger[content_id], cause, needs_mount)
 
     def _find_cause(self, now: float, order: RecallOrder) -> RecallCause | None:
         entry = self._get_recent_entry(now, order)

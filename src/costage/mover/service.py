@@ -99,7 +99,7 @@ class Mover:
     async def _exchange_reports(self) -> None:
         while True:
             self._report_due.clear()
-            report = self._scheduler.build_report(self._get_time())
+            report = self._scheduler.build_report(report_time := self._get_time())
             is_idle = not (self._scheduler.has_orders or self._scheduler.has_urgent_report)
             try:
                 reply = await self._send_report(replace(report, wait_seconds=REPORT_INTERVAL if is_idle else 0.0))
@@ -112,7 +112,7 @@ class Mover:
             self._execute_commands(self._scheduler.handle_orders(self._get_time(), report, reply))
             await asyncio.sleep(min(len(reply.orders) * REPORT_INTERVAL_PER_ORDER, REPORT_INTERVAL))
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(report.sent_at + BUSY_REPORT_INTERVAL - self._get_time()):
+                async with asyncio.timeout(report_time + BUSY_REPORT_INTERVAL - self._get_time()):
                     await self._report_due.wait()
 
     async def _maintain_ledger(self) -> None:

@@ -118,6 +118,8 @@ class CopyFile(_Request, frozen=True):
     """The servers of all these layouts. One that is left out counts as unreachable."""
     request_class: RequestClass = RequestClass.RESERVED_WRITE
     record: bytes = b""
+    has_source_record: bool = False
+    """The file is an output, so the new pieces get the record of a source piece."""
 
 
 ManagementRequest = GetStatus | ListInventory | DescribePieces | DeletePieces | VerifyPiece | SetLinkRates | CopyFile

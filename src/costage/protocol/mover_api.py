@@ -28,6 +28,8 @@ class MoverOrders(msgspec.Struct, frozen=True):
     orders: list[RecallOrder]
     """All of the mover's unfinished recalls, the most urgent cartridge first."""
     cluster_map: ClusterMap
+    latest_sent_at: float = 0.0
+    """The highest `sent_at` of the mover's reports. A mover that restarts with an earlier clock continues from it."""
 
 
 class MoverReport(BrokerRequest[MoverOrders], frozen=True):

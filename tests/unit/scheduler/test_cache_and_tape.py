@@ -3,8 +3,8 @@ import pytest
 from costage.model.identity import Identity
 from costage.model.jobs import JobKind
 from costage.model.records import RecallCause
-from costage.protocol.job_api import CancelJob
-from costage.protocol.mover_api import RecallResult
+from costage.protocol.job_api import CancelJob, RetryJob
+from costage.protocol.mover_api import MoverReport, RecallResult
 from costage.protocol.stage_api import StageFiles
 from costage.testbed.topology import Server, Site, Tape
 
@@ -191,6 +191,29 @@ def test_corrupt_file_fails_only_the_jobs_that_need_it(create_model):
     model.wait_for_state(other_id, "completed")
     model.wait_for_state(model.submit("/data/a"), "failed", timeout=1)
     assert not model.state.files.list_replicas(0) and 0 not in model.state.recalls
+
+
+def test_retry_of_a_failed_file_has_the_cause_read_failed(create_model):
+    model = create_model({"a": 1})
+    job_id = model.submit("/data/a")
+    model.advance(1)
+    model.drives[model.state.recalls[0].mover].results.append(RecallResult(0, None, "checksum mismatch"))
+    model.wait_for_state(job_id, "failed")
+    job_id = model.call(RetryJob(str(job_id), "retry")).id
+    model.restart_broker()
+    model.advance_until(lambda: model.state.recalls)
+    assert model.state.recalls[0].cause is RecallCause.READ_FAILED
+    model.wait_for_state(job_id, "completed")
+    assert not model.state.failed_recalls
+
+
+def test_mover_that_restarts_with_an_earlier_clock_gets_a_cause_for_its_orders(create_model):
+    model = create_model({"a": 1})
+    request_files(model, [0])
+    model.advance(1)
+    reply = model.call(MoverReport(model.state.recalls[0].mover, sent_at=0.001, has_new_ledger=True))
+    assert [order.cause for order in reply.orders] == [RecallCause.COPIES_LOST]
+    assert reply.latest_sent_at > 0.001
 
 
 def test_busy_cartridge_does_not_starve_another(create_model):

@@ -229,8 +229,17 @@ class CopyScheduler:
                 endpoints.append(server.endpoint)
             elif name not in self._poller.servers and name not in self._servers.unavailable:
                 endpoints.append(CopyServer(name, self._state.servers[name].site, self._state.servers[name].address))
-        replica = copy.replica
-        return CopyFile(replica.content_id, replica.size, sources, destination, endpoints, copy.queue.request_class)
+        replica, request_class = copy.replica, copy.queue.request_class
+        is_output = any(other.is_durable for other in self._state.files.list_replicas(replica.file_id))
+        return CopyFile(
+            replica.content_id,
+            replica.size,
+            sources,
+            destination,
+            endpoints,
+            request_class,
+            has_source_record=is_output,
+        )
 
     def _hedge_copies(self, now: float) -> None:
         servers = self._poller.servers

@@ -6,6 +6,7 @@ from costage.broker.scheduler.resources import Resources
 from costage.broker.scheduler.tape_queue import CartridgeQueue
 from costage.model.identity import Identity
 from costage.model.records import (
+    FailedRecall,
     FileFailure,
     FileInfo,
     Recall,
@@ -52,6 +53,8 @@ class RecallDispatcher:
             if file_id in self._recalls and self._resources.index.sealed[file_id]:
                 self._context.apply(RecallCompletion(file_id, now))
                 self._context.remove_record(Recall, file_id)
+                if file_id in self._context.state.failed_recalls:
+                    self._context.remove_record(FailedRecall, file_id)
         self._sealed_ids.clear()
 
     def handle_mover_report(self, now: float, identity: Identity, report: MoverReport) -> MoverOrders:
@@ -61,12 +64,14 @@ class RecallDispatcher:
         for result in report.results:
             self._record_result(now, report.mover, result)
         self._complete_sealed_recalls(now)
-        if report.sent_at >= self._report_times.get(report.mover, 0):
-            # The shell repeats a long poll's report, by when its returned orders may have been assigned anew.
-            if report.sent_at != self._report_times.get(report.mover):
+        # The shell repeats a long poll's report, by when its returned orders may have been assigned anew.
+        is_repeated = report.sent_at == self._report_times.get(report.mover)
+        # A report that looks overtaken counts too: the mover's clock may have moved back at its restart.
+        if report.has_new_ledger and not is_repeated:
+            self._record_spool_loss(report.mover)
+        if report.sent_at >= self._report_times.setdefault(report.mover, 0):
+            if not is_repeated:
                 self._take_back_orders(report)
-                if report.has_new_ledger:
-                    self._record_spool_loss(report.mover)
             self._report_times[report.mover] = report.sent_at
             if report.drive_error:
                 tape.mounted_cartridges.pop(report.mover, None)
@@ -83,7 +88,7 @@ class RecallDispatcher:
         if result.error:
             if recall.mover == mover:
                 context.remove_record(Recall, result.file_id)
-                context.apply(RecallCompletion(result.file_id, now))  # A retry within the window needs a cause.
+                context.apply(FailedRecall(result.file_id, now))
                 context.apply(FileFailure(result.file_id, result.error, now))
                 self._resources.stager.discard_incomplete_replicas(result.file_id)
             return
@@ -167,7 +172,8 @@ class RecallDispatcher:
                     order = self._orders.get(file_id)
                     orders.append(order if order and order.file is file else self._build_order(recall, file))
         layout_ids = sorted({order.destination.layout_id for order in orders if order.destination})
-        return MoverOrders(self._context.state.epoch, orders, self._context.state.build_cluster_map(layout_ids))
+        state = self._context.state
+        return MoverOrders(state.epoch, orders, state.build_cluster_map(layout_ids), self._report_times[mover])
 
     def expire_records(self, now: float) -> None:
         """Take back the recalls of lost movers, and allow another attempt at files that failed a window ago."""
@@ -182,3 +188,6 @@ class RecallDispatcher:
         for failure in list(context.state.file_failures.values()):
             if now - failure.failed_at > max(context.config.recall_window, context.config.server_lost_timeout):
                 context.remove_record(FileFailure, failure.file_id)
+        for failed_recall in list(context.state.failed_recalls.values()):
+            if now - failed_recall.failed_at > context.config.recall_window:
+                context.remove_record(FailedRecall, failed_recall.file_id)

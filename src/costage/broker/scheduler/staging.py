@@ -140,6 +140,8 @@ class Stager:
             recall_time = state.files.get_recall_time(file.file_id)
             is_repeat = recall_time is not None and now < recall_time + self._context.config.recall_window
             cause = RecallCause.COPIES_LOST if is_repeat else None
+            if file.file_id in state.failed_recalls:
+                cause = RecallCause.READ_FAILED
             self._context.apply(Recall(file.file_id, site, requested_at, cause=cause))
 
     def discard_incomplete_replicas(self, file_id: int) -> None:
