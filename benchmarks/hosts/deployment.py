@@ -19,7 +19,6 @@ from costage.model.config import (
     ClusterConfig,
     EtcdConfig,
     ProcessConfig,
-    TapeConfig,
     format_toml,
     load_config,
     split_address,
@@ -30,7 +29,7 @@ from costage.protocol import pki
 from costage.protocol.tokens import TokenIssuer
 from costage.testbed import archiving
 from costage.testbed.configuration import DirectoryLayout, build_config, save_topology, write_tokens
-from costage.testbed.tape import ArchiveFile, TapeLibrary
+from costage.testbed.tape import ArchiveFile, TapeLibrary, build_tape_config
 from costage.testbed.topology import ADMIN_USER, Topology, validate_topology
 
 ROLES = ("etcd", "broker", "agent", "gateway", "blockserver", "mover")
@@ -97,13 +96,7 @@ def create_deployment(
 ) -> None:
     validate_topology(topology)
     layout, tape = DirectoryLayout(directory), topology.tape
-    tape_config = TapeConfig(
-        "costage.testbed.tape_drive:SimulatedDrive",
-        {"directory": str(tape_directory)},
-        tape.rate,
-        tape.mount_time,
-        tape.seek_time,
-    )
+    tape_config = build_tape_config(tape_directory, tape.rate, tape.mount_time, tape.seek_time)
     config = build_config(layout, topology, tape_config, getpass.getuser())
     config = _assign_hosts(config, hosts, data_directory, first_port)
     validate_config(config)

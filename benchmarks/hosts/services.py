@@ -3,8 +3,6 @@
 import gc
 import importlib
 import os
-import runpy
-import sys
 from functools import partial
 from pathlib import Path
 
@@ -12,15 +10,13 @@ from costage.cli.serve import SERVICE_MODULES
 from costage.model.config import load_config, split_address
 from costage.model.errors import UsageError
 from costage.model.roles import get_roles
-from costage.testbed.linux import fork_child
+from costage.testbed.linux import fork_child, redirect_output
+from costage.testbed.supervisor import run_serve_command
 
 
 def _run_service(config_path: Path, role: str, name: str, log_directory: Path) -> None:
-    with (log_directory / f"{name}.log").open("ab") as log:
-        os.dup2(log.fileno(), 1)
-        os.dup2(log.fileno(), 2)
-    sys.argv = ["costage", "serve", role, "--config", str(config_path), "--name", name]
-    runpy.run_module("costage", run_name="__main__")
+    redirect_output(log_directory / f"{name}.log")
+    run_serve_command(config_path, role, name)
 
 
 def run_services(config_path: Path, targets: list[str], log_directory: Path) -> None:

@@ -20,7 +20,7 @@ from benchmarks.goodput.worker import JobFile, run_worker
 from benchmarks.goodput.workload import Job, Workload
 from costage.model.shares import split_shares
 from costage.tape.drive import TapeDrive, TapeFile, open_drive
-from costage.testbed.tape import ArchiveFile, TapeLibrary
+from costage.testbed.tape import ArchiveFile, TapeLibrary, build_tape_config
 
 Recalls = queue.SimpleQueue[tuple["_LruCache", TapeFile, Future[BinaryIO]] | None]
 
@@ -90,7 +90,7 @@ def run_unprotected(workload: Workload, directory: Path) -> RunRecord:
     files = library.add_files(
         ArchiveFile(file.path, file.size, file.cartridge, file.position) for file in workload.files
     )
-    config = library.make_config(tape.rate, tape.mount_time, tape.seek_time)
+    config = build_tape_config(library.directory, tape.rate, tape.mount_time, tape.seek_time)
     drive_queues: list[Recalls] = [queue.SimpleQueue() for _ in range(tape.drives)]
     cartridges = dict.fromkeys(file.cartridge for file in files)
     recalls = {cartridge: drive_queues[index % tape.drives] for index, cartridge in enumerate(cartridges)}

@@ -6,7 +6,7 @@ from costage.model.layout import BLOCK_SIZE
 from costage.model.records import FileInfo
 from costage.mover.spool import Spool, SpoolDamagedError
 from costage.tape.drive import DriveFailedError, open_drive
-from costage.testbed.tape import ArchiveFile, TapeLibrary
+from costage.testbed.tape import ArchiveFile, TapeLibrary, build_tape_config
 from costage.testbed.tape_content import generate_content
 from costage.testbed.tape_log import summarize_tape_log
 
@@ -27,7 +27,7 @@ def files(library):
 
 @pytest.fixture
 def drive(library):
-    drive = open_drive(library.make_config(1e12, 0.0, 0.0), "drive-0")
+    drive = open_drive(build_tape_config(library.directory, 1e12, 0.0, 0.0), "drive-0")
     drive.mount_cartridge("A")
     return drive
 

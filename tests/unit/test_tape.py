@@ -16,7 +16,7 @@ from costage.tape.drive import (
     TapeReadError,
     open_drive,
 )
-from costage.testbed.tape import ArchiveFile, TapeLibrary
+from costage.testbed.tape import ArchiveFile, TapeLibrary, build_tape_config
 from costage.testbed.tape_content import generate_content, matches_content
 from costage.testbed.tape_log import summarize_tape_log
 
@@ -31,7 +31,7 @@ def library(tmp_path):
 
 
 def mount_drive(library, name="drive-0", rate=1e12, mount_time=0.0, seek_time=0.001):
-    drive = open_drive(library.make_config(rate, mount_time, seek_time), name)
+    drive = open_drive(build_tape_config(library.directory, rate, mount_time, seek_time), name)
     drive.mount_cartridge("A")
     return drive
 

@@ -68,6 +68,12 @@ def isolate_network() -> bool:
         return True
 
 
+def redirect_output(log_path: Path) -> None:
+    with log_path.open("ab") as log:
+        os.dup2(log.fileno(), 1)
+        os.dup2(log.fileno(), 2)
+
+
 def fork_child(name: str, run: Callable[[], object], inherited_descriptors: Collection[int] = ()) -> int:
     """Call `run` in a child process that dies with its parent, and return the child's pid."""
     if pid := os.fork():

@@ -33,7 +33,7 @@ from costage.testbed.configuration import (
 )
 from costage.testbed.network import Network
 from costage.testbed.status import ProcessStatus, ServerTraffic, Status
-from costage.testbed.tape import TapeLibrary
+from costage.testbed.tape import TapeLibrary, build_tape_config
 from costage.testbed.topology import Server, Topology, load_topology, validate_topology
 
 _PRELOADED_MODULES = (
@@ -46,6 +46,12 @@ _PRELOADED_MODULES = (
     "numpy",
     "uvloop",
 )
+
+
+def run_serve_command(config_path: Path, role: str, name: str) -> None:
+    """Run `costage serve` in this forked process, which keeps its parent's imports."""
+    sys.argv = ["costage", "serve", role, "--config", str(config_path), "--name", name]
+    runpy.run_module("costage", run_name="__main__")
 
 
 class Supervisor:
@@ -78,7 +84,9 @@ class Supervisor:
             self.start_process(name)
 
     def _apply_topology(self, topology: Topology) -> None:
-        tape = self._tape.make_config(topology.tape.rate, topology.tape.mount_time, topology.tape.seek_time)
+        tape = build_tape_config(
+            self._tape.directory, topology.tape.rate, topology.tape.mount_time, topology.tape.seek_time
+        )
         self._config = write_configuration(self._layout, topology, tape, pwd.getpwuid(os.geteuid()).pw_name)
         self._topology = topology
         self._processes = {process.name: process for process in self._config.list_processes()}
@@ -148,16 +156,13 @@ class Supervisor:
             self._states[name] = "running"
 
     def _run_service(self, name: str, namespaces: list[int]) -> None:
-        with self._layout.get_log_path(name).open("ab") as log:
-            os.dup2(log.fileno(), 1)
-            os.dup2(log.fileno(), 2)
+        linux.redirect_output(self._layout.get_log_path(name))
         for descriptor in namespaces:
             linux.join_namespace(descriptor)
             os.close(descriptor)
         if name in self._file_size_limits:
             _limit_file_size(os.getpid(), self._file_size_limits[name])
-        sys.argv = ["costage", "serve", self._roles[name], "--config", str(self._layout.config), "--name", name]
-        runpy.run_module("costage", run_name="__main__")
+        run_serve_command(self._layout.config, self._roles[name], name)
 
     def reap_children(self) -> None:
         with suppress(ChildProcessError):

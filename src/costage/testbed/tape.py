@@ -44,6 +44,11 @@ class ArchiveFile(msgspec.Struct, frozen=True):
     """By default the adler32 of the content, which takes one pass over it."""
 
 
+def build_tape_config(directory: Path, drive_rate: float, mount_time: float, seek_time: float) -> TapeConfig:
+    options = {"directory": str(directory)}
+    return TapeConfig("costage.testbed.tape_drive:SimulatedDrive", options, drive_rate, mount_time, seek_time)
+
+
 class TapeLibrary:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
@@ -61,10 +66,6 @@ class TapeLibrary:
 
     def get_state_path(self, kind: str, name: str) -> Path:
         return self.directory / kind / f"{quote(name, safe='')}.state"
-
-    def make_config(self, drive_rate: float, mount_time: float, seek_time: float) -> TapeConfig:
-        options = {"directory": str(self.directory)}
-        return TapeConfig("costage.testbed.tape_drive:SimulatedDrive", options, drive_rate, mount_time, seek_time)
 
     def add_files(self, files: Iterable[ArchiveFile]) -> list[TapeFile]:
         """Write all of `files` or none, and return their catalog entries."""
