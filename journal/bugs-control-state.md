@@ -43,3 +43,10 @@ Requiring pieces only of durable replicas was rejected: the broker makes a seale
 
 Open (from reading the code): a cache fill of a non-empty output copies its blocks but not its manifest. If that replica
 later becomes durable, it alone cannot restore the output's name after etcd has lost it.
+
+## A warning in a cluster without faults
+
+A CI log had `returning to standby: etcd refused its write of /costage/log/leader`. That key is written only by a claim, and
+the epoch was of the same second: a broker had lost the first election, not a term. The delay by rank counted from the last
+heartbeat, so it had passed for all brokers by the time the agents answered, and the first leader was random. It now also
+counts from the moment a broker becomes ready, and a lost election is logged as information.

@@ -83,6 +83,37 @@ def test_etcd_members_and_agents_return_with_an_old_or_empty_disk(testbed):
     wait_for_etcd_member(testbed, "archive")
 
 
+def test_old_etcd_disk_forms_no_quorum_with_a_member_that_is_behind(testbed):
+    faults, paths = testbed.faults, [f"/outputs/demo/quorum/{number}" for number in range(4)]
+    faults.snapshot_disk("etcd-east")
+    faults.kill_process("etcd-west")
+    testbed.run_function("east", save_outputs, paths[:3])
+    generation = get_log_status(testbed, "east").checkpoint.page_generation
+    faults.kill_process("etcd-archive")
+    faults.roll_back_disk("etcd-east")
+    log_paths = [testbed.directory / f"logs/etcd-{site}.log" for site in ("east", "west")]
+    for site in ("east", "west"):
+        faults.restart_process(f"etcd-{site}")
+    wait_until(lambda: all("the rest end at delta" in path.read_text() for path in log_paths), timeout=60)
+    faults.restart_process("etcd-archive")
+    for site in SITES:
+        wait_for_etcd_member(testbed, site)
+
+    # After a power loss of all sites, two of them suffice.
+    names = [f"{role}-{site}" for site in SITES for role in ("etcd", "agent", "broker")]
+    for name in names:
+        faults.kill_process(name)
+    for name in names[3:]:
+        faults.restart_process(name)
+    testbed.run_function("east", save_outputs, paths[3:], timeout=90)
+    for name in names[:3]:
+        faults.restart_process(name)
+    testbed.run_function("west", check_outputs, paths)
+    assert get_log_status(testbed, "east").checkpoint.page_generation == generation, "a broker had to rewrite etcd"
+    wait_for_etcd_member(testbed, "archive")
+    testbed.wait_until_ready()
+
+
 def replace_disks(testbed, roles, damage_disk):
     names = [f"{role}-{site}" for role in roles for site in SITES]
     for action in (testbed.faults.kill_process, damage_disk, testbed.faults.restart_process):

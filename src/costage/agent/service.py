@@ -90,7 +90,7 @@ class AgentService:
             upload_api.OpenUpload: functools.partial(uploads.open_upload, forward=self._forward_request),
         }
         self._server = RpcServer(security_directory, self._handlers, self._handle_request)
-        self._server.application.add_routes(self._monitor.routes)
+        self._server.application.add_routes([*self._monitor.routes, *follower.routes])
 
     async def _release_reservation(self, identity: Identity, request: job_api.ReleaseReservation) -> job_api.JobView:
         """A release must not overtake a worker's report, or a revoked reservation would end as completed."""

@@ -67,19 +67,26 @@ class Election:
         has_state = follower.is_current or (follower.is_etcd_reachable and follower.is_etcd_behind)
         return has_heard_agents and has_state
 
-    def _get_takeover_delay(self) -> float:
+    def _get_takeover_time(self, ready_at: float) -> float:
         leader = self._follower.status.leader
         holder = leader.broker or leader.successor
-        delay = _LOADING_CATALOG_DELAY if self._follower.namespace.get_stale_kinds() else 0.0
+        free_at = self._follower.leader_seen_at
+        if self._follower.namespace.get_stale_kinds():
+            free_at += _LOADING_CATALOG_DELAY
         # An earlier process of the same name has ended, because this one holds its address.
         if holder == self._broker.name:
-            return delay
-        return delay + (TAKEOVER_TIMEOUT if holder else 0.0) + _RANK_DELAY * self._config.brokers.index(self._broker)
+            return free_at
+        # Brokers that start together become ready together, so the rank also delays from `ready_at`.
+        rank_delay = _RANK_DELAY * self._config.brokers.index(self._broker)
+        return max(ready_at, free_at + (TAKEOVER_TIMEOUT if holder else 0.0)) + rank_delay
 
     async def wait_for_turn(self) -> None:
         follower = self._follower
-        challenge_at = time.monotonic() + CHALLENGE_DELAY
-        while not (self._is_ready() and time.monotonic() - follower.leader_seen_at >= self._get_takeover_delay()):
+        ready_at = time.monotonic()
+        challenge_at = ready_at + CHALLENGE_DELAY
+        while not (self._is_ready() and time.monotonic() >= self._get_takeover_time(ready_at)):
+            if not self._is_ready():
+                ready_at = time.monotonic()
             if not self._is_ready() or self.count_reachable_agents() <= follower.status.leader_agent_count:
                 challenge_at = time.monotonic() + CHALLENGE_DELAY
             elif time.monotonic() >= challenge_at:

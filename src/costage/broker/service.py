@@ -87,9 +87,13 @@ class BrokerService:
         await follower.stop_following()
         delay = 0.0
         try:
-            await writer.claim_leadership()
-            # In its own task, because a failed task group cancels the task that runs it.
-            await asyncio.create_task(term.run())
+            try:
+                await writer.claim_leadership()
+            except NotLeaderError:
+                _logger.info("remaining a standby: another broker has won the election or sent a heartbeat")
+            else:
+                # In its own task, because a failed task group cancels the task that runs it.
+                await asyncio.create_task(term.run())
         except* UnavailableError as group:
             _logger.warning("returning to standby: %s", group.exceptions)
         except* Exception:
@@ -113,6 +117,7 @@ async def run_service(config_path: Path, name: str) -> None:
         service = BrokerService(config, broker, follower, etcd)
         request_types = [*follower.handlers, *BrokerRequest.__subclasses__()]
         server = RpcServer(config.security_directory, request_types, service.handle_request)
+        server.application.add_routes(follower.routes)
         try:
             await server.start(broker.address)
             await service.run()

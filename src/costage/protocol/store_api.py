@@ -6,6 +6,8 @@ from costage.model.segments import ArchiveFile
 from costage.protocol.rpc_base import BrokerRequest, Request
 
 MAX_SEGMENT_FILE_COUNT = 20_000
+POSITION_PATH = "/v1/position"
+"""Gives the epoch and sequence of an agent's or a broker's state. It takes no token: etcd's hosts cannot sign one."""
 
 
 class Position(msgspec.Struct, frozen=True):

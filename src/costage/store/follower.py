@@ -9,6 +9,8 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Self
 
+from aiohttp import web
+
 from costage.model.config import ClusterConfig, ProcessConfig
 from costage.model.durable import create_directory
 from costage.model.errors import UnavailableError
@@ -52,6 +54,7 @@ class StateFollower:
             store_api.ReadSegment: self._read_segment,
             store_api.WriteSegment: self._write_segment,
         }
+        self.routes = [web.get(store_api.POSITION_PATH, self._get_position)]
         self.status = LogStatus()
         self.has_caught_up = asyncio.Event()
         """Set once the state has matched etcd, rather than only the local disk or a peer."""
@@ -238,6 +241,9 @@ class StateFollower:
             self.leader_seen_at = time.monotonic()
         elif put.key == log.CHECKPOINT_KEY and not self._disk:
             self.logged.finish_checkpoint(self.status.checkpoint)
+
+    async def _get_position(self, request: web.Request) -> web.Response:
+        return web.json_response({"epoch": self.logged.position.epoch, "sequence": self.logged.position.sequence})
 
     async def _get_status(self, identity: Identity, request: store_api.GetPeerStatus) -> PeerStatus:
         identity.require_admin()

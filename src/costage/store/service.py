@@ -10,21 +10,29 @@ import signal
 import socket
 import tempfile
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from pathlib import Path
+from typing import Any, cast
 
 import aiohttp
 import msgspec
 from aiohttp import web
+from msgspec.structs import replace
 
-from costage.model.config import ClusterConfig, EtcdConfig, load_config, split_address
+from costage.model.config import ClusterConfig, EtcdConfig, ProcessConfig, load_config, split_address
 from costage.model.errors import UnavailableError, UsageError
 from costage.protocol import tls
+from costage.protocol.store_api import POSITION_PATH, Position
+from costage.store.codec import decode_value
 from costage.store.etcd import MAX_REQUEST_SIZE, EtcdClient, RangeReply, build_put
 from costage.store.etcd_install import find_etcd
+from costage.store.log import HEAD_KEY
+from costage.store.voting import MemberStatus, explain_unsafe_vote, read_disk_position
 
 _BARRIER_KEY = b"/costage/barrier"
+_STATUS_PATH = "/v1/member-status"
 _QUORUM_TIMEOUT = 20.0
+_VOTE_RETRY_INTERVAL = 0.25
 _POLL_INTERVAL = 0.05
 _PR_SET_PDEATHSIG = 1
 _MIN_FREE_SIZE = 128 * 1024 * 1024
@@ -51,18 +59,19 @@ class MemberLauncher:
         self._config = config
         self._member = member
         self._others = others
+        self._other_members = [other for other in config.etcd if other != member]
         self._executable = executable
         self._directory = Path(member.data_directory)
         self._peer_url = f"https://{member.peer_address}"
         self._initial_cluster = {other.name: f"https://{other.peer_address}" for other in config.etcd}
         self._cluster_state = "existing"
 
-    def build_command(self) -> list[str]:
+    def build_command(self, client_address: str) -> list[str]:
         security_directory = Path(self._config.security_directory)
         options: dict[str, object] = {
             "name": self._member.name,
             "data-dir": self._directory,
-            "listen-client-urls": _resolve_url(self._member.address),
+            "listen-client-urls": _resolve_url(client_address),
             "advertise-client-urls": f"https://{self._member.address}",
             "listen-peer-urls": _resolve_url(self._member.peer_address),
             "initial-advertise-peer-urls": self._peer_url,
@@ -92,11 +101,11 @@ class MemberLauncher:
     async def prepare_disk(self) -> None:
         self._directory.mkdir(parents=True, exist_ok=True)
         self._directory.chmod(0o700)
-        _require_free_address(self._member.address)
-        _require_free_address(self._member.peer_address)
+        # A second launcher must stop before it mistakes the exit of its etcd for a damaged disk.
+        _bind_address(self._member.address)
+        _bind_address(self._member.peer_address)
         if any(self._directory.glob("member/wal/*.wal")):
-            # Without a quorum of the others, this member's vote is needed, whatever the age of its disk.
-            if not await self._commit_barrier() or await self._catch_up():
+            if await self._restore_quorum() or await self._catch_up(self._member.address):
                 return
             # etcd also exits on a full or read-only disk, whose data is intact and must not be deleted.
             self._require_free_space()
@@ -107,7 +116,7 @@ class MemberLauncher:
         while True:
             try:
                 await self._rejoin_as_learner()
-                if await self._catch_up():
+                if await self._catch_up(self._member.address):
                     return
             except UnavailableError as error:
                 _logger.warning("cannot rejoin yet: %s", error)
@@ -120,20 +129,74 @@ class MemberLauncher:
         except OSError as error:
             raise UnavailableError(f"cannot allocate {_MIN_FREE_SIZE} bytes in {self._directory}: {error}") from error
 
-    async def _fetch_member_lists(self) -> list[list[_Member]]:
-        """Return the view of each other member that answers. The peer port answers even without a quorum."""
-
-        async def fetch_member_list(address: str) -> list[_Member] | None:
-            try:
-                async with session.get(f"https://{address}/members", ssl=context) as response:
-                    return msgspec.json.decode(await response.read(), type=list[_Member] | None) or []
-            except (aiohttp.ClientError, OSError, msgspec.DecodeError):
-                return None
-
+    async def _fetch_document(self, url: str, document_type: Any, request: object = None) -> Any:
+        """Return None if `url` does not answer with a `document_type`. etcd sends null for an empty list."""
         context = tls.create_client_context(self._config.security_directory, with_certificate=True)
-        addresses = [other.peer_address for other in self._config.etcd if other != self._member]
-        async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=1.5)) as session:
-            return [view for view in await asyncio.gather(*map(fetch_member_list, addresses)) if view is not None]
+        method, body = ("POST", msgspec.json.encode(request)) if request else ("GET", None)
+        with contextlib.suppress(aiohttp.ClientError, OSError, msgspec.DecodeError):
+            async with (
+                aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=1.5), raise_for_status=True) as session,
+                session.request(method, url, data=body, ssl=context) as response,
+            ):
+                return msgspec.json.decode(await response.read(), type=document_type | None, strict=False) or []
+
+    async def _fetch_member_list(self, member: EtcdConfig) -> list[_Member] | None:
+        """The peer port answers even without a quorum."""
+        view: list[_Member] | None = await self._fetch_document(f"https://{member.peer_address}/members", list[_Member])
+        return view
+
+    async def _fetch_member_lists(self) -> list[list[_Member]]:
+        """Return the view of each other member that answers."""
+        views = await asyncio.gather(*map(self._fetch_member_list, self._other_members))
+        return [view for view in views if view is not None]
+
+    async def _fetch_status(self, member: EtcdConfig) -> MemberStatus | None:
+        """Ask the member's launcher, or else its etcd."""
+        read = {"key": HEAD_KEY, "serializable": True}
+        status, reply, view = await asyncio.gather(
+            self._fetch_document(f"https://{member.address}{_STATUS_PATH}", MemberStatus),
+            self._fetch_document(f"https://{member.address}/v3/kv/range", RangeReply, read),
+            self._fetch_member_list(member),
+        )
+        if reply:
+            position = decode_value(reply.kvs[0].value, Position) if reply.kvs else Position()
+            return MemberStatus(member.name, position, is_voting=True, is_serving=True)
+        if view is not None and not any(each.client_urls for each in view):
+            return MemberStatus(member.name, None)
+        return cast(MemberStatus | None, status)
+
+    async def _fetch_follower_positions(self) -> dict[ProcessConfig, Position]:
+        followers = (*self._config.agents, *self._config.brokers)
+        positions = await asyncio.gather(
+            *(self._fetch_document(f"https://{follower.address}{POSITION_PATH}", Position) for follower in followers)
+        )
+        return {follower: position for follower, position in zip(followers, positions, strict=True) if position}
+
+    async def _restore_quorum(self) -> bool:
+        """Wait until there is a quorum, and return whether it took this member's vote.
+
+        Meanwhile the launcher holds the member's client address, where it tells the other launchers what its disk has.
+        """
+        status = MemberStatus(self._member.name, read_disk_position(self._directory))
+        logged_reason = ""
+        async with self._serve_document(self._member.address, _STATUS_PATH, lambda: status):
+            while not await self._commit_barrier():
+                positions, others = await asyncio.gather(
+                    self._fetch_follower_positions(), asyncio.gather(*map(self._fetch_status, self._other_members))
+                )
+                reason = explain_unsafe_vote(self._config, status, list(filter(None, others)), positions)
+                # A launcher announces its vote and then checks again, so that two cannot miss each other's.
+                if status.is_voting and not reason:
+                    host = self._member.address.rpartition(":")[0]
+                    if await self._catch_up(f"{host}:{_bind_address(f'{host}:0')}"):
+                        return True
+                    self._require_free_space()
+                    reason = "etcd has exited"
+                status = replace(status, is_voting=not reason)
+                if reason and reason != logged_reason:
+                    _logger.warning("not voting yet: %s", logged_reason := reason)
+                await asyncio.sleep(_VOTE_RETRY_INTERVAL if reason else 0)
+        return False
 
     async def _commit_barrier(self) -> bool:
         """Return whether the others can commit by themselves.
@@ -154,7 +217,7 @@ class MemberLauncher:
     async def _is_cluster_new(self) -> bool:
         """Wait until all others confirm that this member has never run, or one shows that it has."""
         _logger.info("the disk is empty: waiting for the other members")
-        async with self._serve_empty_member_list():
+        async with self._serve_document(self._member.peer_address, "/members", list):
             while True:
                 views = await self._fetch_member_lists()
                 for view in views:
@@ -168,15 +231,15 @@ class MemberLauncher:
                 await asyncio.sleep(_POLL_INTERVAL)
 
     @contextlib.asynccontextmanager
-    async def _serve_empty_member_list(self) -> AsyncIterator[None]:
+    async def _serve_document(self, address: str, path: str, get_document: Callable[[], object]) -> AsyncIterator[None]:
         async def handle_request(request: web.BaseRequest) -> web.Response:
-            return web.json_response([], status=200 if request.path == "/members" else 503)
+            return web.Response(body=msgspec.json.encode(get_document()), status=200 if request.path == path else 503)
 
         runner = web.ServerRunner(web.Server(handle_request, access_log=None), shutdown_timeout=0.1)
         await runner.setup()
         try:
             context = tls.create_server_context(self._config.security_directory)
-            await web.TCPSite(runner, *split_address(self._member.peer_address), ssl_context=context).start()
+            await web.TCPSite(runner, *split_address(address), ssl_context=context).start()
             yield
         finally:
             await runner.cleanup()
@@ -200,21 +263,22 @@ class MemberLauncher:
             for member in reply.members
         }
 
-    async def _catch_up(self) -> bool:
+    async def _catch_up(self, client_address: str) -> bool:
         """Run etcd until it is a voter that has caught up, or until it exits.
 
         Raft exits when the leader remembers an acknowledgement that the disk has lost.
         """
         set_process_option = ctypes.CDLL(None).prctl
         process = await asyncio.create_subprocess_exec(
-            *self.build_command(), preexec_fn=lambda: set_process_option(_PR_SET_PDEATHSIG, signal.SIGKILL)
+            *self.build_command(client_address),
+            preexec_fn=lambda: set_process_option(_PR_SET_PDEATHSIG, signal.SIGKILL),
         )
         try:
             while process.returncode is None:
                 with contextlib.suppress(UnavailableError):
                     # A learner refuses this linearizable read.
                     read = {"key": _BARRIER_KEY}
-                    await self._others.call_endpoint(self._member.address, "kv/range", read, RangeReply, timeout=1)
+                    await self._others.call_endpoint(client_address, "kv/range", read, RangeReply, timeout=1)
                     return True
                 with contextlib.suppress(UnavailableError):
                     await self._promote_learner()
@@ -238,11 +302,12 @@ def _resolve_url(address: str) -> str:
     return f"https://[{ip_address}]:{port}" if ":" in ip_address else f"https://{ip_address}:{port}"
 
 
-def _require_free_address(address: str) -> None:
-    """Stop a second launcher before it mistakes the exit of its etcd for a damaged disk."""
+def _bind_address(address: str) -> int:
+    """Check that `address` is free, and return its port, which the kernel chooses if it is 0."""
     try:
         family = socket.getaddrinfo(*split_address(address))[0][0]
-        socket.create_server(split_address(address), family=family).close()
+        with socket.create_server(split_address(address), family=family) as server:
+            return int(server.getsockname()[1])
     except OSError as error:
         raise UsageError(f"cannot listen on {address}: {error}") from None
 
@@ -257,4 +322,4 @@ async def run_service(config_path: Path, name: str) -> None:
     async with EtcdClient(endpoints, config.security_directory) as others:
         launcher = MemberLauncher(config, member, others, executable)
         await launcher.prepare_disk()
-    os.execv(executable, launcher.build_command())
+    os.execv(executable, launcher.build_command(member.address))
