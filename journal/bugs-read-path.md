@@ -14,6 +14,12 @@
 | Healthy 25 MB/s servers measured themselves at 10 to 18 MB/s while new connections waited for their clients. | A trace of every reply in the straggler benchmark | The highest of three samples counts, each taken while the interface has a queue. |
 | After an idle period, a reader stayed off a recovered link for another 20 s. | A simulated test of the return | The interval counts from the measurement. |
 | The first reconstruction imported NumPy on the I/O thread. | Reading the code against the 100 ms target | The import happens with the data path's. |
+| A read waited for a mute server until the connection's timeout of 6 s. After a stall of the whole site or of the client, the planner expected that delay from the other servers too, and a blocked reader gets no replies that correct it. | One slow 40 MiB read. 136 runs with a mute proxy and 400 simulated ones did not repeat it; a simulated stall of 2 s before the fault gave 6.0 s each time. | After 0.25 s without a reply from a site that has a delay, the stripe's other servers are probed. The simulated wait is below 0.5 s. |
+
+Two reads of a cold file took 65 s in a history check with a control outage of 55 s. That is no fault of the read path.
+They began in the second in which the archive's site was destroyed, and no mover was reachable for the first 10 s, so the
+extra time preceded the outage. The recalled copy then lay on reachable disks, but readers learn of a replica only when
+etcd has recorded it. With etcd and the brokers paused for 50 s during a recall, a read returned 1.3 s after they resumed.
 
 In the testbed, the queue in front of each server held 16 MiB, which is 7 s for a 12 MB/s server at 20%. A 4 KiB read
 took up to 6 s while the server's own queue was empty. The queue is now sized like a link's. The longest TCP connect to a

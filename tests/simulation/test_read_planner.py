@@ -22,6 +22,17 @@ def test_one_faulty_server_costs_under_100_ms(fault, key):
     assert simulator.get_server(key[0]).corruption_reports == ([key[0]] if fault == "corrupt" else [])
 
 
+@pytest.mark.parametrize("server_count", [4, 12])
+@pytest.mark.parametrize("key", [ALL_BLOCKS[3], PAGES])
+def test_earlier_stall_of_the_whole_site_does_not_prolong_the_wait_for_a_mute_server(server_count, key):
+    simulator = ReadSimulator({"east": server_count})
+    for server in simulator.servers.values():
+        server.idle_at = 2.0
+    assert simulator.read_parts(ALL_BLOCKS) >= 2
+    simulator.get_server(key[0]).fault = "mute"
+    assert simulator.read_parts([key]) < 0.5
+
+
 def test_corrupt_parity_pages_are_reported_and_never_returned():
     simulator = ReadSimulator({"east": 12})
     simulator.get_server(3).fault = "killed"

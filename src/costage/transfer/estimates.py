@@ -30,6 +30,8 @@ _SITE_PROBE_INTERVALS = (2.0, 20.0)
 _SITE_PROBE_DURATION = 0.5
 _MAX_SITE_PROBE_SIZE = 8 << 20
 _MIN_HELD_DELAY = 0.15
+STALE_TIME = 0.25
+"""After this long without a reply from a site, its delays may have ended."""
 
 
 @dataclass(slots=True, eq=False)
@@ -46,6 +48,7 @@ class SiteEstimate:
     network_delay: float = 0.0
     """The mean of the delay that the servers' own queues do not explain."""
     first_request_at: float = math.inf
+    replied_at: float = 0.0
     held_delay: float = 0.0
     probe_at: float = 0.0
     probe_end: float = math.inf
@@ -62,6 +65,10 @@ class SiteEstimate:
         samples[server] = delay
         if len(samples) > 1:
             self.delay = sorted(samples.values())[(len(samples) - 1) // 2]
+
+    def limit_delay(self, delay: float) -> None:
+        self.samples = {server: min(sample, delay) for server, sample in self.samples.items()}
+        self.delay, self.network_delay = min(self.delay, delay), min(self.network_delay, delay)
 
     def record_network_delay(self, delay: float) -> None:
         self.network_delay += _DELAY_SMOOTHING * (delay - self.network_delay)
@@ -161,7 +168,7 @@ class ServerEstimate:
         self.site.pending_bytes += byte_count
 
     def record_reply(self, now: float) -> None:
-        self.progress_at = now
+        self.progress_at = self.site.replied_at = now
         self.probe_at = now + _SERVER_PROBE_INTERVAL
         self.error = None
         self.retry_delay = _MIN_RETRY_DELAY

@@ -14,6 +14,7 @@ from costage.model.layout import BLOCK_SIZE, PAGE_SIZE
 from costage.model.tags import TAG_SIZE, Buffer, count_pages
 from costage.protocol.block import MAX_EXTENT_COUNT, MAX_READ_SIZE, BlockMissingError, DiskError
 from costage.transfer.connection import ServerEndpoint
+from costage.transfer.estimates import STALE_TIME
 from costage.transfer.parts import Fetch, PageRuns, Part, PartKey, Read, get_part_length
 from costage.transfer.routes import STEERING_MARGIN, Route, RouteFinder, Step, is_mirrored, list_extra_steps
 from costage.transfer.sources import BlockFailure, SourceFile
@@ -229,6 +230,7 @@ class ReadPlanner:
         """Start the cheapest route if it beats those in progress, and return the predicted remaining time."""
         routes = self.routes.list_routes(now, part)
         self._probe_failed_servers(now, part, routes)
+        self._probe_silent_site(now, part)
         remaining_time = min((route.duration for route in routes if route.is_started), default=math.inf)
         best = min((route for route in routes if not route.is_started), key=lambda route: route.cost, default=None)
         if best is None or best.cost >= remaining_time:
@@ -317,6 +319,17 @@ class ReadPlanner:
             if estimate and estimate.error and step.server_name in part.read.file.servers:
                 self._probe_server(now, part.read, step)
 
+    def _probe_silent_site(self, now: float, part: Part) -> None:
+        """A reader that waits for a mute server gets no replies, and so would attribute that to an old site delay."""
+        for fetch in part.fetches[:1]:
+            site = fetch.estimate.site
+            if site.delay > MIN_HEDGE_DELAY and min(now - site.replied_at, fetch.compute_delay(now)) > STALE_TIME:
+                for replica in part.read.file.replicas:
+                    if replica.layout.site == fetch.server.site and replica.layout.parity_count:
+                        for step in self.routes.list_reconstruction_steps(now, part, replica):
+                            if 0 < step.duration < math.inf and not step.is_started:
+                                self._probe_server(now, part.read, step)
+
     def _probe_avoided_source(self, now: float, read: Read, step: Step, *, is_site_avoided: bool) -> None:
         site = self.routes.estimates[step.server_name].site
         if is_site_avoided and site.record_avoidance(now) and not step.is_started:
@@ -333,14 +346,16 @@ class ReadPlanner:
 
     def _measure_reply(self, now: float, fetch: Fetch, queue_delay: float, service_rate: float) -> None:
         estimate = fetch.estimate
-        estimate.record_reply(now)
         delay = max(fetch.compute_delay(now), 0.0)
         if fetch.is_server_probe:
             estimate.delay = delay
+            if now - estimate.site.replied_at > STALE_TIME:
+                estimate.site.limit_delay(delay)
         else:
             estimate.record_delay(delay)
             estimate.site.record_network_delay(0.0 if estimate.is_slow else delay - 2 * queue_delay)
             estimate.site.adjust_read_ahead_limit(fetch.length)
+        estimate.record_reply(now)
         estimate.record_load(queue_delay, service_rate)
 
     def _detach_fetch(self, fetch: Fetch) -> list[Part]:

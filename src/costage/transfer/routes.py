@@ -84,7 +84,7 @@ class RouteFinder:
             common_time = site.round_trip + max(site.delay, site.held_delay) if site else 0.0
             may_gain = step.duration > STEERING_FACTOR * common_time or is_mirrored(part.read.file, replica.layout)
             if replica.layout.parity_count and (may_gain or part.reconstructions):
-                steps = self._list_reconstruction_steps(now, part, replica)
+                steps = self.list_reconstruction_steps(now, part, replica)
                 is_optional = step.duration < math.inf and not self.estimates[step.server_name].is_slow
                 routes.append(self._build_route(part, steps, replica_index, is_optional=is_optional))
         if (site := self.find_preferred_site(part.read.file)) and (cost := site.compute_departure_cost(now)):
@@ -141,7 +141,7 @@ class RouteFinder:
             duration = self.get_estimate(server).predict_duration(now, length)
         return Step(number, runs, length, name, replica.generation, duration, False)
 
-    def _list_reconstruction_steps(self, now: float, part: Part, replica: ReplicaDescription) -> list[Step]:
+    def list_reconstruction_steps(self, now: float, part: Part, replica: ReplicaDescription) -> list[Step]:
         file = part.read.file
         *siblings, (parity_number, parity_runs) = _list_operands(replica.layout, file.size, part)
         steps = []
