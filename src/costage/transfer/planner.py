@@ -189,7 +189,7 @@ class ReadPlanner:
             part.read.file.request_refresh()
             self._schedule_review(part, now + _BLOCKED_REVIEW_INTERVAL)
         else:
-            self._schedule_review(part, now + max(_MIN_REVIEW_INTERVAL, duration / 4, slack / 3))
+            self._schedule_review(part, now + max(_MIN_REVIEW_INTERVAL, min(duration, STALE_TIME) / 4, slack / 3))
 
     def _start_deferred_parts(self, now: float) -> None:
         """Start read-ahead in order of need, as far as each read's limit and the links allow."""
