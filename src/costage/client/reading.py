@@ -10,8 +10,6 @@ from collections import OrderedDict
 from collections.abc import Hashable, Iterable, Iterator
 from typing import Any
 
-import numpy  # noqa: F401  Otherwise the first reconstruction would stop all reads for the 0.1 s of this import.
-
 from costage.client.locations import LOOKUP_BATCH_SIZE
 from costage.client.ranges import MAX_BATCH_SIZE, Range, fetch_ranges
 from costage.client.read_ahead import ReadAhead, Stream

@@ -19,6 +19,7 @@ import struct
 from collections.abc import Callable, Iterable, Sequence
 from typing import Any, NamedTuple
 
+from bitarray import bitarray
 from xxhash import xxh3_64_intdigest
 
 from costage.model.errors import IntegrityError
@@ -128,14 +129,12 @@ class PageBuffer:
 
 def xor_buffers(buffers: Sequence[Buffer], length: int) -> bytearray:
     """Return the XOR of `buffers`, each truncated or zero-padded to `length`."""
-    import numpy as np  # Deferred: the import takes 0.1 s, and most commands never compute parity.
-
+    # NumPy is as fast, but its import and its BLAS threads take 0.5 CPU-s from each worker's start.
     result = bytearray(length)
-    accumulator = np.frombuffer(result, np.uint8)
     for buffer in buffers:
-        operand = np.frombuffer(buffer, np.uint8)[:length]
-        target = accumulator[: len(operand)]
-        np.bitwise_xor(target, operand, out=target)
+        operand = memoryview(buffer)[:length]
+        target = bitarray(buffer=memoryview(result)[: len(operand)])
+        target ^= bitarray(buffer=operand)
     return result
 
 
