@@ -3,6 +3,7 @@
 import json
 import shlex
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -17,7 +18,7 @@ TIMEOUT = 90
 @pytest.fixture(scope="module")
 def topology():
     return Topology(
-        (Site("west", 0, (Server(2),)), Site("east", 1, (Server(6),), data_count=3)),
+        (Site("west", 0, (Server(2),)), Site("east", 1, (Server(6),))),
         default_link=LinkConditions(round_trip=0.004),
         tape=Tape(drives=1, mount_time=0.1, seek_time=0.01),
         users=(User("demo"), User("limited")),
@@ -144,7 +145,16 @@ def test_default_quotas_apply_to_every_user(testbed, run_costage):
     assert "output quota of demo, 100 MB" in run_costage(f"submit {paths[0]} --output-size 101MB -- true", 1)
 
 
-def test_drained_servers_can_be_erased(testbed, run_costage):
+def read_across_drain(paths, directory):
+    """Open `paths` in their first layout, and read them once the file `drained` exists in `directory`."""
+    files = [costage.open(path, timeout=TIMEOUT) for path in paths]
+    (directory / "opened").touch()
+    wait_until((directory / "drained").exists, 3 * TIMEOUT)
+    for path, file in zip(paths, files, strict=True):
+        assert file.read() == generate_content(path, 0, FILE_SIZE), path
+
+
+def test_drained_servers_can_be_erased(testbed, run_costage, tmp_path):
     inputs, outputs = archive_dataset(testbed, "drain", 6), [f"/outputs/demo/{index}" for index in range(3)]
     run_costage("stage /data/drain --site east --wait")
     testbed.run_function("east", write_outputs, outputs)
@@ -152,16 +162,28 @@ def test_drained_servers_can_be_erased(testbed, run_costage):
     assert "draining" not in run_costage("admin status")
 
     # No third site can take the outputs of west.
-    assert "outputs would be" in run_costage("admin drain server-west-0 server-west-1 --timeout 12s", 1)
+    assert "outputs have blocks on the draining" in run_costage(
+        "admin drain server-west-0 server-west-1 --timeout 12s", 1
+    )
     run_costage("admin resume server-west-0 server-west-1")
     assert "draining" not in run_costage("admin status")
 
-    # Parity alone covers one server, so the loss of a third shows that the drain has restored the redundancy too.
-    assert "safe to stop" in run_costage("admin drain server-east-0 server-east-1")
-    for name in ("server-east-0", "server-east-1"):
+    reader = testbed.start_function("east", read_across_drain, inputs + outputs, tmp_path)
+    wait_until((tmp_path / "opened").exists, TIMEOUT)
+    # Each stripe spans all six servers. A new server takes the cells of one; two more leave only by restriping.
+    testbed.faults.add_server("east")
+    testbed.wait_until_ready()
+    assert "safe to stop" in run_costage("admin drain server-east-0")
+    pieces_directory = Path(testbed.get_process("server-east-0").data_directory, "pieces")
+    wait_until(lambda: not any(pieces_directory.iterdir()), TIMEOUT)
+    assert "safe to stop" in run_costage("admin drain server-east-1 server-east-2")
+    for name in ("server-east-0", "server-east-1", "server-east-2"):
         testbed.faults.erase_disk(name)
-    for name in ("server-east-2", "server-west-0", "server-west-1"):
+    # The loss of a further server shows that the drain has restored the parity too.
+    for name in ("server-east-3", "server-west-0", "server-west-1"):
         testbed.faults.kill_process(name)
+    (tmp_path / "drained").touch()
+    reader.wait_for_result(TIMEOUT)
     testbed.run_function("east", verify_files, inputs + outputs)
     read_sizes = [event["length"] for event in testbed.read_tape_log() if event.get("path") in inputs]
     assert sum(read_sizes) == len(inputs) * FILE_SIZE

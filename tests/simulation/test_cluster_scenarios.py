@@ -6,10 +6,13 @@ import sys
 
 import pytest
 
+from costage.agent.storage.surplus import MAX_STATE_AGE
+from costage.model.identity import Identity
 from costage.model.records import ReplicaState
 from costage.protocol.admin_api import SetDraining
 from costage.protocol.block import PieceKey
 from tests.simulation.simulator.brokers import SERVICE
+from tests.simulation.simulator.clients import Client
 from tests.simulation.simulator.cluster import Cluster
 from tests.simulation.simulator.kernel import Task
 
@@ -28,7 +31,14 @@ def test_seed_replays_exactly_under_any_hash_seed(seed, pytestconfig):
 @pytest.mark.parametrize("seed", range(10))
 @pytest.mark.parametrize(
     "fault_names",
-    ["drain server_join", "drain server_join empty_disk", "server_loss server_join", "power_loss drive_failure"],
+    [
+        "drain server_join",
+        "drain server_join empty_disk",
+        "drain corruption",
+        "drain server_loss",
+        "server_loss server_join",
+        "power_loss drive_failure",
+    ],
 )
 def test_fault_combination(fault_names, seed):
     Cluster(seed, fault_names=fault_names.split()).run()
@@ -82,7 +92,8 @@ def test_empty_output_is_rebuilt_at_a_site_that_returns_with_empty_disks(outage_
         assert cluster.copies.list_pieces(replica.site, PieceKey(replica.content_id, replica.generation))
 
 
-def test_restarted_agent_deletes_surplus_pieces_only_after_it_has_caught_up():
+@pytest.mark.parametrize("is_restarted", [True, False])
+def test_agent_deletes_surplus_blocks_only_while_its_state_is_current(is_restarted):
     cluster = Cluster(0, fault_names=["slow_server"])
     cluster.run()
     replica = next(item for item in cluster.state.files.iterate_replicas() if item.size)
@@ -92,13 +103,94 @@ def test_restarted_agent_deletes_surplus_pieces_only_after_it_has_caught_up():
     cluster.wait_for_convergence()
     server = next(server for server in cluster.list_servers(replica.site) if key not in server.disk.pieces)
 
-    agent.crash()
-    server.disk.pieces[key] = cluster.copies.list_pieces(replica.site, key)[0]
     cluster.etcd.outage_count += 1
+    if is_restarted:
+        agent.crash()
+    else:
+        cluster.kernel.advance_time(MAX_STATE_AGE)
+    server.disk.pieces[key] = cluster.copies.list_pieces(replica.site, key)[0]
     cluster.start_process(agent)
-    cluster.kernel.advance_time(10.0)
+    cluster.kernel.advance_time(2 * cluster.config.upload_timeout)
     assert key in server.disk.pieces
 
     cluster.etcd.outage_count -= 1
+    advance_until(
+        cluster, lambda: (leader := cluster.find_leader()) and agent.site in leader.core.context.agent_reports
+    )
     cluster.kernel.advance_time(2.0)
     assert key not in server.disk.pieces
+
+
+def advance_until(cluster, predicate, interval=0.01):
+    deadline = cluster.kernel.now + 60
+    while not predicate():
+        assert cluster.kernel.now < deadline
+        cluster.kernel.advance_time(interval)
+
+
+def create_cluster_with_output():
+    """Return an idle cluster, and an output's replica at a site whose stripes span all of its 3 or more servers."""
+    cluster = Cluster(0, fault_names=["slow_server"])
+    cluster.run()
+    cluster.add_server("archive")
+    cluster.wait_for_convergence()
+    client = Client(cluster, "writer", "archive").start()
+    task = Task(client.save_output(Identity("ada"), "/outputs/ada/scenario", 1))
+    advance_until(cluster, lambda: task.is_done)
+    cluster.wait_for_convergence()
+    return cluster, cluster.state.files.get_replica(cluster.state.outputs["/outputs/ada/scenario"].file_id, "archive")
+
+
+def get_server(cluster, replica, block_number):
+    return cluster.servers[cluster.state.layouts[replica.layout_id].get_server(replica.content_id, block_number)]
+
+
+def set_draining(cluster, server, is_draining=True):
+    """Return the hazards of stopping `server`."""
+    replies = []
+    Task(cluster.find_leader().handle_request(SERVICE, SetDraining((server.name,), is_draining)), replies.append)
+    advance_until(cluster, lambda: replies)
+    return replies[0]
+
+
+def test_output_keeps_its_parity_after_a_drain_without_a_spare_server():
+    cluster, replica = create_cluster_with_output()
+    parity_server = get_server(cluster, replica, -1)
+    advance_until(cluster, lambda: not set_draining(cluster, parity_server), 1.0)
+    cluster.remove_process(parity_server)
+
+    replica = cluster.state.files.get_replica(replica.file_id, replica.site)
+    key = PieceKey(replica.content_id, replica.generation)
+    del get_server(cluster, replica, 0).disk.pieces[key]
+    assert cluster.copies.is_stored(replica.site, key)
+
+
+@pytest.mark.parametrize("is_resumed", [False, True])
+def test_block_on_a_former_server_saves_a_stripe_that_has_two_lost_servers(is_resumed):
+    cluster, replica = create_cluster_with_output()
+    data_server, parity_server = (get_server(cluster, replica, number) for number in (0, -1))
+    cluster.add_server(replica.site)
+    cluster.wait_for_convergence()
+    cluster.kernel.advance_time(5.0)
+    spare_server, states = cluster.list_servers(replica.site)[-1], set()
+    cluster.state.observers.append(lambda old, new: old == replica and states.add(new.state))
+
+    set_draining(cluster, parity_server)
+    for server in (data_server, spare_server):
+        cluster.remove_process(server)
+        server.replace_disk(server.create_disk())
+    advance_until(cluster, lambda: get_server(cluster, replica, -1) is spare_server)
+    set_draining(cluster, parity_server, not is_resumed)
+    cluster.wait_for_convergence()
+
+    assert states == {ReplicaState.SEALED}
+    assert not get_server(cluster, cluster.state.files.get_replica(replica.file_id, replica.site), 0).is_removed
+
+
+def test_surplus_block_is_deleted_from_a_piece_that_has_assigned_blocks():
+    cluster, replica = create_cluster_with_output()
+    key = PieceKey(replica.content_id, replica.generation)
+    data_pieces, parity_pieces = (get_server(cluster, replica, number).disk.pieces for number in (0, -1))
+    data_pieces[key] = data_pieces[key] | parity_pieces[key]
+    cluster.wait_for_convergence()
+    assert (list(data_pieces[key]), list(parity_pieces[key])) == ([0], [-1])

@@ -291,7 +291,7 @@ async def test_copy_fills_another_site_then_repairs_only_missing_blocks(cluster)
     assert (await count_received_bytes() - received_bytes) // BLOCK_SIZE == 2
     await check_destination()
 
-    await cluster.get_admin("west-2").delete_pieces([key], is_final=False)
+    await cluster.get_admin("west-2").delete_blocks([(key, destination.layout.map_blocks(content_id, size)["west-2"])])
     assert (await admin.copy_file(repair)).incomplete_servers == []
     await check_destination()
 
@@ -312,7 +312,7 @@ async def test_copy_of_an_empty_file_requires_a_source_piece_and_keeps_its_recor
         await admin.copy_file(CopyFile(77, 0, [source], destination, servers))
     await write_piece(cluster.get_connection("east-1"), PieceKey(77, 0), [], record=record)
     for replica in replicas:
-        await admin.delete_pieces([key], is_final=False)
+        await admin.delete_blocks([(key, [])])
         await admin.copy_file(CopyFile(77, 0, [replica], destination, servers))
         for holder in map(cluster.get_admin, destination.layout.servers):
             await wait_for_status(holder, lambda status: status.piece_count)

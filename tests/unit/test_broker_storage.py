@@ -38,6 +38,7 @@ USER = Identity("ada")
 PATH = "/outputs/ada/result"
 CHECKSUM = "adler32:00000001"
 LOST_TIMEOUT = 20
+OUTPUT_HAZARDS = ["1 outputs have blocks on the draining servers of east"]
 
 
 class Cluster:
@@ -104,6 +105,11 @@ class Cluster:
     def reserve_upload(self, upload_id="first", path=PATH, size=20 * BLOCK_SIZE, overwrite=False):
         spec = UploadSpec(upload_id, path, size, overwrite, "east")
         return CommitUpload(spec, CHECKSUM, True, self.call(ReserveUpload(spec)).replicas)
+
+    def report_restripes(self, fact_name):
+        for restripe in list(self.state.restripes.values()):
+            facts = {fact_name: (ReplicaKey(restripe.replica.file_id, restripe.replica.generation),)}
+            self.call(AgentReport(restripe.replica.site, self.state.sequence, **facts), SERVICE)
 
     def get_states(self, file_id):
         return {replica.site: replica.state.name for replica in self.state.files.list_replicas(file_id)}
@@ -261,12 +267,55 @@ def test_lost_server_is_replaced_in_every_row():
     assert "east-3" not in cluster.state.layouts[replica.layout_id].servers
 
 
-def test_drain_is_unsafe_while_an_output_depends_on_the_servers(cluster):
-    cluster.call(cluster.reserve_upload())
-    for servers, expected in [(("east-0",), []), (("east-0", "east-1"), ["1 outputs would be unreadable at east"])]:
-        assert cluster.call(SetDraining(servers, True), SERVICE)
-        cluster.advance_time(5)
-        assert cluster.call(SetDraining(servers, True), SERVICE) == expected
+def start_restripe(cluster, servers=("east-0",)):
+    """Return the replica at east of a new output, which a drain of `servers` has started to restripe."""
+    output, request = cluster.call(cluster.reserve_upload()), SetDraining(servers, True)
+    assert cluster.call(request, SERVICE)
+    cluster.advance_time(5)
+    assert cluster.call(request, SERVICE) == OUTPUT_HAZARDS
+    assert len(cluster.state.restripes) == 1
+    return cluster.state.files.get_replica(output.file_id, "east")
+
+
+@pytest.mark.parametrize("servers", [("east-0",), ("east-0", "east-1")])
+def test_drain_is_unsafe_until_the_output_is_restriped(cluster, servers):
+    source = start_restripe(cluster, servers)
+    used_size = cluster.core.context.space.get_used_size("east")
+    cluster.restart_broker()
+    cluster.advance_time(5)
+    assert cluster.call(SetDraining(servers, True), SERVICE) == OUTPUT_HAZARDS
+
+    cluster.report_restripes("sealed")
+    replica, space = cluster.state.files.get_replica(source.file_id, "east"), cluster.core.context.space
+    layout = cluster.state.layouts[replica.layout_id]
+    assert replica.is_durable and replica.generation != source.generation
+    assert layout.parity_count and set(servers).isdisjoint(layout.servers)
+    assert cluster.call(SetDraining(servers, True), SERVICE) == []
+    assert space.get_used_size("east") == used_size
+
+    cluster.report_restripes("deleted")
+    assert not cluster.state.restripes
+    assert space.get_used_size("east") == sum(layout.compute_stored_bytes(replica.content_id, replica.size).values())
+
+
+@pytest.mark.parametrize(
+    "inject_fault",
+    [
+        lambda cluster: cluster.stopped.add("east-1"),
+        lambda cluster: cluster.stopped_agents.add("east"),
+        lambda cluster: cluster.call(SetDraining(("east-1",), True), SERVICE),
+        lambda cluster: cluster.core.context.delete_replicas(cluster.state.outputs[PATH].file_id),
+    ],
+    ids=["lost target", "silent agent", "draining target", "deleted source"],
+)
+def test_aborted_restripe_never_replaces_its_source(cluster, inject_fault):
+    source = start_restripe(cluster)
+    inject_fault(cluster)
+    cluster.advance_time(LOST_TIMEOUT + 5)
+    cluster.report_restripes("sealed")
+    cluster.report_restripes("deleted")
+    assert not cluster.state.restripes
+    assert cluster.state.files.get_replica(source.file_id, "east").generation == source.generation
 
 
 def test_drain_moves_the_next_server_only_after_the_rebuild():
@@ -287,10 +336,12 @@ def test_drain_waits_for_a_replica_that_is_being_written(cluster):
     commit, request = cluster.reserve_upload(), SetDraining(("east-0",), True)
     cluster.call(request, SERVICE)
     cluster.advance_time(6)
-    assert cluster.call(request, SERVICE) == ["1 outputs would be unreadable at east"]
+    assert cluster.call(request, SERVICE) == OUTPUT_HAZARDS
     cluster.call(commit)
     assert cluster.call(request, SERVICE) == ["the agent of east has not yet inspected the newest replicas"]
     cluster.advance_time(6)
+    assert cluster.call(request, SERVICE) == OUTPUT_HAZARDS
+    cluster.report_restripes("sealed")
     assert cluster.call(request, SERVICE) == []
 
 
@@ -337,4 +388,4 @@ def test_unreachable_replica_does_not_release_a_draining_one(cluster):
     generation = cluster.state.files.get_replica(output.file_id, "west").generation
     cluster.call(AgentReport("west", 0, sealed=(ReplicaKey(output.file_id, generation),)), SERVICE)
     cluster.advance_time(6)
-    assert cluster.call(request, SERVICE) == ["1 outputs would be unreadable at east"]
+    assert cluster.call(request, SERVICE) == OUTPUT_HAZARDS

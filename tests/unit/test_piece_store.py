@@ -155,6 +155,27 @@ def test_repeated_write_keeps_intact_blocks_and_replaces_corrupt_ones(store):
     assert read_listed_blocks(store) == BLOCKS
 
 
+def test_deleting_blocks_frees_their_space_and_keeps_the_others_through_a_crash(store, tmp_path):
+    write_blocks(store, BLOCKS)
+    used_bytes, snapshots = store.inventory.used_bytes, []
+    with intercept_calls(lambda *_: snapshots.append(shutil.copytree(store.directory, tmp_path / str(len(snapshots))))):
+        store.delete_blocks(KEY, [0, 2])
+    assert read_listed_blocks(store) == BLOCKS[1::2]
+    assert store.describe_piece(KEY).record == b"record"
+    assert store.inventory.used_bytes <= used_bytes - 2 * len(BLOCKS[0].data)
+    check_accounting(store)
+    assert len(snapshots) > 5
+    for snapshot in snapshots:
+        assert read_listed_blocks(PieceStore(snapshot, store.capacity)) in (BLOCKS, BLOCKS[1::2])
+
+    for _ in range(2):
+        store.delete_blocks(KEY, [1, 3])
+        assert store.describe_piece(KEY) is None
+    write_blocks(store, BLOCKS)
+    assert read_listed_blocks(store) == BLOCKS
+    check_accounting(store)
+
+
 def test_deletion_racing_commits_leaves_only_the_new_generation(store):
     def write_unless_deleted(key):
         with contextlib.suppress(PieceDeletedError):

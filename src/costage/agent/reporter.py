@@ -34,13 +34,20 @@ class Reporter:
     """
 
     def __init__(
-        self, state: ClusterState, broker: BrokerClient, pool: ConnectionPool, build_report: Callable[[], AgentReport]
+        self,
+        state: ClusterState,
+        broker: BrokerClient,
+        pool: ConnectionPool,
+        build_report: Callable[[], AgentReport],
+        handle_sequence: Callable[[float, int], None],
     ) -> None:
+        """`handle_sequence` receives the monotonic time at which a report was sent, and its reply's `sequence`."""
         self.may_have_facts = asyncio.Event()
         self._state = state
         self._broker = broker
         self._pool = pool
         self._build_report = build_report
+        self._handle_sequence = handle_sequence
         self._probes: dict[str, asyncio.Task[None]] = {}
         self._probe_results: dict[str, bool] = {}
 
@@ -57,6 +64,7 @@ class Reporter:
                     is_connected = False
                 else:
                     is_connected = True
+                    self._handle_sequence(sent_at, reply.sequence)
                     self._update_probes(tasks, set(reply.probe_servers).intersection(self._state.servers))
                 await self._wait_for_facts(report, sent_at + REPORT_INTERVAL)
 

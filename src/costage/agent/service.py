@@ -56,9 +56,11 @@ class AgentService:
         output_capability = authority.issue_service_capability(process.name, RequestClass.RESERVED_WRITE)
         self._output_pool = ConnectionPool(process.site, output_capability, create_client_context(security_directory))
         self._broker = BrokerClient(follower.peers.client, [broker.address for broker in config.brokers])
-        self._reporter = Reporter(state, self._broker, self._pool, self._build_report)
-        handle_step = self._reporter.may_have_facts.set
         self._reconciler = StorageReconciler(config, process.site, state)
+        self._reporter = Reporter(
+            state, self._broker, self._pool, self._build_report, self._reconciler.handle_broker_sequence
+        )
+        handle_step = self._reporter.may_have_facts.set
         self._storage = StorageDriver(self._reconciler, self._pool, handle_step)
         self._jobs = JobRunner(
             config,

@@ -39,8 +39,11 @@ class Manager:
                 return await self._disk.run(self._list_inventory, after_key)
             case block_admin.DescribePieces(keys):
                 return await self._disk.run(lambda: list(filter(None, map(self._store.describe_piece, keys))))
-            case block_admin.DeletePieces(keys, is_final):
-                await self._disk.run(self._store.delete_pieces, keys, is_final)
+            case block_admin.DeletePieces(keys):
+                await self._disk.run(self._store.delete_pieces, keys)
+            case block_admin.DeleteBlocks(pieces):
+                for key, block_numbers in pieces:
+                    await self._disk.run(self._store.delete_blocks, key, block_numbers)
             case block_admin.VerifyPiece(key):
                 return await self._disk.run(self._store.verify_piece, key)
             case block_admin.CopyFile():

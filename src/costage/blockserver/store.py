@@ -149,19 +149,34 @@ class PieceStore:
         with contextlib.suppress(OSError):  # The next start removes what a failing disk keeps.
             (self._incoming_directory / write.name).unlink()
 
-    def delete_pieces(self, keys: Sequence[PieceKey], is_final: bool = True) -> None:
+    def delete_pieces(self, keys: Sequence[PieceKey]) -> None:
         try:
             for key in keys:
                 with self._lock_piece(key):
                     # Unlinking first frees the space and the inode that the tombstone needs on a full disk.
                     (self._pieces_directory / str(key)).unlink(missing_ok=True)
                     self._update_piece(key, None)
-                    if is_final:
-                        (self._deleted_directory / str(key)).touch()
+                    (self._deleted_directory / str(key)).touch()
             sync_directory(self._deleted_directory)
             sync_directory(self._pieces_directory)
         except OSError as error:
             raise _convert_error(error, "delete pieces") from error
+
+    def delete_blocks(self, key: PieceKey, block_numbers: Sequence[int]) -> None:
+        """Atomically replace a piece with a copy that lacks `block_numbers`, or unlink it if no block remains."""
+        write = PendingWrite(key)
+        with contextlib.suppress(BlockMissingError), self._guard_write(write), self._lock_piece(key):
+            piece = self._load_piece(key)
+            if kept_numbers := sorted(piece.blocks.keys() - block_numbers, key=piece.blocks.__getitem__):
+                incoming = self._open_incoming(write)
+                for block in filter(None, map(piece.read_block, kept_numbers)):
+                    incoming.append_block(block)
+                self._update_piece(key, self._publish_piece(write, incoming, piece.read_record()).get_size())
+                if len(incoming.blocks) < len(kept_numbers):
+                    self.inventory.report_damage(key)
+            else:
+                (self._pieces_directory / str(key)).unlink()
+                self._update_piece(key, None)
 
     def check_block(self, piece: PieceFile, number: int) -> bool:
         """Return whether a block is intact. If it is not, quarantine all corrupt blocks of its piece."""

@@ -17,6 +17,7 @@ from costage.store.namespace import Namespace
 
 SILENCE_TIMEOUT = 6 * REPORT_INTERVAL
 """An agent, mover or server that has been silent for this long is unreachable."""
+_MAX_SPACE_REQUEST_COUNT = 1000
 
 Handlers = dict[type, Callable[[float, Identity, Any], Any]]
 
@@ -63,6 +64,14 @@ class BrokerContext:
         )
         self.apply(replica)
         return replica
+
+    def request_space(self, layout: Layout, file: Upload | Replica) -> None:
+        """Have the scheduler evict for `file`, unless the pending deletions free enough space in `layout`."""
+        if not self.space.has_space(layout, [file], after_deletions=True, for_output=True):
+            requests = self.space_requests.setdefault(layout.layout_id, [])
+            is_new = all(other.content_id != file.content_id for other in requests)
+            if is_new and len(requests) < _MAX_SPACE_REQUEST_COUNT:
+                requests.append(file)
 
     def set_replica_state(self, replica: Replica, state: ReplicaState) -> None:
         if replica.state is not state:

@@ -12,6 +12,7 @@ from costage.broker.storage.durability import OutputRepairer
 from costage.broker.storage.layouts import LayoutManager
 from costage.broker.storage.outputs import OutputNames
 from costage.broker.storage.replicas import ReplicaTracker
+from costage.broker.storage.restriping import RestripeManager
 from costage.broker.storage.servers import ServerMonitor
 from costage.broker.storage.uploads import UploadManager
 from costage.model.config import ClusterConfig
@@ -45,12 +46,13 @@ class BrokerCore:
         self.context = context = indexes.context
         self._servers = ServerMonitor(context)
         self._layouts = LayoutManager(context)
-        self._replicas = ReplicaTracker(context)
+        self._restripes = RestripeManager(context)
+        self._replicas = ReplicaTracker(context, self._restripes)
         self._repairer = OutputRepairer(context, self._replicas)
         names = OutputNames(context, content_key)
         self._uploads = UploadManager(context, names, content_key)
         self.scheduler = Scheduler(indexes, now)
-        self._drains = DrainMonitor(context, self._layouts, self.scheduler.best_effort.copy_replicas)
+        self._drains = DrainMonitor(context, self._layouts, self._restripes, self.scheduler.best_effort.copy_replicas)
         self._overview = OverviewBuilder(context, self.scheduler.resources.index, self._repairer)
         self.handlers: Handlers = {
             **names.handlers,
@@ -74,6 +76,7 @@ class BrokerCore:
 
     def handle_tick(self, now: float) -> None:
         self._servers.handle_tick(now)
+        self._restripes.handle_tick(now)
         self._layouts.handle_tick(now)
         self._replicas.handle_tick(now)
         self._uploads.handle_tick(now)
@@ -90,8 +93,9 @@ class BrokerCore:
         self.context.agent_reports[report.site] = report
         probe_servers = self._servers.handle_agent_report(now, report)
         self._replicas.handle_agent_report(report)
+        self._restripes.handle_agent_report(report)
         self.scheduler.handle_agent_report(now, report)
-        return AgentReply(self.context.state.epoch, probe_servers)
+        return AgentReply(self.context.state.epoch, self.context.state.sequence, probe_servers)
 
     def _set_user_policy(self, now: float, identity: Identity, request: SetUserPolicy) -> None:
         identity.require_admin()

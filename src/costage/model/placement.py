@@ -71,6 +71,13 @@ class ServerIndex:
             return not servers.issuperset(layout.get_row(replica.content_id, 0))
         return layout.is_readable(replica.content_id, replica.size, servers.intersection(layout.servers))
 
+    def uses_draining_server(self, replica: Replica) -> bool:
+        layout = self._state.layouts[replica.layout_id]
+        if self.draining.isdisjoint(layout.servers):
+            return False
+        names = layout.count_piece_blocks(replica.content_id, replica.size) or layout.get_row(replica.content_id, 0)
+        return not self.draining.isdisjoint(names)
+
     def is_replica_reachable(self, replica: Replica) -> bool:
         return self.is_usable_without(replica, self.unavailable)
 

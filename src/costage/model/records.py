@@ -95,6 +95,14 @@ class ReplicaRemoval(Record, frozen=True):
     site: str
 
 
+class Restripe(Record, frozen=True):
+    """Moves a sealed replica into another layout of its site, under the new `generation`."""
+
+    generation: int
+    replica: Replica
+    """The target while it is FILLING. Then, as DELETING, the replica that it replaced, or the aborted target."""
+
+
 class RecallCause(enum.StrEnum):
     """Why a file may be read from tape again within its recall window."""
 

@@ -22,6 +22,7 @@ from costage.model.records import (
     Removal,
     Replica,
     ReplicaRemoval,
+    Restripe,
     Server,
     Upload,
     UserPolicy,
@@ -48,6 +49,7 @@ Change = (
     | Removal
     | Replica
     | ReplicaRemoval
+    | Restripe
     | Server
     | Upload
     | UserPolicy
@@ -102,6 +104,7 @@ class ClusterState:
         self.datasets: dict[str, Dataset] = {}
         self.servers: dict[str, Server] = {}
         self.layouts: dict[int, Layout] = {}
+        self.restripes: dict[int, Restripe] = {}
         self.recalls: dict[int, Recall] = {}
         self.recall_charges: dict[str, RecallCharge] = {}
         self.failed_recalls: dict[int, FailedRecall] = {}
@@ -122,6 +125,7 @@ class ClusterState:
             "Dataset": self.datasets,
             "Server": self.servers,
             "Layout": self.layouts,
+            "Restripe": self.restripes,
             "Recall": self.recalls,
             "RecallCharge": self.recall_charges,
             "FailedRecall": self.failed_recalls,
@@ -178,6 +182,9 @@ class ClusterState:
                 for replica in self.files.iterate_replicas(layout.site):
                     if replica.layout_id == layout.layout_id:
                         self.apply(ReplicaRemoval(replica.file_id, replica.site))
+                for restripe in list(self.restripes.values()):
+                    if restripe.replica.layout_id == layout.layout_id:
+                        self.apply(Archival("Restripe", restripe.generation))
                 self.apply(Archival("Layout", layout.layout_id))
         for name, table in self.tables.items():
             for key, record in target.tables[name].items():
@@ -198,6 +205,8 @@ class ClusterState:
                 self.next_job_id = max(self.next_job_id, change.job_id + 1)
             case Layout():
                 self.next_layout_id = max(self.next_layout_id, change.layout_id + 1)
+            case Restripe():
+                self.next_generation = max(self.next_generation, change.generation + 1)
             case CatalogSegment():
                 self.next_file_id = max(self.next_file_id, change.first_file_id + change.file_count)
                 self.next_segment_index = max(self.next_segment_index, change.index + 1)

@@ -93,9 +93,15 @@ class DescribePieces(_Request, frozen=True):
 
 
 class DeletePieces(_Request, frozen=True):
+    """The server refuses later writes to `keys`, also to those that it did not hold."""
+
     keys: PieceKeys
-    is_final: bool = True
-    """Whether the server refuses later writes to `keys`, also to those that it did not hold."""
+
+
+class DeleteBlocks(_Request, frozen=True):
+    """Delete the listed block numbers of each piece, and a piece that has no others. They may be written again."""
+
+    pieces: Annotated[list[tuple[PieceKey, list[int]]], msgspec.Meta(max_length=MAX_PIECES_PER_REQUEST)]
 
 
 class VerifyPiece(_Request, frozen=True):
@@ -122,4 +128,6 @@ class CopyFile(_Request, frozen=True):
     """The file is an output, so the new pieces get the record of a source piece."""
 
 
-ManagementRequest = GetStatus | ListInventory | DescribePieces | DeletePieces | VerifyPiece | SetLinkRates | CopyFile
+ManagementRequest = (
+    GetStatus | ListInventory | DescribePieces | DeletePieces | DeleteBlocks | VerifyPiece | SetLinkRates | CopyFile
+)

@@ -50,6 +50,8 @@ class JobReport(msgspec.Struct, frozen=True):
 
 class AgentReply(msgspec.Struct, frozen=True):
     epoch: int
+    sequence: int
+    """The latest delta that the broker has committed."""
     probe_servers: list[str]
     """Servers of other sites to probe directly, because their own agent does not report them."""
 
@@ -64,6 +66,8 @@ class AgentReport(BrokerRequest[AgentReply], frozen=True):
     sealed: tuple[ReplicaKey, ...] = ()
     damaged: tuple[ReplicaKey, ...] = ()
     """Sealed replicas with more blocks known to be lost, not merely unreachable, than parity can reconstruct."""
+    displaced: tuple[ReplicaKey, ...] = ()
+    """Sealed replicas that are readable only with blocks on servers whose cells have moved to others."""
     deleted: tuple[ReplicaKey, ...] = ()
     jobs: tuple[JobReport, ...] = ()
     link_rates: dict[str, float] = msgspec.field(default_factory=dict)

@@ -42,10 +42,13 @@ class ServerAdmin:
             pieces += await self._send_request(block_admin.DescribePieces(batch), list[PieceInfo])
         return pieces
 
-    async def delete_pieces(self, keys: Sequence[PieceKey], *, is_final: bool = True) -> None:
-        """Delete durably. With `is_final`, the server refuses later writes to `keys`."""
+    async def delete_pieces(self, keys: Sequence[PieceKey]) -> None:
+        """Delete durably. The server refuses later writes to `keys`."""
         for batch in _split_keys(keys):
-            await self._send_request(block_admin.DeletePieces(batch, is_final), type(None))
+            await self._send_request(block_admin.DeletePieces(batch), type(None))
+
+    async def delete_blocks(self, pieces: list[tuple[PieceKey, list[int]]]) -> None:
+        await self._send_request(block_admin.DeleteBlocks(pieces), type(None))
 
     async def verify_piece(self, key: PieceKey) -> list[int]:
         """Verify a piece on the disk, quarantine its corrupt blocks, and return the numbers of the intact ones."""

@@ -1,6 +1,7 @@
 """Runs a range of seeds, or replays one seed with a trace."""
 
 import argparse
+import functools
 import multiprocessing
 import sys
 import traceback
@@ -10,8 +11,8 @@ from tests.simulation.simulator.cluster import Cluster
 from tests.simulation.simulator.invariants import InvariantError
 
 
-def run_seed(seed):
-    cluster = Cluster(seed)
+def run_seed(fault_names, seed):
+    cluster = Cluster(seed, fault_names=fault_names)
     try:
         cluster.run()
     except Exception as error:
@@ -27,12 +28,14 @@ def main():
     parser.add_argument("seed", type=int, help="the seed to replay, or the first seed of --count")
     parser.add_argument("--count", type=int, help="run this many seeds, and print only failures and totals")
     parser.add_argument("--processes", type=int, help="default: one for each core")
+    parser.add_argument("--faults", nargs="+", default=(), help="inject only these kinds, such as drain corruption")
     options = parser.parse_args()
     if options.count is None:
-        print("digest", Cluster(options.seed, is_tracing=True).run())
+        print("digest", Cluster(options.seed, fault_names=options.faults, is_tracing=True).run())
         return 0
     with multiprocessing.Pool(options.processes) as pool:
-        totals = sum(pool.imap_unordered(run_seed, range(options.seed, options.seed + options.count)), Counter())
+        seeds = range(options.seed, options.seed + options.count)
+        totals = sum(pool.imap_unordered(functools.partial(run_seed, options.faults), seeds), Counter())
     print(", ".join(f"{name}: {count}" for name, count in sorted(totals.items())))
     print(f"{totals['failed seed']} of {options.count} seeds failed")
     return int(totals["failed seed"] > 0)

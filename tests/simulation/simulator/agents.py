@@ -78,7 +78,9 @@ class Agent(Process):
             report = self._reconciler.build_report()
             report = replace(report, jobs=self._job_reports, probe_results=dict(self._probe_results))
             with contextlib.suppress(UnavailableError):
-                self._update_probes((await self._broker.call(SERVICE, report)).probe_servers)
+                sent_at, reply = self.get_time(), await self._broker.call(SERVICE, report)
+                self._reconciler.handle_broker_sequence(sent_at, reply.sequence)
+                self._update_probes(reply.probe_servers)
             await interval
 
     def _update_probes(self, names):

@@ -80,7 +80,10 @@ class BlockServer(Process):
             case block_admin.DescribePieces():
                 return self._describe_pieces(request.keys)
             case block_admin.DeletePieces():
-                return self._delete_pieces(request.keys, request.is_final)
+                return self._delete_pieces(request.keys)
+            case block_admin.DeleteBlocks():
+                for key, numbers in request.pieces:
+                    self._delete_blocks(key, numbers)
             case block_admin.VerifyPiece():
                 return self.verify_piece(request.key)
             case block_admin.CopyFile():
@@ -109,15 +112,18 @@ class BlockServer(Process):
         pieces = self.disk.pieces
         return [block_admin.PieceInfo(key, sorted(pieces[key]), 0, b"") for key in keys if key in pieces]
 
-    def _delete_pieces(self, keys, is_final):
-        if is_final:
-            self.disk.tombstones = self.disk.tombstones.union(keys)
+    def _delete_pieces(self, keys):
+        self.disk.tombstones = self.disk.tombstones.union(keys)
         for key in keys:
-            if key in self.disk.pieces:
-                self.kernel.trace(self.name, "deletes", key, is_final)
-                piece = self.disk.pieces.pop(key)
-                self.cluster.durability.check_deletion(self, key, piece)
-                self.cluster.copies.check_deletion(self, key, piece)
+            self._delete_blocks(key, self.disk.pieces.get(key, ()))
+
+    def _delete_blocks(self, key, numbers):
+        if (piece := self.disk.pieces.pop(key, None)) is not None:
+            self.kernel.trace(self.name, "deletes", key, list(numbers))
+            if kept := {number: block for number, block in piece.items() if number not in numbers}:
+                self.disk.pieces[key] = kept
+            self.cluster.durability.check_deletion(self, key, piece)
+            self.cluster.copies.check_deletion(self, key, piece)
 
     async def write_piece(self, key, blocks):
         await self.sleep(self.random.uniform(0, 2) * (0.01 + len(blocks) * BLOCK_SIZE / self.service_rate))

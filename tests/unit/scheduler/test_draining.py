@@ -1,16 +1,16 @@
-"""Last replicas on draining servers whose rows have no spare server."""
+"""Last replicas at a site whose servers all drain."""
 
 from costage.model.identity import Identity
 from costage.model.jobs import JobKind
 from costage.protocol.admin_api import SetDraining
 
-REQUEST = SetDraining(("server-west-0", "server-west-1"), is_draining=True)
-
 
 def drain_servers(model):
+    names = tuple(name for name, server in model.state.servers.items() if server.site == "west")
+
     def is_safe():
         model.state.sequence += 1  # The model commits no deltas.
-        return not model.call(REQUEST, Identity("admin", is_admin=True))
+        return not model.call(SetDraining(names, is_draining=True), Identity("admin", is_admin=True))
 
     model.advance_until(is_safe, 120)
 

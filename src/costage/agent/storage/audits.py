@@ -104,13 +104,14 @@ class Auditor:
     def _verify_piece(self, audit: _Audit, piece: PieceInfo) -> None:
         name, replica = audit.server.endpoint.name, self._index.find_replica(piece.key)
         if replica is None:
-            if self._index.state.is_generation_settled(piece.key.generation):
+            state, generation = self._index.state, piece.key.generation
+            if state.is_generation_settled(generation) and generation not in state.restripes:
                 self._deleter.delete_piece(name, piece.key)
         elif replica.state is ReplicaState.DELETING:
             self._deleter.delete_piece(name, piece.key)
-        elif (expected_numbers := self._list_expected_blocks(audit, replica)) is None:
-            self._inspector.add_surplus_piece(replica.file_id, name)
-        elif replica.state is ReplicaState.SEALED and set(piece.block_numbers).issuperset(expected_numbers):
+        elif (numbers := self._list_expected_blocks(audit, replica)) is None or {*piece.block_numbers} - {*numbers}:
+            self._inspector.surplus.add_holder(replica.file_id, name)
+        elif replica.state is ReplicaState.SEALED and len(piece.block_numbers) == len(numbers):
             audit.unverified_file_ids.pop(replica.file_id, None)
 
     def _list_expected_blocks(self, audit: _Audit, replica: Replica) -> list[int] | None:

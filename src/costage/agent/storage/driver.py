@@ -31,7 +31,9 @@ def _send_request(admin: ServerAdmin, request: block_admin.ManagementRequest) ->
         case block_admin.DescribePieces():
             return admin.describe_pieces(request.keys)
         case block_admin.DeletePieces():
-            return admin.delete_pieces(request.keys, is_final=request.is_final)
+            return admin.delete_pieces(request.keys)
+        case block_admin.DeleteBlocks():
+            return admin.delete_blocks(request.pieces)
         case block_admin.VerifyPiece():
             return admin.verify_piece(request.key)
         case block_admin.SetLinkRates():

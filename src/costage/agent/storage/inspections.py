@@ -16,12 +16,13 @@ from msgspec.structs import replace
 from costage.agent.storage.calls import CallTable
 from costage.agent.storage.replica_index import ReplicaIndex, get_piece_key
 from costage.agent.storage.servers import ServerPoller, SiteServer
+from costage.agent.storage.surplus import SurplusCollector
 from costage.model.errors import CostageError
 from costage.model.layout import Layout, count_blocks
 from costage.model.placement import ServerIndex
 from costage.model.records import Replica, ReplicaState
 from costage.protocol.block import PieceKey
-from costage.protocol.block_admin import MAX_PIECES_PER_REQUEST, DeletePieces, DescribePieces, PieceInfo
+from costage.protocol.block_admin import MAX_PIECES_PER_REQUEST, DescribePieces, PieceInfo
 from costage.protocol.service_api import ReplicaKey
 
 MAX_BATCH_BLOCK_COUNT = 30_000
@@ -79,6 +80,9 @@ class Inspector:
     ) -> None:
         self.sealed: dict[ReplicaKey, None] = {}
         self.damaged: dict[ReplicaKey, None] = {}
+        self.displaced: dict[ReplicaKey, Layout] = {}
+        """The sealed replicas that are readable only with blocks on former holders, and the layouts that find them."""
+        self.surplus = SurplusCollector(index.state, calls, poller, self.request_inspection)
         self._index = index
         self._calls = calls
         self._poller = poller
@@ -93,13 +97,6 @@ class Inspector:
         self._awaiting_answer: defaultdict[str, dict[int, None]] = defaultdict(dict)
         self._awaiting_space: defaultdict[str, dict[int, None]] = defaultdict(dict)
         """By server, the file ids to inspect again when it answers, and when it accepts writes."""
-        self._surplus_pieces: dict[int, dict[str, None]] = {}
-        """By file id, the servers that hold a piece although the layout no longer gives them a block."""
-        self._is_synchronized = False
-
-    def handle_synchronized(self) -> None:
-        self._is_synchronized = True
-        self._queue.update(dict.fromkeys(self._surplus_pieces))
 
     def count_pending(self) -> int:
         return len(self._queue) + (len(self._batch.replicas) if self._batch else 0)
@@ -113,17 +110,11 @@ class Inspector:
     def schedule_inspection(self, due_at: float, file_id: int) -> None:
         heapq.heappush(self._delayed, (due_at, file_id))
 
-    def add_surplus_piece(self, file_id: int, server_name: str) -> None:
-        self._surplus_pieces.setdefault(file_id, {})[server_name] = None
-        self.request_inspection(file_id)
-
-    def take_surplus_servers(self, file_id: int) -> list[str]:
-        return list(self._surplus_pieces.pop(file_id, ()))
-
     def discard_facts(self, replica: Replica) -> None:
         key = ReplicaKey(replica.file_id, replica.generation)
         self.sealed.pop(key, None)
         self.damaged.pop(key, None)
+        self.displaced.pop(key, None)
 
     def handle_poll(self, server: SiteServer) -> None:
         name = server.endpoint.name
@@ -140,14 +131,15 @@ class Inspector:
         batch = self._batch = self._take_batch()
         keys = defaultdict(list)
         for replica, pieces in batch.replicas:
-            for name in self._poller.servers if replica.file_id in batch.searched_ids else pieces:
+            names = dict.fromkeys([*pieces, *self.surplus.list_holders(replica.file_id)])
+            for name in self._poller.servers if replica.file_id in batch.searched_ids else names:
                 keys[name].append(get_piece_key(replica))
         for name, server_keys in keys.items():
             if server := self._poller.find_reachable(name):
                 batch.pending_servers.add(name)
                 handle_reply = functools.partial(self._handle_reply, batch, name)
                 self._calls.start_call(server.endpoint, DescribePieces(server_keys), handle_reply)
-        self._finish_if_answered(batch)
+        self._finish_if_answered(now, batch)
 
     def _take_batch(self) -> _Batch:
         batch, block_count = _Batch(), 0
@@ -167,26 +159,26 @@ class Inspector:
         batch.pending_servers.remove(name)
         if not isinstance(pieces, CostageError):
             batch.held_blocks[name] = {piece.key: piece.block_numbers for piece in pieces}
-        self._finish_if_answered(batch)
+        self._finish_if_answered(now, batch)
 
-    def _finish_if_answered(self, batch: _Batch) -> None:
+    def _finish_if_answered(self, now: float, batch: _Batch) -> None:
         if batch.pending_servers:
             return
         self._batch = None
-        surplus = defaultdict(list)
         for replica, pieces in batch.replicas:
             # The answers say nothing about a replica that changed, or came under new doubt, after they were requested.
             is_current = replica.file_id not in self._queue and self._index.get_replica(replica.file_id) == replica
-            if is_current and self._judge_replica(replica, pieces, batch) and self._is_synchronized:
-                for name in self.take_surplus_servers(replica.file_id):
-                    # The audit at a lost server's return finds its surplus pieces again.
-                    if name not in pieces and (name not in self._lost_servers or self._poller.find_reachable(name)):
-                        surplus[name].append(replica)
-        for name, replicas in surplus.items():
-            self._free_surplus_pieces(name, replicas)
+            if (
+                is_current
+                and self._judge_replica(replica, pieces, batch)
+                and self.surplus.list_holders(replica.file_id)
+            ):
+                held = {name: blocks.get(get_piece_key(replica)) for name, blocks in batch.held_blocks.items()}
+                self.surplus.handle_inspection(now, replica, pieces, held)
+        self.surplus.start_deletions()
 
     def _judge_replica(self, replica: Replica, pieces: dict[str, list[int]], batch: _Batch) -> bool:
-        """Record the facts to report, and return whether the replica has all of its blocks."""
+        """Record the facts to report, and return whether the replica is readable from its assigned servers."""
         lost: list[int] = []
         unknown: list[int] = []
         is_repairable = False
@@ -211,15 +203,16 @@ class Inspector:
         self.discard_facts(replica)
         if _is_readable_without(replica, layout, lost + unknown):
             self._handle_verdict(replica, Verdict(True, is_repairable, layout))
-        elif not lost:
-            self._handle_verdict(replica, Verdict(False, False, None))
-        elif replica.file_id in batch.searched_ids:
+            return True
+        if replica.file_id in batch.searched_ids:
             source_layout = self._judge_search(replica, layout, lost, unknown, batch)
+            if source_layout and replica.state is ReplicaState.SEALED:
+                self.displaced[ReplicaKey(replica.file_id, replica.generation)] = source_layout
             self._handle_verdict(replica, Verdict(False, is_repairable, source_layout))
         else:
             self._search_ids.add(replica.file_id)
             self.request_inspection(replica.file_id)
-        return not lost and not unknown
+        return False
 
     def _judge_search(
         self, replica: Replica, layout: Layout, lost: list[int], unknown: list[int], batch: _Batch
@@ -243,14 +236,3 @@ class Inspector:
         ):
             self.damaged[ReplicaKey(replica.file_id, replica.generation)] = None
         return None
-
-    def _free_surplus_pieces(self, name: str, replicas: list[Replica]) -> None:
-        def handle_reply(now: float, error: CostageError | None) -> None:
-            for replica in replicas:
-                if error:
-                    self._surplus_pieces.setdefault(replica.file_id, {})[name] = None
-                # The layout may have given the server a block again while the call was in flight.
-                self._awaiting_answer[name][replica.file_id] = None
-
-        request = DeletePieces(list(map(get_piece_key, replicas)), is_final=False)
-        self._calls.start_call(self._poller.servers[name].endpoint, request, handle_reply)

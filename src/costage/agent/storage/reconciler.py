@@ -10,11 +10,12 @@ from costage.agent.storage.deletions import Deleter
 from costage.agent.storage.inspections import Inspector, Verdict
 from costage.agent.storage.links import LinkController
 from costage.agent.storage.replica_index import ReplicaIndex, get_piece_key
+from costage.agent.storage.restripes import Restriper
 from costage.agent.storage.servers import ServerPoller, SiteServer
 from costage.model.config import ClusterConfig
 from costage.model.layout import Layout
 from costage.model.placement import ServerIndex
-from costage.model.records import Recall, Replica, ReplicaState, Server
+from costage.model.records import Recall, Replica, ReplicaState, Restripe, Server
 from costage.model.state import Change, ClusterState
 from costage.protocol.block import PieceKey
 from costage.protocol.block_admin import CopyServer, VerifyPiece
@@ -41,6 +42,8 @@ class StorageReconciler:
         self._inspector = Inspector(index, calls, poller, self._servers, self._handle_verdict)
         self._auditor = Auditor(index, calls, self._inspector, self._deleter, config.upload_timeout)
         self._copies = CopyScheduler(config, index, calls, poller, self._servers, self._handle_copy_end)
+        self._surplus = self._inspector.surplus
+        self._restriper = Restriper(index, calls, poller, self._inspector)
         self._links = LinkController(config, site, state, calls, poller)
         self._changed_ids: dict[int, None] = {}
         self._copy_counts: dict[int, int] = {}
@@ -54,6 +57,8 @@ class StorageReconciler:
             self._index.add_replica(replica)
             if replica.state is not ReplicaState.SEALED:
                 self._changed_ids[replica.file_id] = None
+        for restripe in state.restripes.values():
+            self._observe_change(None, restripe)
         state.observers.append(self._observe_change)
 
     @property
@@ -67,8 +72,12 @@ class StorageReconciler:
                 self._poller.add_server(CopyServer(server.name, server.site, server.address), server.rate)
 
     def handle_synchronized(self) -> None:
-        """Start to delete surplus pieces. Until the state has caught up after a restart, its layouts may be stale."""
-        self._inspector.handle_synchronized()
+        """The state has caught up with etcd since the agent's start."""
+        self._surplus.is_synchronized = True
+
+    def handle_broker_sequence(self, requested_at: float, sequence: int) -> None:
+        """`sequence` is the broker's latest delta, from its reply to the report sent at `requested_at`."""
+        self._surplus.handle_broker_sequence(requested_at, sequence)
 
     def handle_reply(self, now: float, call_id: int, reply: Any) -> None:
         """`reply` is the result of a `StartCall`'s request, or the `CostageError` with which it failed."""
@@ -98,6 +107,7 @@ class StorageReconciler:
         self._deleter.start_deletions(now)
         self._inspector.start_inspections(now)
         self._copies.start_copies(now)
+        self._restriper.start_calls(now)
         self._links.update_rates(now)
         return self._calls.take_commands()
 
@@ -113,21 +123,23 @@ class StorageReconciler:
 
     def build_report(self) -> AgentReport:
         """Return the facts that the state does not reflect yet, without those about jobs and probes."""
-        sealed, damaged, deleted = (
+        inspector = self._inspector
+        sealed, damaged, displaced, deleted = (
             tuple(itertools.islice(facts, MAX_FACTS_PER_REPORT))
-            for facts in (self._inspector.sealed, self._inspector.damaged, self._deleter.deleted)
+            for facts in (inspector.sealed, inspector.damaged, inspector.displaced.keys(), self._deleter.deleted)
         )
         unaudited_count = sum(
             bool(server.status) > (server.is_reconciled and self._auditor.is_audited(server))
             for server in self._poller.servers.values()
         )
-        suspect_count = self._inspector.count_pending() + self._inspector.count_deferred() + unaudited_count
+        suspect_count = inspector.count_pending() + inspector.count_deferred() + len(displaced) + unaudited_count
         return AgentReport(
             self._site,
             self._state.sequence,
             self._poller.build_heartbeats(),
-            sealed=sealed,
+            sealed=(*sealed, *self._restriper.sealed),
             damaged=damaged,
+            displaced=displaced,
             deleted=deleted,
             link_rates=self._links.observed_rates,
             pending_repair_count=len(self._degraded_ids) + suspect_count,
@@ -143,22 +155,30 @@ class StorageReconciler:
                     self._changed_ids[record.file_id] = None
             case Replica() | Recall():
                 self._copies.handle_source_change(record.file_id)
+            case Restripe(replica=Replica(site=self._site)):
+                self._restriper.remove_target(record.generation)
+                if new is None:
+                    self._forget_pieces(record.replica)
+                elif record.replica.state is ReplicaState.FILLING:
+                    self._restriper.add_target(record.replica)
+                else:
+                    self._deleter.delete_replica(record.replica, self._poller.servers)
             case Server():
                 if record.site == self._site and record.name not in self._poller.servers:
                     self._poller.add_server(CopyServer(record.name, record.site, record.address), record.rate)
                 self._copies.handle_server_change()
             case Layout() if isinstance(old, Layout):
                 self._copies.handle_server_change()
-                for old_row, row in zip(old.rows, record.rows, strict=False):
-                    self._inspector.former_holders.update(set(old_row).difference(row))
-                vacated_names = sorted(set(old.servers).intersection(self._poller.servers) - set(record.servers))
+                pairs = zip(old.rows, record.rows, strict=False)
+                vacated_names = {
+                    name for old_row, row in pairs for name, other in zip(old_row, row, strict=False) if name != other
+                }
+                self._inspector.former_holders.update(vacated_names)
+                holder_names = sorted(vacated_names.intersection(self._poller.servers))
                 for file_id in self._index.layout_file_ids.get(record.layout_id, ()):
                     self._inspector.request_inspection(file_id)
-                    # Only whole pieces can be deleted, so that must happen before the server gets another cell.
-                    for name in vacated_names:
-                        self._inspector.add_surplus_piece(file_id, name)
-                for name in vacated_names:
-                    self._auditor.request_audit(name)
+                    for name in holder_names:
+                        self._surplus.add_holder(file_id, name)
 
     def _retire_replica(self, old: Replica, new: Change | None) -> None:
         """Drop everything that was derived from the record `old`."""
@@ -167,12 +187,20 @@ class StorageReconciler:
         self._copies.cancel_copy(old.file_id)
         self._copy_counts.pop(old.file_id, None)
         self._degraded_ids.discard(old.file_id)
-        key = ReplicaKey(old.file_id, old.generation)
+        is_kept = isinstance(new, Replica) and (
+            get_piece_key(new) == get_piece_key(old) or new.generation in self._state.restripes
+        )
+        if not is_kept:
+            self._forget_pieces(old)
+
+    def _forget_pieces(self, replica: Replica) -> None:
+        """Drop the deletion of `replica`, whose record was removed."""
+        key = ReplicaKey(replica.file_id, replica.generation)
         if key in self._deleter.deleted:
             del self._deleter.deleted[key]
-        elif not isinstance(new, Replica) or get_piece_key(new) != get_piece_key(old):
+        else:
             # The record went without this agent's confirmation, so only an audit may decide to delete the pieces.
-            self._deleter.forget_replica(old)
+            self._deleter.forget_replica(replica)
             for name in self._poller.servers:
                 self._auditor.request_audit(name)
 
@@ -180,7 +208,7 @@ class StorageReconciler:
         if replica.state is ReplicaState.DELETING:
             layout = self._state.layouts[replica.layout_id]
             names = layout.count_piece_blocks(replica.content_id, replica.size) or layout.get_row(replica.content_id, 0)
-            self._deleter.delete_replica(replica, [*names, *self._inspector.take_surplus_servers(replica.file_id)])
+            self._deleter.delete_replica(replica, [*names, *self._surplus.take_holders(replica.file_id)])
         elif replica.state is ReplicaState.SEALED:
             self._inspector.schedule_inspection(now + STRAGGLER_DELAY, replica.file_id)
         elif replica.state is ReplicaState.FILLING:
@@ -191,6 +219,7 @@ class StorageReconciler:
     def _handle_poll(self, now: float, server: SiteServer) -> None:
         name = server.endpoint.name
         self._inspector.handle_poll(server)
+        self._surplus.handle_poll(now, server, is_lost=name in self._servers.lost)
         if server.status is None:
             self._deleter.handle_unreachable(name, is_lost=name in self._servers.lost)
             if name in self._servers.lost:

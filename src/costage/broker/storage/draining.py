@@ -1,5 +1,6 @@
 """Draining: whether stopping some block servers is safe."""
 
+import itertools
 from collections import defaultdict
 from collections.abc import Callable
 
@@ -7,6 +8,7 @@ from msgspec.structs import replace
 
 from costage.broker.context import SILENCE_TIMEOUT, BrokerContext
 from costage.broker.storage.layouts import LayoutManager
+from costage.broker.storage.restriping import RestripeManager
 from costage.model.errors import UsageError
 from costage.model.identity import Identity
 from costage.model.records import Replica, ReplicaState
@@ -20,12 +22,17 @@ _INSPECTION_TIMEOUT = 5.0
 
 class DrainMonitor:
     def __init__(
-        self, context: BrokerContext, layouts: LayoutManager, copy_replicas: Callable[[float, str, list[int]], None]
+        self,
+        context: BrokerContext,
+        layouts: LayoutManager,
+        restripes: RestripeManager,
+        copy_replicas: Callable[[float, str, list[int]], None],
     ) -> None:
-        """`copy_replicas(now, site, file_ids)` copies last replicas whose rows have no spare server to other sites."""
+        """`copy_replicas(now, site, file_ids)` copies last replicas that their site cannot keep to other sites."""
         self._copy_replicas = copy_replicas
         self._context = context
         self._layouts = layouts
+        self._restripes = restripes
         self._changed_at = context.started_at
         self._changed_sequence = context.state.sequence
         self._seal_times: dict[str, float] = {}
@@ -68,7 +75,14 @@ class DrainMonitor:
             return [f"{report.pending_repair_count} replicas at {site} are being rebuilt"]
         if site in self._layouts.draining_sites:
             return [f"the blocks of the draining servers at {site} are moving, one server at a time"]
-        stopped = context.servers.unavailable | context.servers.draining
+        return self._move_replicas(now, site)
+
+    def _move_replicas(self, now: float, site: str) -> list[str]:
+        """Continue to move the indispensable replicas whose cells could not move, and describe them.
+
+        Parity would replace one stopped server, but only if no other block of the stripe is corrupt.
+        """
+        context = self._context
         layout_ids = {
             layout.layout_id
             for layout in context.state.layouts.values()
@@ -81,20 +95,23 @@ class DrainMonitor:
         input_file_ids = {
             file_id for job_id in context.state.job_plans for file_id in context.state.jobs[job_id].file_ids
         }
-        file_ids: defaultdict[str, list[int]] = defaultdict(list)
+        replicas: defaultdict[str, list[Replica]] = defaultdict(list)
         for replica in context.state.files.iterate_replicas(site):
-            if replica.layout_id in layout_ids and self._is_at_risk(replica, stopped):
-                file_ids[self._classify_replica(now, replica, stopped, input_file_ids)].append(replica.file_id)
-        self._copy_replicas(now, site, file_ids.get(_LAST_COPIES, []))
-        return [f"{len(ids)} {kind} would be unreadable at {site}" for kind, ids in file_ids.items() if kind]
+            # A writer's layout may be stale, so an unsealed replica can come to depend on a former server of its rows.
+            if replica.layout_id in layout_ids and (
+                replica.state is ReplicaState.FILLING
+                or (replica.is_readable and context.servers.uses_draining_server(replica))
+            ):
+                replicas[self._classify_replica(now, replica, input_file_ids)].append(replica)
+        replicas.pop("", None)
+        self._restripes.start_restripes(site, itertools.chain(*replicas.values()))
+        if not self._restripes.restripes[site]:
+            self._copy_replicas(now, site, [replica.file_id for replica in replicas.get(_LAST_COPIES, ())])
+        return [
+            f"{len(group)} {kind} have blocks on the draining servers of {site}" for kind, group in replicas.items()
+        ]
 
-    def _is_at_risk(self, replica: Replica, stopped: set[str]) -> bool:
-        # A writer seals a replica without any one of its servers, so it may come to depend on a draining one.
-        return replica.state is ReplicaState.FILLING or (
-            replica.is_readable and not self._context.servers.is_usable_without(replica, stopped)
-        )
-
-    def _classify_replica(self, now: float, replica: Replica, stopped: set[str], input_file_ids: set[int]) -> str:
+    def _classify_replica(self, now: float, replica: Replica, input_file_ids: set[int]) -> str:
         """Return what makes the replica indispensable, or an empty string."""
         context = self._context
         if replica.is_durable:
@@ -103,7 +120,9 @@ class DrainMonitor:
             return "inputs of admitted jobs"
         recall_time = context.state.files.get_recall_time(replica.file_id)
         has_other_copy = any(
-            other.state is ReplicaState.SEALED and context.servers.is_usable_without(other, stopped)
+            other.state is ReplicaState.SEALED
+            and context.servers.is_replica_reachable(other)
+            and not context.servers.uses_draining_server(other)
             for other in context.state.files.list_replicas(replica.file_id)
         )
         if replica.state is ReplicaState.FILLING:

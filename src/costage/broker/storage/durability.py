@@ -13,7 +13,6 @@ from costage.model.state import Change
 
 _REPAIR_BATCH_SIZE = 100
 _SCAN_PAGE_COUNT = 200
-_MAX_SPACE_REQUEST_COUNT = 1000
 
 
 def choose_output_layouts(
@@ -27,12 +26,7 @@ def choose_output_layouts(
             (chosen if context.space.has_space(layout, [file], for_output=True) else full).append(layout)
     if len(chosen) < count:
         for layout in full:
-            if not context.space.has_space(layout, [file], after_deletions=True, for_output=True):
-                requests = context.space_requests.setdefault(layout.layout_id, [])
-                if len(requests) < _MAX_SPACE_REQUEST_COUNT and all(
-                    other.content_id != file.content_id for other in requests
-                ):
-                    requests.append(file)
+            context.request_space(layout, file)
     return chosen
 
 
@@ -94,9 +88,7 @@ class OutputRepairer:
         replicas = [replica for replica in all_replicas if replica.state is not ReplicaState.DELETING]
         if not any(replica.is_durable for replica in replicas):
             return True
-        lasting = [
-            replica for replica in replicas if context.servers.is_usable_without(replica, context.servers.draining)
-        ]
+        lasting = list(filter(self._is_lasting, replicas))
         sealed = [replica for replica in lasting if replica.state is ReplicaState.SEALED]
         sealed.sort(key=lambda replica: (not replica.is_durable, not context.servers.is_replica_reachable(replica)))
         required = sealed[:OUTPUT_SITE_COUNT]
@@ -130,6 +122,15 @@ class OutputRepairer:
             if not layouts and any(map(context.servers.is_replica_reachable, sealed)):
                 self._vacate_site(now, replicas)
         return is_safe
+
+    def _is_lasting(self, replica: Replica) -> bool:
+        """Return whether the replica's site keeps the output once its draining servers have stopped."""
+        context = self._context
+        if not context.servers.uses_draining_server(replica):
+            return True
+        capacity = sum(map(context.space.estimate_capacity, context.servers.list_active_layouts(replica.site)))
+        can_restripe = context.space.output_sizes[replica.site] + replica.size < capacity
+        return can_restripe and context.servers.is_usable_without(replica, context.servers.draining)
 
     def _vacate_site(self, now: float, replicas: list[Replica]) -> None:
         """Delete a replica that lost servers have damaged. It is the last resort, since they may yet return."""

@@ -6,6 +6,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator
 
 from costage.broker.context import BrokerContext
+from costage.broker.storage.restriping import RestripeManager
 from costage.model.records import Replica, ReplicaRemoval, ReplicaState, Server, ServerState
 from costage.model.state import Change
 from costage.protocol.service_api import AgentReport, ReplicaKey
@@ -15,8 +16,13 @@ _SCAN_BATCH_SIZE = 2000
 
 
 class ReplicaTracker:
-    def __init__(self, context: BrokerContext) -> None:
+    def __init__(self, context: BrokerContext, restripes: RestripeManager) -> None:
         self._context = context
+        self._restripes = restripes
+        self._displaced: dict[str, set[ReplicaKey]] = {}
+        """By site, the latest `AgentReport.displaced`."""
+        self._recovering: dict[tuple[int, str], None] = {}
+        """The file ids and sites of the replicas that stay sealed on lost servers while a restripe may save them."""
         self._scans: dict[str, Iterator[Replica]] = {}
         """By site, the replicas not yet compared with the lost servers."""
         self._unsealable: defaultdict[str, dict[int, None]] = defaultdict(dict)
@@ -54,8 +60,19 @@ class ReplicaTracker:
             context.set_replica_state(replica, ReplicaState.DAMAGED)
         for replica in self._find_replicas(report.site, report.deleted, ReplicaState.DELETING):
             context.apply(ReplicaRemoval(replica.file_id, replica.site))
+        self._displaced[report.site] = set(report.displaced)
 
     def handle_tick(self, now: float) -> None:
+        context = self._context
+        for site, report in context.agent_reports.items():
+            if not context.is_site_reachable(now, site):
+                self._displaced.pop(site, None)
+            elif report.displaced and context.servers.lost:
+                displaced = self._find_replicas(site, report.displaced, ReplicaState.SEALED)
+                self._restripes.start_restripes(site, itertools.filterfalse(self._is_sealable, displaced))
+        recovering, self._recovering = self._recovering, {}
+        for replica in filter(None, itertools.starmap(context.state.files.get_replica, recovering)):
+            self._check_lost_servers(replica)
         for site in list(self._scans):
             self._continue_scan(site)
         for site, file_ids in self._unsealable.items():
@@ -86,16 +103,36 @@ class ReplicaTracker:
         if len(replicas) < _SCAN_BATCH_SIZE:
             del self._scans[site]
         for replica in replicas:
-            if replica.state is not ReplicaState.DELETING and not self._is_sealable(replica):
-                self._unsealable[site][replica.file_id] = None
-                if replica.state is ReplicaState.SEALED:
-                    self._context.set_replica_state(replica, ReplicaState.DAMAGED)
+            self._check_lost_servers(replica)
+
+    def _check_lost_servers(self, replica: Replica) -> None:
+        if replica.state is ReplicaState.DELETING or self._is_sealable(replica):
+            return
+        if replica.state is not ReplicaState.SEALED:
+            self._unsealable[replica.site][replica.file_id] = None
+        elif self._is_recovering(replica):
+            self._recovering[replica.file_id, replica.site] = None
+        else:
+            self._context.set_replica_state(replica, ReplicaState.DAMAGED)
+
+    def _is_recovering(self, replica: Replica) -> bool:
+        """Return whether the replica is being restriped, or is displaced and queued behind other restripes."""
+        restripes = self._restripes.restripes[replica.site]
+        if (restripe := restripes.get(replica.file_id)) and restripe.replica.state is ReplicaState.FILLING:
+            return True
+        return bool(restripes) and ReplicaKey(replica.file_id, replica.generation) in self._displaced.get(
+            replica.site, ()
+        )
 
     def _discard_unsealable(self, now: float, file_id: int, site: str) -> None:
         """Tombstone the replica, so that the site can hold the file again in a layout without the lost servers."""
         context = self._context
         replica = context.state.files.get_replica(file_id, site)
-        if replica is None or replica.state is ReplicaState.DELETING or self._is_sealable(replica):
+        if (
+            replica is None
+            or replica.state in (ReplicaState.SEALED, ReplicaState.DELETING)
+            or self._is_sealable(replica)
+        ):
             return
         if replica.state is ReplicaState.DAMAGED and replica.is_durable:
             return  # `OutputRepairer` decides, and a replica that it releases is examined again.

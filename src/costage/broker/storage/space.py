@@ -8,7 +8,7 @@ import numpy as np
 import numpy.typing as npt
 
 from costage.model.layout import BLOCK_OVERHEAD, BLOCK_SIZE, MAX_DATA_COUNT, PAGE_SIZE, Layout, get_stored_size
-from costage.model.records import Replica, ReplicaState, Server, ServerState
+from costage.model.records import Replica, ReplicaState, Restripe, Server, ServerState
 from costage.model.state import Change, ClusterState
 
 OUTPUT_RESERVE = 0.02
@@ -85,6 +85,8 @@ class SpaceLedger:
         """The file bytes of each site's durable replicas."""
         for site in sorted({layout.site for layout in state.layouts.values()}):
             self._load_site(site)
+        for restripe in state.restripes.values():
+            self._add_replica(restripe.replica, 1)
         state.observers.append(self._observe_change)
 
     def _load_site(self, site: str) -> None:
@@ -98,10 +100,11 @@ class SpaceLedger:
             self._totals[layout.layout_id, bool(group_key % 2)] = _CellTotals(len(members), sizes)
 
     def _observe_change(self, old: Change | None, new: Change | None) -> None:
-        if isinstance(old, Replica):
-            self._add_replica(old, -1)
-        if isinstance(new, Replica):
-            self._add_replica(new, 1)
+        for record, sign in ((old, -1), (new, 1)):
+            if isinstance(record, Replica):
+                self._add_replica(record, sign)
+            elif isinstance(record, Restripe):
+                self._add_replica(record.replica, sign)
         if isinstance(old or new, Layout | Server):
             self._capacities.clear()
             self._server_capacities.clear()

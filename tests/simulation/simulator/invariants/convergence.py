@@ -30,6 +30,11 @@ def _iterate_unfinished_work(cluster):
         ):
             yield "wrong server state", record or name
     yield from (("unfinished recall", recall) for recall in state.recalls.values())
+    yield from (
+        ("unfinished restripe", restripe)
+        for restripe in state.restripes.values()
+        if restripe.replica.site != cluster.destroyed_site
+    )
     yield from (("unfinished job", status) for status in state.job_statuses.values() if not status.state.is_final)
     yield from (("leaked booking", plan) for plan in state.job_plans.values())
     for client in [*cluster.workload.clients, *cluster.reservations.worker_groups.values()]:
@@ -71,7 +76,7 @@ def _iterate_missing_blocks(cluster, replica):
 
 def _iterate_leaks(cluster):
     state, used_sizes, assigned_pieces = cluster.state, Counter(), set()
-    for replica in state.files.iterate_replicas():
+    for replica in [*state.files.iterate_replicas(), *(restripe.replica for restripe in state.restripes.values())]:
         key, layout = PieceKey(replica.content_id, replica.generation), state.layouts[replica.layout_id]
         pieces = layout.map_blocks(replica.content_id, replica.size)
         for name, numbers in pieces.items():
@@ -81,6 +86,9 @@ def _iterate_leaks(cluster):
         is_whole = replica.state is ReplicaState.SEALED and not any(cluster.servers[name].is_removed for name in pieces)
         if not (is_whole and replica.size):
             assigned_pieces.update((server.name, key) for server in cluster.list_servers(replica.site))
+        for name, numbers in pieces.items() if is_whole else ():
+            if surplus_numbers := cluster.servers[name].disk.pieces[key].keys() - numbers:
+                yield "leaked block", (name, str(key), surplus_numbers)
     for server in cluster.list_servers():
         for key in server.disk.pieces:
             if (server.name, key) not in assigned_pieces:

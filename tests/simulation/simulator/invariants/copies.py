@@ -99,7 +99,7 @@ class CopyChecker:
                 raise InvariantError("premature loss", f"{new.name} was reachable within server_lost_timeout")
             server = self._cluster.servers[new.name]
             self.record_damage(server, list(server.disk.pieces))
-        elif isinstance(new, Replica) and (old is None or old.state is not new.state):
+        elif isinstance(new, Replica) and (old is None or (old.state, old.generation) != (new.state, new.generation)):
             copy = new.site, PieceKey(new.content_id, new.generation)
             self._cluster.event_counts[f"{new.state.name.lower()} replica"] += 1
             if new.state is ReplicaState.SEALED and not (self.is_stored(*copy) or self.detect_loss(*copy)):

@@ -1,0 +1,95 @@
+"""Moves sealed replicas into an active layout of their site, when their own rows have no server to take a cell."""
+
+import itertools
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+
+from msgspec.structs import replace
+
+from costage.broker.context import BrokerContext
+from costage.model.placement import accepts_replicas
+from costage.model.records import Replica, ReplicaState, Restripe
+from costage.model.state import Change
+from costage.protocol.service_api import AgentReport, ReplicaKey
+
+MAX_RESTRIPES_PER_SITE = 256
+
+
+class RestripeManager:
+    def __init__(self, context: BrokerContext) -> None:
+        self._context = context
+        self.restripes: defaultdict[str, dict[int, Restripe]] = defaultdict(dict)
+        """By site and file id."""
+        for restripe in context.state.restripes.values():
+            self._observe_change(None, restripe)
+        context.state.observers.append(self._observe_change)
+
+    def _observe_change(self, old: Change | None, new: Change | None) -> None:
+        if isinstance(new, Restripe):
+            self.restripes[new.replica.site][new.replica.file_id] = new
+        elif isinstance(old, Restripe):
+            del self.restripes[old.replica.site][old.replica.file_id]
+
+    def start_restripes(self, site: str, replicas: Iterable[Replica]) -> None:
+        """Start to restripe the next batch of the sealed `replicas`. Request evictions for those that do not fit."""
+        context, restripes = self._context, self.restripes[site]
+        layouts = [
+            layout
+            for layout in context.servers.list_active_layouts(site)
+            if context.servers.unavailable.isdisjoint(layout.servers)
+        ]
+        idle = (item for item in replicas if item.state is ReplicaState.SEALED and item.file_id not in restripes)
+        for replica in itertools.islice(idle, MAX_RESTRIPES_PER_SITE - len(restripes) if layouts else 0):
+            layout = layouts[replica.content_id % len(layouts)]
+            if context.space.has_space(layout, [replica], for_output=True):
+                generation = context.state.next_generation
+                target = replace(
+                    replica,
+                    state=ReplicaState.FILLING,
+                    generation=generation,
+                    layout_id=layout.layout_id,
+                    is_durable=False,
+                )
+                context.apply(Restripe(generation, target))
+            else:
+                context.request_space(layout, replica)
+
+    def handle_agent_report(self, report: AgentReport) -> None:
+        context = self._context
+        for restripe in self._find_restripes(report.site, report.sealed, ReplicaState.FILLING):
+            target = restripe.replica
+            is_up = context.servers.unavailable.isdisjoint(context.state.layouts[target.layout_id].servers)
+            if is_up and (source := self._get_source(target)):
+                context.apply(replace(source, generation=target.generation, layout_id=target.layout_id))
+                self._delete_replica(restripe, source)
+        for restripe in self._find_restripes(report.site, report.deleted, ReplicaState.DELETING):
+            context.remove_record(Restripe, restripe.generation)
+
+    def handle_tick(self, now: float) -> None:
+        context = self._context
+        for restripe in list(context.state.restripes.values()):
+            target = restripe.replica
+            silence = now - context.agent_report_times.get(target.site, context.started_at)
+            if target.state is ReplicaState.FILLING and (
+                silence >= context.config.server_lost_timeout or not self._get_source(target)
+            ):
+                self._delete_replica(restripe, target)
+
+    def _find_restripes(self, site: str, keys: Iterable[ReplicaKey], state: ReplicaState) -> Iterator[Restripe]:
+        for key in keys:
+            restripe = self.restripes[site].get(key.file_id)
+            if restripe and restripe.replica.generation == key.generation and restripe.replica.state is state:
+                yield restripe
+
+    def _get_source(self, target: Replica) -> Replica | None:
+        """Return the replica that `target` is to replace, or None if the restripe must be aborted."""
+        state = self._context.state
+        source = state.files.get_replica(target.file_id, target.site)
+        is_writable = all(accepts_replicas(state.servers[name]) for name in state.layouts[target.layout_id].servers)
+        if is_writable and source and source.state is ReplicaState.SEALED and source.content_id == target.content_id:
+            return source
+        return None
+
+    def _delete_replica(self, restripe: Restripe, replica: Replica) -> None:
+        tombstone = replace(replica, state=ReplicaState.DELETING, is_durable=False)
+        self._context.apply(replace(restripe, replica=tombstone))
