@@ -8,6 +8,7 @@ import math
 import multiprocessing
 import os
 import random
+import socket
 import statistics
 import tempfile
 import time
@@ -17,6 +18,7 @@ from pathlib import Path
 
 import click
 import msgspec
+import psutil
 
 import costage
 from benchmarks.goodput.report import MAX_WAIT_FRACTION
@@ -29,6 +31,7 @@ DATASET = "/data/aggregate"
 USER = "demo"
 REQUEST_SIZE = 2**20
 START_DURATION = 15.0
+SLOWEST_COUNT = 10
 
 _directory_argument = click.argument("directory", type=click.Path(path_type=Path))
 commands = click.Group(help=__doc__)
@@ -39,6 +42,11 @@ class WorkerResult(msgspec.Struct):
     wait_fraction: float
     longest_wait: float
     """After `START_DURATION`."""
+    start_wait: float
+    """The total wait before `START_DURATION`."""
+    host: str
+    host_idle_percent: float
+    host_steal_percent: float
 
 
 def _read_endlessly(client: costage.Client, paths: list[str]) -> Iterator[int]:
@@ -56,12 +64,13 @@ def run_worker(options: dict[str, str], start_time: float, duration: float, rate
     client = costage.Client(**options)
     paths = [entry.path for entry in client.list_directory(DATASET)]
     random.Random().shuffle(paths)
-    busy_until, byte_count, waits, longest_wait = start_time, 0, [], 0.0
+    busy_until, byte_count, waits, longest_wait, start_wait = start_time, 0, [], 0.0, 0.0
     with tempfile.NamedTemporaryFile("w") as file_list:
         print(*paths, sep="\n", file=file_list, flush=True)
         os.environ["COSTAGE_FILE_LIST"] = file_list.name
         client.open(paths[0]).close()  # Imports the read path before the clock starts, and requests no data.
         time.sleep(start_time - time.time())
+        psutil.cpu_times_percent()  # The next call reports the interval since this one.
         for length in _read_endlessly(client, paths):
             waits.append(max(time.time() - busy_until, 0))
             time.sleep(max(busy_until - time.time(), 0))
@@ -69,9 +78,12 @@ def run_worker(options: dict[str, str], start_time: float, duration: float, rate
             byte_count += length
             if busy_until > start_time + START_DURATION:
                 longest_wait = max(longest_wait, waits[-1])
+            else:
+                start_wait += waits[-1]
             if busy_until >= start_time + duration:
                 break
-    return WorkerResult(byte_count / (busy_until - start_time), sum(waits) / (busy_until - start_time), longest_wait)
+    elapsed, cpu, host = busy_until - start_time, psutil.cpu_times_percent(), socket.gethostname()
+    return WorkerResult(byte_count / elapsed, sum(waits) / elapsed, longest_wait, start_wait, host, cpu.idle, cpu.steal)
 
 
 def _run_workers(count: int, *arguments: object) -> list[WorkerResult]:
@@ -130,6 +142,11 @@ def print_report(directory: Path, run_name: str) -> None:
     for entry in entries:
         with client.open(entry.path, timeout=10) as file:
             workers += msgspec.json.decode(file.read(), type=list[WorkerResult])
+    for worker in sorted(workers, key=lambda worker: worker.wait_fraction)[-SLOWEST_COUNT:]:
+        print(
+            f"{worker.host}: waited {worker.wait_fraction:.2%}, {worker.start_wait:.2f} s of it at the start; "
+            f"CPU {worker.host_idle_percent:.0f}% idle, {worker.host_steal_percent:.0f}% stolen"
+        )
     waits = [worker.wait_fraction for worker in workers]
     print(f"{len(entries)} hosts, {len(workers)} workers, {sum(wait <= MAX_WAIT_FRACTION for wait in waits)} on rate")
     print(f"time spent waiting: median {statistics.median(waits):.2%}, maximum {max(waits):.2%}")
