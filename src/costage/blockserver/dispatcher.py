@@ -71,6 +71,14 @@ class Dispatcher:
         self.scheduler.add_connection(sender, claims, site, deadline)
         self._schedule_dispatch()
 
+    def send_if_idle(self, sender: Sender, claims: Claims, site: str) -> bool:
+        """Give `sender` a turn at once and return True, unless it has to queue. This saves an event loop iteration."""
+        now = self._loop.time()
+        if (flow := self.scheduler.find_uncontended_flow(now, claims, site)) is None:
+            return False
+        self._is_saturated = False
+        return not self._serve_sender(now, flow, sender)
+
     def get_service_rate(self) -> float:
         is_current = self._loop.time() - self._rate_time < _RATE_LIFETIME
         return self._measured_rate if is_current else self._configured_rate
@@ -112,12 +120,14 @@ class Dispatcher:
         if flow is None:
             self._is_saturated = False
             return release_time - now
+        return self._serve_sender(now, flow, min(flow.connections, key=flow.connections.__getitem__))
+
+    def _serve_sender(self, now: float, flow: Flow[Sender], sender: Sender) -> float:
         window, limit = self._choose_window(now, flow)
         if self._backlog >= window:
             self._measure_backlog(now, window)
             if self._is_saturated:
                 return min((self._backlog - window // 2) / self.get_service_rate(), _POLL_INTERVALS[1])
-        sender = min(flow.connections, key=flow.connections.__getitem__)
         if count := sender.send_reply(limit, flow.priority):
             self.scheduler.charge_flow(now, flow, count)
             self._backlog += count

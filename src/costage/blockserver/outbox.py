@@ -3,6 +3,7 @@
 import asyncio
 import bisect
 import contextlib
+import operator
 import socket
 
 from costage.blockserver.channel import WOULD_BLOCK, Channel
@@ -27,6 +28,7 @@ from costage.protocol.capabilities import Claims
 MAX_CONNECTION_EXTENTS = 1 << 15
 MAX_SERVER_EXTENTS = 1 << 18
 _MAX_UNSENT_USER_MESSAGES = 1 << 20
+_get_deadline = operator.attrgetter("deadline")
 
 
 class Outbox:
@@ -54,7 +56,8 @@ class Outbox:
         self._dispatcher.scheduler.remove_connection(self)
         self._resume_sending()
 
-    def add_read(self, reply: ReadReply, deadline: float) -> None:
+    def add_read(self, reply: ReadReply, deadline: float, *, is_last: bool = True) -> None:
+        """`is_last` tells that no further request, which might be more urgent, has arrived with this one."""
         if self._is_closed:
             return
         if reply.request_id in self._reads:
@@ -69,11 +72,13 @@ class Outbox:
         self._account_read(reply, 1)
         reply.deadline = deadline
         is_in_progress = bool(self._queue) and (self._queue[0].is_started or self._is_loading)
-        bisect.insort(self._queue, reply, lo=is_in_progress, key=lambda queued: queued.deadline)
+        bisect.insort(self._queue, reply, lo=is_in_progress, key=_get_deadline)
         if self._dispatcher.is_slow():
             self.send_message(CONNECTION_REQUEST_ID)
         elif self._queue[0] is reply:
-            self._resume_sending()
+            is_alone = is_last and len(self._queue) == 1 and not (self._is_blocked or self._is_loading)
+            if not (is_alone and self._dispatcher.send_if_idle(self, self.claims, self.site)):
+                self._resume_sending()
 
     def cancel_read(self, request_id: int) -> None:
         reply = self._reads.get(request_id)
@@ -98,9 +103,8 @@ class Outbox:
         try:
             load = self._dispatcher.estimate_load(self.claims.request_class, reply.length)
             count = reply.send(self._disk.store, self.channel, limit, *load)
-            if not reply.is_finished:
-                return count
-            self._remove_read(reply)
+            if reply.is_finished:
+                self._remove_read(reply)
         except WOULD_BLOCK:
             self._wait_writable()
         except NotCachedError:
@@ -110,7 +114,6 @@ class Outbox:
             self._fail_read(reply, error)
         except OSError:
             self.close()
-        self._dispatcher.scheduler.remove_connection(self)
         self._resume_sending()
         return count
 
@@ -144,6 +147,7 @@ class Outbox:
 
     def _wait_writable(self) -> None:
         self._set_blocked(True)
+        self._dispatcher.scheduler.remove_connection(self)
         self.channel.wait_writable(self._handle_writable)
 
     def _handle_writable(self) -> None:

@@ -104,10 +104,7 @@ class ReadScheduler(Generic[Connection]):
         if connection in self._connection_flows:
             self._connection_flows[connection].connections[connection] = deadline
             return
-        key = claims.user, claims.job_id, claims.request_class, claims.rate, claims.admission_order, site
-        flow = self._flows.get(key)
-        if flow is None:
-            flow = self._flows[key] = Flow(claims, site, claims.rate * self._site_share)
+        flow = self._get_flow(claims, site)
         flow.connections[connection] = deadline
         self._ready_flows[flow] = None
         self._connection_flows[connection] = flow
@@ -139,8 +136,16 @@ class ReadScheduler(Generic[Connection]):
                 best_flow, best_rank = flow, rank
         return best_flow, release_time
 
+    def find_uncontended_flow(self, now: float, claims: Claims, site: str) -> Flow[Connection] | None:
+        """Return the flow of `claims` if no connection is queued and no link limit applies to it."""
+        if self._ready_flows:
+            return None
+        flow = self._get_flow(claims, site)
+        flow.update_priority(now)
+        return flow if site == self._site or flow.priority is Priority.RESERVED else None
+
     def charge_flow(self, now: float, flow: Flow[Connection], byte_count: int) -> None:
-        """Account for a send to the flow that `choose_flow` returned."""
+        """Account for a send to the flow that `choose_flow` or `find_uncontended_flow` returned."""
         flow.last_turn = self._last_turn = next(self._turns)
         self.sent_bytes[flow.site] += byte_count
         if self._server_bucket.ready_time < now + _LINK_BURST_TIME:
@@ -174,6 +179,12 @@ class ReadScheduler(Generic[Connection]):
             key: flow for key, flow in self._flows.items() if flow.connections or flow.last_turn > self._expiry_turn
         }
         self._expiry_turn = self._last_turn
+
+    def _get_flow(self, claims: Claims, site: str) -> Flow[Connection]:
+        key = claims.user, claims.job_id, claims.request_class, claims.rate, claims.admission_order, site
+        if (flow := self._flows.get(key)) is None:
+            flow = self._flows[key] = Flow(claims, site, claims.rate * self._site_share)
+        return flow
 
     def _get_ready_time(self, now: float, site: str) -> float:
         link_time = self._link_buckets[site].ready_time if site in self._link_buckets else now

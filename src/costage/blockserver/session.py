@@ -178,11 +178,11 @@ class Session:
             end = body_start + request.body_length
             if end > len(data):
                 break
-            self._queue_read(request, data[body_start:end])
+            self._queue_read(request, data[body_start:end], is_last=end == len(data))
             start = end
         return start
 
-    def _queue_read(self, request: _Request, body: memoryview) -> None:
+    def _queue_read(self, request: _Request, body: memoryview, *, is_last: bool = False) -> None:
         relayed_block, self._relayed_block = self._relayed_block, None
         try:
             self._authorize_read(request)
@@ -190,7 +190,7 @@ class Session:
             reply = ReadReply(request.request_id, request.key, request.block_number, extents, length)
             deadline = time.monotonic() + request.slack_milliseconds / 1000
             if relayed_block is None:
-                self._outbox.add_read(reply, deadline)
+                self._outbox.add_read(reply, deadline, is_last=is_last)
             else:
                 self._tasks.add(task := asyncio.create_task(self._queue_relayed_read(reply, deadline, relayed_block)))
                 task.add_done_callback(self._tasks.discard)
