@@ -12,7 +12,8 @@ import zlib
 import numpy as np
 
 BLOCK_SIZE = 2**20
-MAX_BLOCK_COUNT = 8
+MAX_FILE_SIZE = 8 * BLOCK_SIZE
+MAX_BLOCK_COUNT = 16
 MAGIC = b"\xc5HISTOR"
 LABEL = struct.Struct("<7sBQQ")
 """Magic, block index, key, file size."""
@@ -23,12 +24,17 @@ def get_size(name):
     return int(name.rpartition("-")[2])
 
 
+def get_block_size(size):
+    """Repeats the documented rule, because the checks import nothing from costage."""
+    return BLOCK_SIZE
+
+
 def get_key(name):
     return int.from_bytes(hashlib.sha256(name.encode()).digest()[:6])
 
 
 def _generate_block_range(key, size, block_index, start, end):
-    first_word = key + (block_index * BLOCK_SIZE + start) // 8
+    first_word = key + (block_index * get_block_size(size) + start) // 8
     words = np.arange(first_word, first_word + (end - start) // 8 + 2, dtype=np.uint64)
     words *= np.uint64(0x9E3779B97F4A7C15)
     words ^= words >> np.uint64(29)
@@ -38,14 +44,14 @@ def _generate_block_range(key, size, block_index, start, end):
     return prefix + data[len(prefix) :]
 
 
-def generate_content(name, offset=0, length=MAX_BLOCK_COUNT * BLOCK_SIZE):
+def generate_content(name, offset=0, length=MAX_FILE_SIZE):
     """Return the range, clamped to the file's size."""
     key, size = get_key(name), get_size(name)
-    end = min(offset + length, size)
+    end, block_size = min(offset + length, size), get_block_size(size)
     parts = []
     while offset < end:
-        block_index, start = divmod(offset, BLOCK_SIZE)
-        parts.append(_generate_block_range(key, size, block_index, start, min(BLOCK_SIZE, start + end - offset)))
+        block_index, start = divmod(offset, block_size)
+        parts.append(_generate_block_range(key, size, block_index, start, min(block_size, start + end - offset)))
         offset += len(parts[-1])
     return b"".join(parts)
 
@@ -56,7 +62,7 @@ def compute_digest(data):
 
 
 @functools.cache
-def compute_expected_digest(name, offset=0, length=MAX_BLOCK_COUNT * BLOCK_SIZE):
+def compute_expected_digest(name, offset=0, length=MAX_FILE_SIZE):
     return compute_digest(generate_content(name, offset, length))
 
 
@@ -65,17 +71,22 @@ def compute_expected_metadata(name):
     return f"{get_size(name)}:{zlib.adler32(generate_content(name)):08x}"
 
 
+def _get_block_length(size, block_index):
+    return min(get_block_size(size), size - block_index * get_block_size(size))
+
+
 def list_labelled_blocks(size):
     """Return the indexes of the blocks that are long enough to be identified on a disk."""
-    return [index for index in range(MAX_BLOCK_COUNT) if size - index * BLOCK_SIZE >= HEADER_SIZE]
+    return [index for index in range(MAX_BLOCK_COUNT) if _get_block_length(size, index) >= (index + 1) * LABEL.size]
 
 
 def is_fully_labelled(name):
-    return not 0 < get_size(name) % BLOCK_SIZE < HEADER_SIZE
+    size = get_size(name)
+    return len(list_labelled_blocks(size)) * get_block_size(size) >= size
 
 
 def _compute_xor(key, size, block_indexes):
-    blocks = [_generate_block_range(key, size, i, 0, min(BLOCK_SIZE, size - i * BLOCK_SIZE)) for i in block_indexes]
+    blocks = [_generate_block_range(key, size, i, 0, _get_block_length(size, i)) for i in block_indexes]
     result = np.zeros(max(map(len, blocks)), np.uint8)
     for block in blocks:
         result[: len(block)] ^= np.frombuffer(block, np.uint8)

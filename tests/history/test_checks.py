@@ -7,21 +7,25 @@ import sys
 
 import pytest
 
+from costage.model import layout
 from tests.history.checks import find_violations
 from tests.history.checks.history import History
 from tests.history.content import (
-    BLOCK_SIZE,
+    MAX_FILE_SIZE,
     compute_expected_digest,
     compute_expected_metadata,
     find_intact_blocks,
     generate_content,
+    get_block_size,
     get_key,
     get_size,
+    list_labelled_blocks,
 )
 from tests.history.record import Event
 from tests.history.scenario import CORRUPT_PATH, OUTPUT_DIRECTORY, Scenario
 from tests.history.testbed_run import REPOSITORY
 
+MIN_BLOCK_SIZE = get_block_size(1)
 PATH = "/data/hot0/file0-1000000"
 OUTPUT = f"{OUTPUT_DIRECTORY}/result"
 SLOTS = {"archive": 0, "east": 1, "west": 1}
@@ -49,7 +53,8 @@ class HistoryBuilder:
         fields = {"targets": targets, "arguments": targets, "other_side": other_side}
         self.add_event("fault", start, end, process="driver", fault=kind, applied_at=start, undone_at=end, **fields)
 
-    def add_copy(self, name, site, start, end=None, operand_lists=([0],)):
+    def add_copy(self, name, site, start, end=None, operand_lists=None):
+        operand_lists = operand_lists or [[index] for index in list_labelled_blocks(get_size(name))]
         fields = {"process": "observer", "server": f"server-{site}-0", "site": site, "file": name}
         self.add_event("piece", start, start, blocks=[(get_key(name), each) for each in operand_lists], **fields)
         if end is not None:
@@ -99,10 +104,15 @@ def test_checks_import_nothing_from_costage():
     subprocess.run([sys.executable, "-c", code], cwd=REPOSITORY, check=True)
 
 
+def test_each_block_of_the_layout_has_a_label():
+    for size in range(0, MAX_FILE_SIZE + 1, 4096):
+        assert len(list_labelled_blocks(size)) == layout.count_blocks(size)
+
+
 def test_blocks_and_parity_are_found_on_disk_only_when_intact():
-    name = f"version-{BLOCK_SIZE + 1000}"
-    first, second = generate_content(name, 0, BLOCK_SIZE), generate_content(name, BLOCK_SIZE)
-    assert generate_content(name, BLOCK_SIZE - 3, 300) == first[-3:] + second[:297]
+    name = f"version-{MIN_BLOCK_SIZE + 1000}"
+    first, second = generate_content(name, 0, MIN_BLOCK_SIZE), generate_content(name, MIN_BLOCK_SIZE)
+    assert generate_content(name, MIN_BLOCK_SIZE - 3, 300) == first[-3:] + second[:297]
     parity = bytes(left ^ right for left, right in zip(first, second, strict=False)) + first[len(second) :]
     damaged = first[:-1] + bytes([first[-1] ^ 1])
     found = find_intact_blocks(b"header".join([b"", second, damaged, parity, second[:-1]]))
@@ -182,9 +192,10 @@ def test_fsynced_output_is_incomplete(history, is_complete, expected_rules):
     ],
 )
 def test_second_copy_precedes_acknowledgement(history, operand_lists, time, expected_rules):
-    history.add_write("large-2000000", 1, sites=())
-    history.add_copy("large-2000000", "east", 1.5, operand_lists=[[0], [1]])
-    history.add_copy("large-2000000", "west", time, operand_lists=operand_lists)
+    version = f"large-{2 * MIN_BLOCK_SIZE}"
+    history.add_write(version, 1, sites=())
+    history.add_copy(version, "east", 1.5, operand_lists=[[0], [1]])
+    history.add_copy(version, "west", time, operand_lists=operand_lists)
     assert history.find_rules() == expected_rules
 
 
