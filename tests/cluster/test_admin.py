@@ -155,6 +155,8 @@ def read_across_drain(paths, directory):
 
 
 def test_drained_servers_can_be_erased(testbed, run_costage, tmp_path):
+    pieces_directory = Path(testbed.get_process("server-east-0").data_directory, "pieces")
+    earlier_pieces = set(pieces_directory.iterdir())
     inputs, outputs = archive_dataset(testbed, "drain", 6), [f"/outputs/demo/{index}" for index in range(3)]
     run_costage("stage /data/drain --site east --wait")
     testbed.run_function("east", write_outputs, outputs)
@@ -173,9 +175,9 @@ def test_drained_servers_can_be_erased(testbed, run_costage, tmp_path):
     # Each stripe spans all six servers. A new server takes the cells of one; two more leave only by restriping.
     testbed.faults.add_server("east")
     testbed.wait_until_ready()
+    assert not earlier_pieces.issuperset(pieces_directory.iterdir())
     assert "safe to stop" in run_costage("admin drain server-east-0")
-    pieces_directory = Path(testbed.get_process("server-east-0").data_directory, "pieces")
-    wait_until(lambda: not any(pieces_directory.iterdir()), TIMEOUT)
+    wait_until(lambda: earlier_pieces.issuperset(pieces_directory.iterdir()), TIMEOUT)
     assert "safe to stop" in run_costage("admin drain server-east-1 server-east-2")
     for name in ("server-east-0", "server-east-1", "server-east-2"):
         testbed.faults.erase_disk(name)

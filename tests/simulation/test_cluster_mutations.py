@@ -28,7 +28,8 @@ from tests.simulation.simulator.brokers import Broker
 from tests.simulation.simulator.cluster import Cluster
 from tests.simulation.simulator.invariants import InvariantError
 
-MAX_SEED_COUNT = 40
+MAX_SEED_COUNT = 150
+"""The rarest mutation shows in one seed of ten, and each change of a core draws new runs."""
 
 
 def wrap_method(owner, name, wrapper):
@@ -75,11 +76,13 @@ def change_records(record_type, change):
     return wrap_method(BrokerCore, "take_changes", take_changes)
 
 
-def change_sealed_replicas(state):
+def change_sealed_replicas(state, *, skips_inputs=False):
     def handle_tick(original, core, now):
         original(core, now)
+        jobs = map(core.context.state.jobs.get, core.context.state.job_plans if skips_inputs else ())
+        skipped_ids = {file_id for job in jobs for file_id in job.file_ids}
         for replica in core.context.state.files.iterate_replicas():
-            if replica.state is ReplicaState.SEALED and not replica.is_durable:
+            if replica.state is ReplicaState.SEALED and not replica.is_durable and replica.file_id not in skipped_ids:
                 core.context.set_replica_state(replica, state)
 
     return wrap_method(BrokerCore, "handle_tick", handle_tick)
@@ -177,6 +180,7 @@ MUTATIONS = {
         "pause",
         change_config(BrokerCore, remove_window),
         change_config(DriveScheduler, remove_window),
+        change_sealed_replicas(ReplicaState.DELETING, skips_inputs=True),
     ),
     "needless recall": ("crash", change_records(Output, lambda output: [Recall(output.file_id, "east", 0.0)])),
     "missing cause": ("empty_disk", wrap_method(DriveScheduler, "handle_tick", remove_causes)),
