@@ -1,15 +1,15 @@
 """Splits test content into the tagged blocks of a replica."""
 
-from costage.model.layout import BLOCK_SIZE
+from costage.model.layout import get_block_size
 from costage.model.tags import compute_parity, tag_block
 
 
 def stripe_content(layout, content_id, content):
     """Return the blocks of each piece, by server name and block number."""
-    pieces = {}
+    pieces, block_size = {}, get_block_size(len(content))
     for stripe_index in range(layout.count_stripes(len(content))):
         blocks = [
-            tag_block(content_id, number, memoryview(content)[number * BLOCK_SIZE : (number + 1) * BLOCK_SIZE])
+            tag_block(content_id, number, memoryview(content)[number * block_size : (number + 1) * block_size])
             for number in layout.get_data_blocks(len(content), stripe_index)
         ]
         if layout.parity_count:

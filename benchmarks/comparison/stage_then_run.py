@@ -7,12 +7,7 @@ from benchmarks.comparison.fifo import STAGING_FRACTION, FifoResource, create_sl
 from benchmarks.goodput.record import JobResult
 from benchmarks.goodput.submitter import Run, run_job, submit_jobs
 from benchmarks.goodput.workload import Job
-from costage.model.layout import BLOCK_SIZE, MAX_DATA_COUNT
-
-
-def _add_parity(size: int) -> int:
-    stripe_count, remainder = divmod(size, MAX_DATA_COUNT * BLOCK_SIZE)
-    return size + stripe_count * BLOCK_SIZE + min(remainder, BLOCK_SIZE)
+from costage.broker.storage.space import compute_parity_sizes
 
 
 def submit_after_staging(run: Run) -> list[JobResult]:
@@ -23,7 +18,8 @@ def submit_after_staging(run: Run) -> list[JobResult]:
     }
 
     def stage_and_run(run: Run, job: Job, result: JobResult) -> None:
-        with space[job.site].allocate(sum(_add_parity(file.size) for file in run.workload.list_files(job))):
+        sizes = [file.size for file in run.workload.list_files(job)]
+        with space[job.site].allocate(sum(sizes) + int(compute_parity_sizes(sizes).sum())):
             result.admit_time = time.time()
             paths = [file.path for file in run.workload.list_files(job)]
             costage.Client(token=run.tokens[job.user]).stage(paths, site=job.site).wait(run.deadline - time.time())

@@ -5,9 +5,9 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from typing import Any
 
+from costage.broker.storage.space import compute_parity_sizes
 from costage.model.config import ClusterConfig, MoverConfig, TapeConfig
 from costage.model.jobs import JobKind, JobPlan, JobState, NoticeKind, RevokePolicy
-from costage.model.layout import BLOCK_SIZE, MAX_DATA_COUNT
 from costage.model.records import Replica, ReplicaLocation, ReplicaState
 from costage.model.state import Change, ClusterState
 from costage.protocol.mover_api import MoverReport, RecallOrder, RecallResult
@@ -116,7 +116,7 @@ class DriveModel:
     def _send_file(self, file_id: int, destination: ReplicaLocation) -> None:
         self._destinations[file_id] = destination
         link, size = (self._mover.site, destination.site), self._orders[file_id].file.size
-        size += max(size // MAX_DATA_COUNT, min(size, BLOCK_SIZE))  # A mover also sends the parity.
+        size += int(compute_parity_sizes(size))  # A mover also sends the parity.
         self._network.transfers.append(
             Transfer(link, size, lambda: self.results.append(RecallResult(file_id, destination)))
         )

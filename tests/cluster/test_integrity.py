@@ -13,7 +13,7 @@ from costage.blockserver.piece import PieceFile
 from costage.blockserver.store import parse_piece_name
 from costage.model.config import split_address
 from costage.model.errors import AuthenticationError, ProtocolError
-from costage.model.layout import BLOCK_SIZE, PAGE_SIZE
+from costage.model.layout import BLOCK_SIZE, PAGE_SIZE, count_blocks
 from costage.model.tags import TAGS_SIZE
 from costage.protocol import block
 from costage.testbed import ArchiveFile, LinkConditions, Server, Site, Tape, Topology, wait_until
@@ -44,7 +44,7 @@ def files(testbed):
     files = archive_dataset(testbed, "/data")
     stage_dataset(testbed, "/data", "east")
     # Staging ends at the seal, when one piece of a file may still be in transit.
-    expected_count = sum(-(-size // BLOCK_SIZE) + -(-size // (3 * BLOCK_SIZE)) for size in SIZES)
+    expected_count = sum(count + -(-count // 3) for count in map(count_blocks, SIZES))
     wait_until(lambda: len(list_intact_blocks(testbed)) == expected_count)
     return files
 

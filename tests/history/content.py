@@ -26,7 +26,7 @@ def get_size(name):
 
 def get_block_size(size):
     """Repeats the documented rule, because the checks import nothing from costage."""
-    return BLOCK_SIZE
+    return BLOCK_SIZE // 4 if size <= 2 * BLOCK_SIZE else BLOCK_SIZE // 2
 
 
 def get_key(name):

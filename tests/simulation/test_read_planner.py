@@ -121,7 +121,7 @@ def draw_keys(generator):
         first = generator.randrange(len(ALL_BLOCKS))
         return ALL_BLOCKS[first : first + generator.randint(1, 4)]
     offsets = [generator.randrange(len(CONTENT)) for _ in range(generator.randint(1, 20))] + [len(CONTENT) - 10]
-    (fragments,) = iterate_batches([(offset, min(30000, len(CONTENT) - offset)) for offset in offsets])
+    (fragments,) = iterate_batches([(offset, min(30000, len(CONTENT) - offset)) for offset in offsets], BLOCK_SIZE)
     return plan_parts(fragments, len(CONTENT))[0]
 
 

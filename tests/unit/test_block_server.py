@@ -6,7 +6,7 @@ import shutil
 import pytest
 
 from costage.model.errors import AccessDeniedError, AuthenticationError, IntegrityError, ProtocolError, UnavailableError
-from costage.model.layout import BLOCK_SIZE, PAGE_SIZE, build_layout
+from costage.model.layout import BLOCK_SIZE, BLOCK_SIZES, PAGE_SIZE, build_layout
 from costage.model.tags import TAG_SIZE, count_pages, verify_block
 from costage.protocol.block import (
     MAX_EXTENT_COUNT,
@@ -127,7 +127,7 @@ async def test_grants_scope_a_user_to_one_file_and_mode(cluster):
 async def test_write_grants_limit_the_generation_and_the_size(cluster):
     connection = cluster.create_pool(cluster.issue_capability("alice")).get_connection(cluster.servers["a"])
     key = KEY._replace(generation=3)
-    grants = cluster.authority.issue_write_grants("alice", key.content_id, BLOCK_SIZE + 1, [2, 3])
+    grants = cluster.authority.issue_write_grants("alice", key.content_id, BLOCK_SIZES[0] + 1, [2, 3])
     for wrong_key, blocks, wrong_grants in [
         (KEY, BLOCKS[:1], grants),
         (PieceKey(1, 3), [], grants),

@@ -15,7 +15,7 @@ from costage.model.errors import (
     UploadExpiredError,
 )
 from costage.model.identity import Identity
-from costage.model.layout import BLOCK_SIZE, get_stored_size
+from costage.model.layout import BLOCK_SIZE, FILE_SIZE_LIMITS, get_stored_size
 from costage.model.records import (
     PROVISIONAL_GENERATION_BASE,
     FileInfo,
@@ -125,6 +125,7 @@ def test_space_ledger_matches_block_placement_also_after_a_restart():
     (layout,) = cluster.core.context.servers.list_active_layouts("east")
     generator = random.Random(1)
     sizes = [0, 1, BLOCK_SIZE, 8 * BLOCK_SIZE - 1, 8 * BLOCK_SIZE, 2 * 10**9, *generator.sample(range(10**8), 30)]
+    sizes += [limit + excess for limit in FILE_SIZE_LIMITS for excess in (0, 1)]
     used_sizes = Counter()
     for file_id, size in enumerate(sizes):
         file = FileInfo(file_id, "/file", size, generator.getrandbits(63), CHECKSUM)

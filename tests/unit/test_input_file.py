@@ -105,7 +105,9 @@ def count_sent_bytes(session, names=LAYOUT.servers):
     return sum(sum(status.sent_bytes.values()) for status in statuses)
 
 
-@pytest.mark.parametrize("size", [0, 1, BLOCK_SIZE - 1, BLOCK_SIZE, BLOCK_SIZE + 1, 2 * BLOCK_SIZE + 4, len(CONTENT)])
+@pytest.mark.parametrize(
+    "size", [0, 1, BLOCK_SIZE - 1, BLOCK_SIZE, BLOCK_SIZE + 1, 2 * BLOCK_SIZE + 4, 16 * BLOCK_SIZE, len(CONTENT)]
+)
 def test_reads_to_across_and_from_the_end_are_exact(session, size):
     expected = CONTENT[:size]
     session.store_file(f"/data/size{size}", expected)

@@ -71,3 +71,9 @@ def test_row_without_candidate_stays_degraded():
     assert layout.is_readable(5, 10 * BLOCK_SIZE, {"server0"})
     assert not layout.is_readable(5, 10 * BLOCK_SIZE, {"server0", "server1"})
     assert layout.is_readable(5, 1, set(layout.get_row(5, 0)[1:]))
+
+
+@given(strategies.integers(BLOCK_SIZE, 40 * BLOCK_SIZE))
+def test_parity_adds_at_most_a_quarter_to_a_file_of_one_mebibyte_or_more(size):
+    layout = Layout(1, "east", 8, 1, (tuple("abcdefghi"),))
+    assert sum(layout.get_block_length(size, number) for number in layout.map_blocks(0, size)["i"]) <= size / 4

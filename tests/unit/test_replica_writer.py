@@ -79,7 +79,7 @@ async def test_blocks_and_parity_are_stored_where_the_layout_says(cluster, size)
         for number in LAYOUT.list_stripe_blocks(size, 0)[1:]
         for length in [LAYOUT.get_block_length(size, number)]
     ]
-    length = min(size, BLOCK_SIZE)
+    length = LAYOUT.get_block_length(size, 0)
     assert reconstruct_block(KEY.content_id, 0, length, others) == create_block(KEY, 0, length)
 
 

@@ -2,7 +2,7 @@ import shutil
 
 import pytest
 
-from costage.model.layout import BLOCK_SIZE
+from costage.model.layout import BLOCK_SIZE, count_blocks
 from costage.model.records import FileInfo
 from costage.mover.spool import Spool, SpoolDamagedError
 from costage.tape.drive import DriveFailedError, open_drive
@@ -33,7 +33,7 @@ def drive(library):
 
 
 async def check_content(reader, file):
-    blocks = [await reader.read_block(number) for number in range(4)]
+    blocks = [await reader.read_block(number) for number in range(count_blocks(file.size))]
     assert b"".join(block.data for block in blocks) == generate_content(file.path, 0, file.size)
 
 

@@ -13,7 +13,7 @@ from costage.model.checksums import Hasher
 from costage.model.config import ClusterConfig
 from costage.model.errors import IntegrityError, PathExistsError, UnavailableError, UploadExpiredError
 from costage.model.identity import Identity
-from costage.model.layout import Layout
+from costage.model.layout import Layout, get_block_extent
 from costage.model.paths import normalize_path
 from costage.model.placement import OUTPUT_SITE_COUNT, ServerIndex, derive_request_key
 from costage.model.records import FileLocation, ReplicaLocation, UploadManifest, compute_provisional_generation
@@ -101,7 +101,11 @@ class UploadIssuer:
         content_id = derive_request_key(self._key, identity.user, spec.upload_id)
         key = PieceKey(content_id, compute_provisional_generation(state.time))
         manifest = _encode_manifest(identity, spec, request.checksum, request.is_complete)
-        get_block = functools.cache(lambda number: tag_block(content_id, number, request.data))
+
+        @functools.cache
+        def get_block(number: int) -> TaggedBlock:
+            offset, length = get_block_extent(spec.size, number)
+            return tag_block(content_id, number, memoryview(request.data)[offset : offset + length])
 
         async def read_block(number: int) -> TaggedBlock:
             return get_block(number)

@@ -15,7 +15,7 @@ from typing import TypeVar, TypeVarTuple
 from costage.client.fragments import Fragment, group_fragments, plan_parts
 from costage.client.reservation_monitor import ReservationMonitor, get_worker_thread_count
 from costage.model.errors import IntegrityError
-from costage.model.layout import BLOCK_SIZE, count_blocks
+from costage.model.layout import count_blocks, get_block_extent
 from costage.model.tags import TAG_SIZE, TAGS_SIZE, PageBuffer, TaggedBlock, compute_page_seeds, verify_block
 from costage.protocol.block import MAX_READ_SIZE, Operation, PieceKey, encode_extents
 from costage.transfer.blocking import BlockingConnection, iterate_readable_connections
@@ -164,7 +164,7 @@ class DirectReader:
         if replica is not None:
             self._request_blocks(file, replica, min(window, MAX_PENDING_BLOCKS))
         while number not in self._blocks:
-            length = min(BLOCK_SIZE, file.size - self._next_number * BLOCK_SIZE)
+            _, length = get_block_extent(file.size, self._next_number)
             connection = self._pending.popleft()
             tags, data = connection.receive_reply(TAGS_SIZE, length)
             self._check_queue_delay(connection)
@@ -191,9 +191,9 @@ class DirectReader:
         return PageBuffer(MAX_READ_SIZE)
 
     def _read_fragments(self, file: SourceFile, fragments: list[Fragment]) -> list[bytes] | None:
-        groups, lengths = group_fragments(fragments)
+        groups, lengths = group_fragments(fragments, file.block_size)
         # The planner verifies a whole block with one hash, which outweighs its overhead from the second block on.
-        if (replica := self.select_replica(None, file)) is None or list(lengths.values()).count(BLOCK_SIZE) > 1:
+        if (replica := self.select_replica(None, file)) is None or list(lengths.values()).count(file.block_size) > 1:
             return None
         self._set_owner(None, 0)
         block_numbers: dict[BlockingConnection, list[int]] = {}

@@ -1,28 +1,29 @@
 """Maps the fragments of byte ranges to the pages that contain them. Sans-I/O."""
 
-from costage.model.layout import BLOCK_SIZE, PAGE_SIZE
+from costage.model.layout import PAGE_SIZE, get_block_size
 from costage.transfer.parts import WHOLE_BLOCK, PartKey
 
 Fragment = tuple[int, int, int]
 """`(offset, end, index of the range)`, within one block. Lists of fragments are ascending."""
 
 
-def group_fragments(fragments: list[Fragment]) -> tuple[dict[int, list[Fragment]], dict[int, int]]:
+def group_fragments(fragments: list[Fragment], block_size: int) -> tuple[dict[int, list[Fragment]], dict[int, int]]:
     """Return, by block number, the fragments and an upper bound of the length of their pages."""
     groups: dict[int, list[Fragment]] = {}
     lengths: dict[int, int] = {}
     for fragment in fragments:
         offset, end, _ = fragment
-        if (number := offset // BLOCK_SIZE) not in groups:
+        if (number := offset // block_size) not in groups:
             groups[number], lengths[number] = [], 0
         groups[number].append(fragment)
         length = lengths[number] + offset % PAGE_SIZE + end - offset + -end % PAGE_SIZE
-        lengths[number] = length if length < BLOCK_SIZE else BLOCK_SIZE
+        lengths[number] = length if length < block_size else block_size
     return groups, lengths
 
 
 def plan_parts(fragments: list[Fragment], size: int) -> tuple[list[PartKey], dict[int, list[slice]]]:
     """Return one part for each block that `fragments` touch, and by block the slice of each fragment in its data."""
+    block_size = get_block_size(size)
     runs_by_block: dict[int, list[tuple[int, int]]] = {}
     runs: list[tuple[int, int]] = []
     slices_by_block: dict[int, list[slice]] = {}
@@ -31,10 +32,10 @@ def plan_parts(fragments: list[Fragment], size: int) -> tuple[list[PartKey], dic
     for offset, end, _ in fragments:
         page_start = offset - offset % PAGE_SIZE
         if offset >= block_end:
-            block_start = offset - offset % BLOCK_SIZE
-            block_end = min(block_start + BLOCK_SIZE, size)
-            runs = runs_by_block[offset // BLOCK_SIZE] = []
-            slices = slices_by_block[offset // BLOCK_SIZE] = []
+            block_start = offset - offset % block_size
+            block_end = min(block_start + block_size, size)
+            runs = runs_by_block[offset // block_size] = []
+            slices = slices_by_block[offset // block_size] = []
             run_start, run_position = page_start, 0
         elif page_start > run_end:
             run_position += run_end - run_start
@@ -46,7 +47,7 @@ def plan_parts(fragments: list[Fragment], size: int) -> tuple[list[PartKey], dic
         runs.append((run_start - block_start, run_end - run_start))
         slices.append(slice(run_position + offset - run_start, run_position + end - run_start))
     keys = [
-        (number, WHOLE_BLOCK if runs[0][1] == min(BLOCK_SIZE, size - number * BLOCK_SIZE) else tuple(runs))
+        (number, WHOLE_BLOCK if runs[0][1] == min(block_size, size - number * block_size) else tuple(runs))
         for number, runs in runs_by_block.items()
     ]
     return keys, slices_by_block

@@ -18,12 +18,12 @@ MAX_BATCH_SIZE = 16 * BLOCK_SIZE
 _MAX_SLACK = 2.0
 
 
-def iterate_batches(ranges: Sequence[Range]) -> Iterator[list[Fragment]]:
+def iterate_batches(ranges: Sequence[Range], block_size: int) -> Iterator[list[Fragment]]:
     """Yield ascending `(offset, end, index in ranges)` fragments, none of which crosses a block boundary."""
     fragments = []
     for index, (offset, length) in enumerate(ranges):
         end = offset + length
-        while (boundary := offset - offset % BLOCK_SIZE + BLOCK_SIZE) < end:
+        while (boundary := offset - offset % block_size + block_size) < end:
             fragments.append((offset, boundary, index))
             offset = boundary
         if offset < end:
@@ -46,7 +46,7 @@ def fetch_ranges(call: ReadCall, ranges: Sequence[Range]) -> list[bytes]:
     call.context.direct_reader.record_read(now, size)
     # A reply within the time that the reserved rate allows is not worth the extra load of a reconstruction.
     needed_at = rate and now + min(size / rate, _MAX_SLACK)
-    for fragments in iterate_batches(ranges):
+    for fragments in iterate_batches(ranges, call.file.source.block_size):
         chunks = _fetch_fragments(call, fragments, needed_at)
         for (_, _, index), chunk in zip(fragments, chunks, strict=True):
             pieces[index].append(chunk)

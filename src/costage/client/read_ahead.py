@@ -58,7 +58,7 @@ class ReadAhead:
 
     def __init__(self) -> None:
         self.lock = threading.Lock()
-        self.budget = BlockBudget(_get_budget_size() // BLOCK_SIZE)
+        self.budget = BlockBudget(_get_budget_size())
         self._paths = _read_file_list()
         self._path_indexes = {path: index for index, path in enumerate(self._paths)}
         self._unclaimed_paths = set(self._paths)
@@ -104,7 +104,7 @@ class Stream:
         self._pattern = AccessPattern()
         self._has_changed = threading.Condition(read_ahead.lock)
         self._parts: dict[PartKey, Buffer] = {}
-        self._part_size = BLOCK_SIZE
+        self._part_size = self._block_size = file.source.block_size
         self._requested = range(0)
         """In bytes, from and to multiples of `_part_size`."""
         self._window = range(0)
@@ -118,7 +118,7 @@ class Stream:
         """Return whether the read is sequential. One that is not releases the buffered blocks."""
         with self._read_ahead.lock:
             is_buffered = offset in self._requested
-            is_requested = is_buffered or self._context.direct_reader.has_block(self, offset // BLOCK_SIZE)
+            is_requested = is_buffered or self._context.direct_reader.has_block(self, offset // self._block_size)
             self._pattern.record_read(time.monotonic(), offset, length, self._file.source.size, is_requested)
             is_sequential = self._pattern.is_sequential
             if not is_sequential or (not is_buffered and self._pattern.end_offset == offset + length):
@@ -128,15 +128,15 @@ class Stream:
     def get_chunk(self, call: ReadCall, offset: int, end_offset: int) -> Buffer | None:
         """Return the first bytes of a read from `offset` to `end_offset`, or None if they cannot be buffered."""
         direct_reader, source = self._context.direct_reader, self._file.source
-        number, start = divmod(offset, BLOCK_SIZE)
-        length = min(end_offset - offset, BLOCK_SIZE - start)
+        number, start = divmod(offset, self._block_size)
+        length = min(end_offset - offset, self._block_size - start)
         direct_reader.record_read(time.monotonic(), length)
         is_direct = direct_reader.select_replica(self, source) is not None
         chunk = None
         if offset not in self._requested and (is_direct or direct_reader.has_block(self, number)):
-            window = 1 + min(count_blocks(self._pattern.run_length), self._read_ahead.budget.capacity)
+            window = 1 + self._count_blocks(min(self._pattern.run_length, self._read_ahead.budget.capacity))
             chunk = _cut_chunk(
-                direct_reader.read_block(self, source, number, window, length == BLOCK_SIZE), start, length
+                direct_reader.read_block(self, source, number, window, length == self._block_size), start, length
             )
         return chunk or self._get_buffered_chunk(call, offset, end_offset, is_draining=is_direct)
 
@@ -161,10 +161,13 @@ class Stream:
                     data = self._parts.get(key)
         return _cut_chunk(data, start, end_offset - offset)
 
-    def shrink_window(self, block_count: int) -> None:
+    def _count_blocks(self, size: int) -> int:
+        return -(-size // self._block_size)
+
+    def shrink_window(self, size: int) -> None:
         self._advance_offset = 0
-        window = range(self._requested.start // BLOCK_SIZE, self._window.stop)[:block_count]
-        requested = range(self._requested.start, min(self._requested.stop, window.stop * BLOCK_SIZE))
+        window = range(self._requested.start // self._block_size, self._window.stop)[: size // self._block_size]
+        requested = range(self._requested.start, min(self._requested.stop, window.stop * self._block_size))
         self._set_window(requested, window, [])
 
     def close(self) -> None:
@@ -207,20 +210,24 @@ class Stream:
         The offsets are negative while the worker reads an earlier file.
         """
         self.used_at = now
-        if is_part_size_outgrown(self._part_size, rate) and not self._awaited_offsets:
+        if (
+            self._part_size < self._block_size
+            and is_part_size_outgrown(self._part_size, rate)
+            and not self._awaited_offsets
+        ):
             self.shrink_window(0)
         if not self._requested and not self._awaited_offsets:
-            self._part_size = self._pattern.choose_part_size(rate)
+            self._part_size = min(self._pattern.choose_part_size(rate), self._block_size)
         source, part_size = self._file.source, self._part_size
         site = self._context.reader.planner.routes.find_preferred_site(source)
         is_first_read = self._pattern.run_length == self._pattern.last_length
-        if (site and site.is_network_bound) or part_size < BLOCK_SIZE or is_first_read:
+        if (site and site.is_network_bound) or part_size < self._block_size or is_first_read:
             self._read.in_flight_limit = self._pattern.compute_in_flight_limit(rate, part_size)
         else:
             self._read.in_flight_limit = math.inf
         first, end = min([max(offset, 0), *self._awaited_offsets]), min(end_offset + window_size, source.size)
-        window = self._obtain_window(now, first // BLOCK_SIZE, count_blocks(end))
-        requested = range(first - first % part_size, min(end + -end % part_size, window.stop * BLOCK_SIZE))
+        window = self._obtain_window(now, first // self._block_size, self._count_blocks(end))
+        requested = range(first - first % part_size, min(end + -end % part_size, window.stop * self._block_size))
         self._advance_offset = end_offset + min(int(rate * _BATCH_TIME), (requested.stop - end_offset) // 3)
         new_start = self._requested.stop if requested.start in self._requested else requested.start
         requests = [
@@ -237,23 +244,25 @@ class Stream:
         if self._requested:
             start = min(first_number, max(first_number - first_number % width, self._window.start))
         stop = min(end_number + -end_number % width, count_blocks(source.size))
-        allowance = self._read_ahead.budget.obtain_blocks(now, self, stop - start, is_speculative=not self.is_opened)
+        budget, size = self._read_ahead.budget, (stop - start) * self._block_size
+        allowance = budget.obtain_memory(now, self, size, is_speculative=not self.is_opened) // self._block_size
         if allowance < min(stop - start, 2 * width):
             start = first_number
         return range(start, min(stop, start + allowance))
 
     def _get_part_key(self, offset: int) -> PartKey:
-        if self._part_size == BLOCK_SIZE:
-            return offset // BLOCK_SIZE, WHOLE_BLOCK
+        if self._part_size == self._block_size:
+            return offset // self._block_size, WHOLE_BLOCK
         offset -= offset % self._part_size
-        return offset // BLOCK_SIZE, ((offset % BLOCK_SIZE, min(self._part_size, self._file.source.size - offset)),)
+        number, start = divmod(offset, self._block_size)
+        return number, ((start, min(self._part_size, self._file.source.size - offset)),)
 
     def _set_window(self, requested: range, window: range, requests: list[tuple[PartKey, float]]) -> None:
         self._requested = requested
         if window != self._window:
             self._window = window
             self._parts = {key: data for key, data in self._parts.items() if key[0] in window}
-            self._read_ahead.budget.set_holding(self, len(window))
+            self._read_ahead.budget.set_holding(self, len(window) * self._block_size)
         elif not requests:
             return
         self._send_requests(requests)

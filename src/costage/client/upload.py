@@ -18,7 +18,7 @@ from costage.client.io_thread import get_io_loop, submit_coroutine
 from costage.client.session import LOOKUP_ATTEMPT_TIMEOUT, Session
 from costage.model.checksums import Hasher
 from costage.model.errors import ConflictError, CostageError, CostageTimeoutError, UnavailableError, UploadExpiredError
-from costage.model.layout import BLOCK_SIZE, count_blocks
+from costage.model.layout import count_blocks, get_block_extent
 from costage.model.records import Output, ReplicaLocation, ServerState
 from costage.model.tags import TaggedBlock, tag_block
 from costage.protocol.block import PieceKey
@@ -63,8 +63,8 @@ class _Source:
         self.checksum = hasher.get_checksum()
 
     def read_data(self, number: int) -> bytes:
-        length = min(BLOCK_SIZE, self.size - number * BLOCK_SIZE)
-        data = os.pread(self._descriptor, length, number * BLOCK_SIZE)
+        offset, length = get_block_extent(self.size, number)
+        data = os.pread(self._descriptor, length, offset)
         is_known = number < len(self._block_hashes)
         if len(data) != length or (is_known and xxh3_64_intdigest(data) != self._block_hashes[number]):
             raise ConflictError(f"{self._path}: the local file changed while it was being saved")
@@ -111,9 +111,8 @@ class Uploader:
             spec = UploadSpec(secrets.token_hex(16), self.path, source.size, self._overwrite, self._session.site)
             try:
                 if attempt == 0 and source.size <= MAX_PROVISIONAL_UPLOAD_SIZE:
-                    replicas = self._send_request(
-                        WriteSmallOutput(spec, source.checksum, is_complete, source.read_data(0))
-                    )
+                    data = b"".join(map(source.read_data, range(count_blocks(source.size))))
+                    replicas = self._send_request(WriteSmallOutput(spec, source.checksum, is_complete, data))
                 else:
                     replicas = self._write_replicas(
                         OpenUpload(ReserveUpload(spec), source.checksum, is_complete), source
@@ -235,7 +234,7 @@ class Uploader:
         async def read_block(number: int) -> TaggedBlock:
             # The last replica is the most distant one, so it sets the pace.
             if replica == location.replicas[-1]:
-                self._report_progress(min((number + 1) * BLOCK_SIZE, source.size))
+                self._report_progress(sum(get_block_extent(source.size, number)))
             return source.read_block(location.content_id, number)
 
         pool, stragglers = self._get_pool(ticket)

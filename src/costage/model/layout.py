@@ -1,11 +1,12 @@
 """Computed placement of a file's blocks on the servers of one site.
 
-Data block `n >= 0` holds the bytes from `n * BLOCK_SIZE`, in every layout. Stripe `s` consists of `data_count`
-consecutive data blocks and, if the layout has parity, the parity block numbered `-1 - s`. The stripe lies on row
-`(content_id + s) % len(rows)`: data blocks in column order, then parity in the last column.
+Data block `n >= 0` holds the bytes from `n * get_block_size(size)`, in every layout. Stripe `s` consists of
+`data_count` consecutive data blocks and, if the layout has parity, the parity block numbered `-1 - s`. The stripe lies
+on row `(content_id + s) % len(rows)`: data blocks in column order, then parity in the last column.
 """
 
 import random
+from bisect import bisect_left
 from collections import Counter
 from collections.abc import Mapping
 from functools import cached_property
@@ -14,6 +15,10 @@ import msgspec
 
 PAGE_SIZE = 4096
 BLOCK_SIZE = 1 << 20
+"""The largest block size."""
+BLOCK_SIZES = (BLOCK_SIZE // 4, BLOCK_SIZE // 2, BLOCK_SIZE)
+FILE_SIZE_LIMITS = (2 * BLOCK_SIZE, 16 * BLOCK_SIZE)
+"""The largest file for each of the smaller `BLOCK_SIZES`, which make its parity cheap (journal/small-files.md)."""
 BLOCK_OVERHEAD = 4096
 """The disk space that is accounted for the tags and the header of each stored block."""
 MAX_DATA_COUNT = 8
@@ -22,9 +27,20 @@ MAX_SERVER_COUNT = 40
 _CELLS_PER_SERVER = 96
 
 
+def get_block_size(size: int) -> int:
+    """Return the block size of a file of `size` bytes."""
+    return BLOCK_SIZES[bisect_left(FILE_SIZE_LIMITS, size)]
+
+
+def get_block_extent(size: int, block_number: int) -> tuple[int, int]:
+    """Return the offset and the length of a data block in a file of `size` bytes."""
+    block_size = get_block_size(size)
+    return block_number * block_size, min(block_size, size - block_number * block_size)
+
+
 def count_blocks(size: int) -> int:
     """Return the number of data blocks of a file of `size` bytes."""
-    return -(-size // BLOCK_SIZE)
+    return -(-size // get_block_size(size))
 
 
 def get_parity_number(stripe_index: int) -> int:
@@ -67,7 +83,7 @@ class Layout(msgspec.Struct, frozen=True, tag=True, dict=True):
         return prefixes
 
     def count_stripes(self, size: int) -> int:
-        return -(-size // (self.data_count * BLOCK_SIZE))
+        return -(-size // (self.data_count * get_block_size(size)))
 
     def get_stripe_index(self, block_number: int) -> int:
         return block_number // self.data_count if block_number >= 0 else -1 - block_number
@@ -85,7 +101,7 @@ class Layout(msgspec.Struct, frozen=True, tag=True, dict=True):
         """Return the byte count of a block. A parity block is as long as the first data block of its stripe."""
         if block_number < 0:
             block_number = self.get_stripe_index(block_number) * self.data_count
-        return min(BLOCK_SIZE, size - block_number * BLOCK_SIZE)
+        return get_block_extent(size, block_number)[1]
 
     def get_row(self, content_id: int, stripe_index: int) -> tuple[str, ...]:
         return self.rows[(content_id + stripe_index) % len(self.rows)]
@@ -115,14 +131,14 @@ class Layout(msgspec.Struct, frozen=True, tag=True, dict=True):
 
     def compute_stored_bytes(self, content_id: int, size: int) -> dict[str, int]:
         """Return the disk space of each piece of a file, by server. The cost does not depend on `size`."""
-        stored_bytes, last_blocks = self._sum_full_stripes(content_id, size, get_stored_size(BLOCK_SIZE))
+        stored_bytes, last_blocks = self._sum_full_stripes(content_id, size, get_stored_size(get_block_size(size)))
         for server, number in last_blocks.items():
             stored_bytes[server] = stored_bytes.get(server, 0) + get_stored_size(self.get_block_length(size, number))
         return stored_bytes
 
     def _sum_full_stripes(self, content_id: int, size: int, weight: int) -> tuple[dict[str, int], dict[str, int]]:
         """Return, by server, `weight` times its blocks in full stripes, and its block number in the partial stripe."""
-        full_count, remainder = divmod(size, self.data_count * BLOCK_SIZE)
+        full_count, remainder = divmod(size, self.data_count * get_block_size(size))
         start = content_id % len(self.rows)
         cycle_count, end = divmod(start + full_count, len(self.rows))
         prefixes = self._prefix_counts

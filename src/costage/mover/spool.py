@@ -19,7 +19,7 @@ from typing import BinaryIO
 
 from costage.model.checksums import Hasher, get_algorithm
 from costage.model.errors import IntegrityError
-from costage.model.layout import BLOCK_SIZE
+from costage.model.layout import BLOCK_SIZE, get_block_extent, get_block_size
 from costage.model.records import FileInfo
 from costage.model.tags import TAGS_SIZE, TaggedBlock, tag_block, verify_block
 from costage.model.units import format_size
@@ -49,6 +49,7 @@ class _Digester:
         self._file = file
         self._tags_file = tags_file
         self._hasher = Hasher(get_algorithm(file.checksum))
+        self._block_size = get_block_size(file.size)
         self._block_number = 0
         self._partial_block = bytearray()
 
@@ -59,13 +60,13 @@ class _Digester:
         self._hasher.update(chunk)
         remainder = memoryview(chunk)
         while remainder:
-            length = BLOCK_SIZE - len(self._partial_block)
+            length = self._block_size - len(self._partial_block)
             part, remainder = remainder[:length], remainder[length:]
-            if len(part) == BLOCK_SIZE:
+            if len(part) == self._block_size:
                 self._write_tags(part)
             else:
                 self._partial_block += part
-                if len(self._partial_block) == BLOCK_SIZE:
+                if len(self._partial_block) == self._block_size:
                     self._write_tags(self._partial_block)
 
     def _write_tags(self, block: bytearray | memoryview) -> None:
@@ -104,9 +105,10 @@ class SpoolReader:
 
     def _load_block(self, number: int, flags: int) -> TaggedBlock:
         data_descriptor, tags_descriptor = self._descriptors
-        data, tags = bytearray(min(BLOCK_SIZE, self._file.size - number * BLOCK_SIZE)), bytearray(TAGS_SIZE)
+        offset, length = get_block_extent(self._file.size, number)
+        data, tags = bytearray(length), bytearray(TAGS_SIZE)
         try:
-            os.preadv(data_descriptor, [data], number * BLOCK_SIZE, flags)
+            os.preadv(data_descriptor, [data], offset, flags)
             os.preadv(tags_descriptor, [tags], number * TAGS_SIZE, flags)
         except OSError as error:
             raise SpoolDamagedError(f"cannot read the spool file of {self._file.path}: {error}") from None
@@ -139,7 +141,8 @@ class Spool:
         for path in self._directory.glob("*.data"):
             with contextlib.suppress(FileNotFoundError):
                 block_count = path.with_suffix(".tags").stat().st_size // TAGS_SIZE
-                sizes[int(path.stem, 16)] = min(block_count * BLOCK_SIZE, path.stat().st_size)
+                size = path.stat().st_size
+                sizes[int(path.stem, 16)] = min(block_count * get_block_size(size), size)
         return sizes
 
     def sync_waiting_files(self) -> None:
@@ -175,7 +178,7 @@ class Spool:
             data_file.truncate(file.size)
             digester = _Digester(file, tags_file)
             for _ in range(tags_path.stat().st_size // TAGS_SIZE):
-                digester.update(data_file.read(BLOCK_SIZE))
+                digester.update(data_file.read(get_block_size(file.size)))
                 report_progress()
 
             def write_chunk(chunk: bytes) -> None:

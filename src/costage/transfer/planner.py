@@ -10,7 +10,7 @@ from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 
 from costage.model.errors import AccessDeniedError, AuthenticationError, CostageError, IntegrityError
-from costage.model.layout import BLOCK_SIZE, PAGE_SIZE
+from costage.model.layout import PAGE_SIZE, get_block_extent
 from costage.model.tags import TAG_SIZE, Buffer, count_pages
 from costage.protocol.block import MAX_EXTENT_COUNT, MAX_READ_SIZE, BlockMissingError, DiskError
 from costage.transfer.connection import ServerEndpoint
@@ -270,7 +270,7 @@ class ReadPlanner:
 
     def _get_part(self, read: Read, block_number: int, runs: PageRuns) -> Part:
         if (part := read.parts.get((block_number, runs))) is None:
-            length = get_part_length(runs, min(BLOCK_SIZE, read.file.size - block_number * BLOCK_SIZE))
+            length = get_part_length(runs, get_block_extent(read.file.size, block_number)[1])
             part = read.parts[block_number, runs] = Part(read, block_number, runs, length)
         return part
 

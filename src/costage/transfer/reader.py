@@ -8,7 +8,7 @@ from collections import defaultdict
 from collections.abc import AsyncGenerator, Iterable, Mapping, Sequence
 
 from costage.model.errors import UnavailableError
-from costage.model.layout import BLOCK_SIZE, MAX_DATA_COUNT, Layout
+from costage.model.layout import BLOCK_SIZE, MAX_DATA_COUNT, Layout, get_block_extent
 from costage.model.tags import TaggedBlock
 from costage.protocol.block import PieceKey
 from costage.transfer.connection import PendingRequest, ServerEndpoint
@@ -136,7 +136,7 @@ class BlockReader:
         slack = fetch.needed_at - fetch.sent_at
         number = fetch.parts[0].block_number
         if origin := fetch.file.find_relay_origin(fetch.server.name, number):
-            length = min(BLOCK_SIZE, fetch.file.size - number * BLOCK_SIZE)
+            _, length = get_block_extent(fetch.file.size, number)
             connection.request_relay(key, fetch.file.grant, number, length, origin)
         if not fetch.extent_count:
             return connection.read_block(key, fetch.file.grant, number, fetch.length, self._handle_reply, fetch, slack)

@@ -4,7 +4,7 @@ import math
 from collections.abc import Mapping
 from typing import NamedTuple
 
-from costage.model.layout import BLOCK_SIZE, Layout
+from costage.model.layout import Layout
 from costage.transfer.connection import ServerEndpoint
 from costage.transfer.estimates import ServerEstimate, SiteEstimate
 from costage.transfer.parts import PageRuns, Part, clip_runs, get_part_length
@@ -162,7 +162,7 @@ class RouteFinder:
 
 def is_mirrored(file: SourceFile, layout: Layout) -> bool:
     """Return whether each stripe has one data block, so that its parity block is an equal copy."""
-    return layout.data_count == 1 or file.size <= BLOCK_SIZE
+    return layout.data_count == 1 or file.size <= file.block_size
 
 
 def list_extra_steps(part: Part, steps: list[Step]) -> list[Step]:

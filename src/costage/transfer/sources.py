@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
 
 from costage.model.errors import CostageError
-from costage.model.layout import Layout, count_blocks
+from costage.model.layout import Layout, count_blocks, get_block_size
 from costage.transfer.connection import ServerEndpoint
 
 _MAX_BLOCK_FAILURE_COUNT = 1024
@@ -48,6 +48,10 @@ class SourceFile:
     """When a part last had no route at all."""
     block_failures: dict[tuple[str, int], BlockFailure] = field(default_factory=dict)
     """By server name and block number."""
+
+    @property
+    def block_size(self) -> int:
+        return get_block_size(self.size)
 
     def add_relays(self, reader_count: int, servers: Sequence[str]) -> None:
         """Prefer one of `servers` at random for each block of a file that `reader_count` clients read at once."""

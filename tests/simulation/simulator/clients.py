@@ -12,7 +12,7 @@ from costage.model.errors import (
     UnavailableError,
     UploadExpiredError,
 )
-from costage.model.layout import BLOCK_SIZE, PAGE_SIZE, count_blocks
+from costage.model.layout import PAGE_SIZE, count_blocks, get_block_extent
 from costage.model.tags import TAG_SIZE, count_pages
 from costage.protocol.block import PieceKey
 from costage.protocol.upload_api import MAX_PROVISIONAL_UPLOAD_SIZE, CommitUpload, ReserveUpload, UploadSpec
@@ -57,7 +57,7 @@ class Client(Process):
     def _draw_part_key(self, size, number):
         if self.random.random() < 0.1:
             return number, WHOLE_BLOCK
-        length = min(BLOCK_SIZE, size - number * BLOCK_SIZE)
+        _, length = get_block_extent(size, number)
         offset = self.random.randrange(0, length, PAGE_SIZE)
         return number, ((offset, min(2 * PAGE_SIZE, length - offset)),)
 

@@ -4,7 +4,7 @@ import random
 from functools import lru_cache
 from typing import NamedTuple
 
-from costage.model.layout import BLOCK_SIZE, PAGE_SIZE, count_blocks
+from costage.model.layout import BLOCK_SIZE, PAGE_SIZE, count_blocks, get_block_extent
 from costage.model.tags import compute_parity, tag_block
 
 _PATTERN = memoryview(random.Random(0).randbytes(2 * BLOCK_SIZE))
@@ -20,7 +20,7 @@ class StoredBlock(NamedTuple):
 
 def get_block_data(content_id, size, number):
     offset = (content_id + 7919 * number) % BLOCK_SIZE
-    return _PATTERN[offset : offset + min(BLOCK_SIZE, size - number * BLOCK_SIZE)]
+    return _PATTERN[offset : offset + get_block_extent(size, number)[1]]
 
 
 @lru_cache(128)

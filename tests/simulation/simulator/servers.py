@@ -4,7 +4,7 @@ import functools
 from dataclasses import dataclass, field
 
 from costage.model.errors import CostageError, UnavailableError
-from costage.model.layout import BLOCK_SIZE, get_stored_size
+from costage.model.layout import BLOCK_SIZE, get_block_extent, get_stored_size
 from costage.model.records import ServerState
 from costage.protocol import block_admin
 from costage.protocol.block import BlockMissingError, DiskError, DiskFullError, PieceDeletedError, PieceKey
@@ -26,7 +26,7 @@ class Disk:
 
 def compute_piece_size(piece):
     return sum(
-        get_stored_size(min(BLOCK_SIZE, size - (number if number >= 0 else (-1 - number) * data_count) * BLOCK_SIZE))
+        get_stored_size(get_block_extent(size, number if number >= 0 else (-1 - number) * data_count)[1])
         for number, (size, data_count, _) in piece.items()
     )
 

@@ -79,6 +79,7 @@ class Restriper:
             CopyReplica(target.generation, layout),
             [server.endpoint for server in self._poller.servers.values() if server.status],
             RequestClass.REPAIR,
+            has_source_record=True,
         )
         self._calls.start_call(coordinator.endpoint, request, functools.partial(self._handle_copy_reply, task))
 

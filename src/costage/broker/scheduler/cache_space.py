@@ -12,8 +12,8 @@ import numpy as np
 from costage.broker.context import BrokerContext
 from costage.broker.scheduler.eviction import Candidates, EvictionOrder, Tier
 from costage.broker.scheduler.replica_index import ReplicaIndex
-from costage.broker.storage.space import OUTPUT_RESERVE, Integers, compute_cell_sizes
-from costage.model.layout import BLOCK_OVERHEAD, BLOCK_SIZE, Layout
+from costage.broker.storage.space import OUTPUT_RESERVE, Integers, compute_cell_sizes, compute_parity_sizes
+from costage.model.layout import BLOCK_OVERHEAD, Layout
 from costage.model.records import Replica, ReplicaState, Server
 from costage.model.state import Change
 
@@ -78,8 +78,7 @@ class CacheSpace:
         if not layouts or not layouts[0].parity_count:
             return sizes + BLOCK_OVERHEAD
         data_count = layouts[0].data_count
-        stripe_counts, remainders = np.divmod(sizes, data_count * BLOCK_SIZE)
-        parity_sizes = stripe_counts * BLOCK_SIZE + np.minimum(remainders, BLOCK_SIZE) + BLOCK_OVERHEAD
+        parity_sizes = compute_parity_sizes(sizes, data_count) + BLOCK_OVERHEAD
         footprints: Integers = (sizes + BLOCK_OVERHEAD + has_parity * parity_sizes) * data_count // (data_count + 1)
         return footprints
 

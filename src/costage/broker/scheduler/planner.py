@@ -15,8 +15,7 @@ from costage.broker.scheduler.reasons import Assessment, Reason
 from costage.broker.scheduler.replica_index import Booleans, SiteMasks
 from costage.broker.scheduler.resources import Resources
 from costage.broker.scheduler.tape_queue import TapeEstimate
-from costage.broker.storage.space import Integers
-from costage.model.layout import BLOCK_SIZE, MAX_DATA_COUNT
+from costage.broker.storage.space import Integers, compute_parity_sizes
 from costage.model.records import Replica
 
 _STAGING_LATENCY = 0.3
@@ -69,7 +68,7 @@ class Planner:
         origins = index.sealed[job_input.file_ids[missing]]
         origins &= ~origins + 1  # Keep one site of each mask.
         # A mover also sends the parity.
-        sizes = sizes + (origins == 0) * np.maximum(sizes // MAX_DATA_COUNT, np.minimum(sizes, BLOCK_SIZE))
+        sizes = sizes + (origins == 0) * compute_parity_sizes(sizes)
         origins[origins == 0] = index.site_bits.get(self._tape_site or "", 0)
         transfers: Counter[Resource] = Counter()
         for origin in index.list_sites(origins):

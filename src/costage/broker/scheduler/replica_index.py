@@ -7,8 +7,8 @@ import numpy as np
 import numpy.typing as npt
 
 from costage.broker.context import BrokerContext
-from costage.broker.storage.space import Integers
-from costage.model.layout import BLOCK_SIZE, Layout
+from costage.broker.storage.space import Integers, get_block_sizes
+from costage.model.layout import Layout
 from costage.model.records import Recall, RecallCompletion, Replica, ReplicaState, Server
 from costage.model.state import Change
 
@@ -181,7 +181,8 @@ class ReplicaIndex:
                 self._bad_row_counts[layout_id] = np.cumsum([0, *is_bad, *is_bad])
             counts, members = self._bad_row_counts[layout_id], np.flatnonzero(rows["layout_id"] == layout_id)
             starts = rows["content_id"][members].astype(np.int64) % len(layout.rows)
-            full_counts = rows["size"][members].astype(np.int64) // (layout.data_count * BLOCK_SIZE)
+            sizes = rows["size"][members].astype(np.int64)
+            full_counts = sizes // (layout.data_count * get_block_sizes(sizes))
             ends = starts + np.minimum(full_counts, len(layout.rows))
             is_unreadable[members] = counts[ends] > counts[starts]
             # A partial last stripe may not use the missing servers of its row.

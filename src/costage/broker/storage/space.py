@@ -7,7 +7,16 @@ from typing import Protocol
 import numpy as np
 import numpy.typing as npt
 
-from costage.model.layout import BLOCK_OVERHEAD, BLOCK_SIZE, MAX_DATA_COUNT, PAGE_SIZE, Layout, get_stored_size
+from costage.model.layout import (
+    BLOCK_OVERHEAD,
+    BLOCK_SIZE,
+    BLOCK_SIZES,
+    FILE_SIZE_LIMITS,
+    MAX_DATA_COUNT,
+    PAGE_SIZE,
+    Layout,
+    get_stored_size,
+)
 from costage.model.records import Replica, ReplicaState, Restripe, Server, ServerState
 from costage.model.state import Change, ClusterState
 
@@ -26,18 +35,32 @@ class Content(Protocol):
     def size(self) -> int: ...
 
 
+def get_block_sizes(sizes: npt.ArrayLike) -> Integers:
+    """`get_block_size` for many files."""
+    return np.take(np.array(BLOCK_SIZES, np.int64), np.searchsorted(FILE_SIZE_LIMITS, sizes))
+
+
+def compute_parity_sizes(sizes: npt.ArrayLike, data_count: int = MAX_DATA_COUNT) -> Integers:
+    block_sizes = get_block_sizes(sizes)
+    stripe_counts, remainders = np.divmod(sizes, data_count * block_sizes)
+    parity_sizes: Integers = stripe_counts * block_sizes + np.minimum(remainders, block_sizes)
+    return parity_sizes
+
+
 def compute_cell_sizes(layout: Layout, content_ids: npt.ArrayLike, sizes: npt.ArrayLike) -> Integers:
     """Return the disk space that the files take in each cell of `layout`, indexed by row and column."""
     row_count = len(layout.rows)
     starts = (np.asarray(content_ids, np.uint64) % np.uint64(row_count)).astype(np.int64)
-    full_counts, remainders = np.divmod(np.asarray(sizes, np.int64), layout.data_count * BLOCK_SIZE)
+    block_sizes = get_block_sizes(sizes)
+    full_counts, remainders = np.divmod(np.asarray(sizes, np.int64), layout.data_count * block_sizes)
     cycle_counts, ends = np.divmod(starts + full_counts, row_count)
-    steps = np.bincount(starts, minlength=row_count) - np.bincount(ends, minlength=row_count)
-    full_sizes = (steps.cumsum() + cycle_counts.sum()) * get_stored_size(BLOCK_SIZE)
+    stored_sizes = block_sizes + BLOCK_OVERHEAD
+    steps = np.bincount(starts, stored_sizes, row_count) - np.bincount(ends, stored_sizes, row_count)
+    full_sizes = steps.cumsum() + cycle_counts @ stored_sizes
     remainders = -(-remainders // PAGE_SIZE) * PAGE_SIZE
     columns = []
     for column in range(layout.data_count):
-        lengths = np.clip(remainders - column * BLOCK_SIZE, 0, BLOCK_SIZE)
+        lengths = np.clip(remainders - column * block_sizes, 0, block_sizes)
         columns.append(np.bincount(ends, lengths + (lengths > 0) * BLOCK_OVERHEAD, row_count) + full_sizes)
     return np.stack(columns + columns[: layout.parity_count], axis=1).astype(np.int64)
 
