@@ -54,8 +54,16 @@ class ColdDataset:
 
     def start_load(self):
         """Return the first read event, which is in the middle of a file."""
-        self.submit_jobs((self.paths, "east"), (self.paths[1:], "west"), (self.paths[:4], "east"))
-        self.readers.append(self.testbed.start_function("west", read_files, self.paths))
+        # The recalls take under 2 s, so on a busy machine they could end before the last submission returns.
+        drives = [mover.drive for mover in self.testbed.config.movers]
+        for drive in drives:
+            self.testbed.faults.fail_drive(drive, stalled=True)
+        try:
+            self.submit_jobs((self.paths, "east"), (self.paths[1:], "west"), (self.paths[:4], "east"))
+            self.readers.append(self.testbed.start_function("west", read_files, self.paths))
+        finally:
+            for drive in drives:
+                self.testbed.faults.repair_drive(drive)
         return self.wait_for_read()
 
     def list_reads(self):

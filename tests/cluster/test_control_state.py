@@ -1,7 +1,6 @@
 """Fencing, the return of etcd members and agents with old or empty disks, and backups."""
 
 import stat
-import time
 
 import pytest
 
@@ -15,6 +14,7 @@ from costage.testbed import ArchiveFile, Server, Site, Tape, Topology, wait_unti
 from costage.testbed.tape_content import generate_content
 from tests.output_load import (
     check_outputs,
+    count_sites_by_content,
     get_log_status,
     load_state,
     save_outputs,
@@ -190,8 +190,10 @@ def test_restore_after_the_loss_of_all_control_state_keeps_later_outputs(testbed
     testbed.run_function(
         "east", wait_until, lambda: any(name in each.servers for each in load_state(config).layouts.values())
     )
+    overwritten = testbed.run_function("east", lambda: load_state(config).outputs["/outputs/demo/overwritten"])
     testbed.run_function("east", change_after_backup, after)
-    time.sleep(1)  # The deletion of the overwritten version, without which both versions would be recovered.
+    # Until the overwritten version is deleted, both versions would be recovered.
+    wait_until(lambda: overwritten.content_id not in count_sites_by_content(testbed))
     replace_disks(testbed, ["etcd", "broker", "agent"], testbed.faults.erase_disk)
     wait_for_recovery(testbed)
     testbed.run_function("west", check_outputs, before[1:] + after)
