@@ -7,7 +7,7 @@ from contextlib import suppress
 
 import costage
 from tests.history.content import BLOCK_SIZE, HEADER_SIZE, compute_digest, generate_content, get_size
-from tests.history.interfaces import AbortedWriteError, describe_metadata
+from tests.history.interfaces import AbortedWriteError
 from tests.history.scenario import EDGE_SIZES, OUTPUT_DIRECTORY
 
 SHARED_DIRECTORY = f"{OUTPUT_DIRECTORY}/shared"
@@ -16,7 +16,9 @@ SHARED_PATHS = [f"{SHARED_DIRECTORY}/output{index}" for index in range(8)]
 MAX_KEPT_COUNT = 300
 MAX_KEPT_SIZE = 30e6
 EXCLUSIVE_INTERVAL = 5.0
-FILE_INTERFACES = ("python", "fsspec", "mount", "https")
+COPY_INTERVAL = 2.0
+COPY_INTERFACES = ("fsspec", "mount", "https")
+FILE_INTERFACES = ("python", *COPY_INTERFACES)
 INTERFACE_WEIGHTS = {"python": 6, "fsspec": 3, "mount": 3, "https": 3, "command": 1}
 
 
@@ -56,28 +58,32 @@ class FileLoad:
         with self._recorder.record_operation("read", path=path, interface=interface) as result:
             result["digests"] = [compute_digest(self._interfaces[interface].read_file(path))]
 
-    def list_outputs(self, directory):
-        with self._recorder.record_operation("list", path=directory) as result:
+    def list_outputs(self, directory, interface="python"):
+        """Only the interface `python` lists subdirectories."""
+        with self._recorder.record_operation("list", path=directory, interface=interface) as result:
             result["entries"] = {}
             with suppress(FileNotFoundError):
-                for entry in self._client.list_directory(directory, recursive=True):
-                    result.entries[entry.path] = describe_metadata(entry.size, entry.checksum), entry.is_complete
+                result["entries"] = self._interfaces[interface].list_files(directory)
         return list(result.entries)
 
-    def _write_output(self, path, version, interface):
-        data = generate_content(version)
-        with self._recorder.record_operation("write", path=path, version=version, interface=interface) as result:
-            self._interfaces[interface].write_file(path, data)
+    def _stat_output(self, path, interface):
+        with self._recorder.record_operation("stat", path=path, interface=interface) as result:
+            result["metadata"], result["is_complete"] = self._interfaces[interface].stat_file(path)
+
+    def _write_output(self, path, version, interface, is_exclusive=False):
+        data, fields = generate_content(version), {"interface": interface, "is_exclusive": is_exclusive}
+        with self._recorder.record_operation("write", path=path, version=version, **fields) as result:
+            self._interfaces[interface].write_file(path, data, is_exclusive)
         return result.error is None
 
     def _remove_output(self, path, interface):
         with self._recorder.record_operation("remove", path=path, interface=interface):
             self._interfaces[interface].remove_file(path)
 
-    def _rename_output(self, path, version, interface):
+    def _rename_output(self, path, version, interface, is_partial=False):
         new_path = f"{self._directory}/renamed.{version}"
         with self._recorder.record_operation(
-            "rename", path=new_path, old_path=path, version=version, interface=interface
+            "rename", path=new_path, old_path=path, version=version, interface=interface, is_partial=is_partial
         ):
             self._interfaces[interface].rename_file(path, new_path)
         return new_path
@@ -87,22 +93,48 @@ class FileLoad:
         time.sleep(-time.time() % EXCLUSIVE_INTERVAL)
         path = f"{OUTPUT_DIRECTORY}/exclusive/{round(time.time() / EXCLUSIVE_INTERVAL)}"
         version = f"{self._recorder.process}.{next(self._version_numbers)}-{generator.randint(HEADER_SIZE, 5000)}"
-        fields = {"path": path, "version": version, "interface": "python", "is_exclusive": True}
-        with self._recorder.record_operation("write", **fields), self._client.open(path, "xb") as file:
-            file.write(generate_content(version))
+        self._write_output(path, version, self._choose_interface(generator), is_exclusive=True)
 
     def _abort_output(self, path, version, synced_version):
+        """Return whether the fsync of `synced_version` was acknowledged."""
+        is_synced = False
         operation = self._recorder.record_operation("abort", path=path, version=version)
         with operation, suppress(AbortedWriteError), self._client.open(path, "wb") as file:
             if synced_version:
                 file.write(generate_content(synced_version))
                 with self._recorder.record_operation("write", path=path, version=synced_version, is_partial=True):
                     file.fsync()
+                    is_synced = True
                 file.seek(0)
             file.write(generate_content(version))
             file.truncate()
             file.flush()
             raise AbortedWriteError
+        return is_synced
+
+    def copy_output(self, generator):
+        """Copy and rename a complete or an incomplete output, which must keep its state."""
+        time.sleep(COPY_INTERVAL)
+        version, is_partial = self._create_version(generator), generator.random() < 0.5
+        path, copy_path = (f"{self._directory}/{prefix}.{version}" for prefix in ("source", "copy"))
+        if is_partial:
+            is_saved = self._abort_output(path, self._create_version(generator), version)
+        else:
+            is_saved = self._write_output(path, version, self._choose_interface(generator))
+        if not is_saved:
+            return
+        interface = self._choose_interface(generator, COPY_INTERFACES)
+        fields = {"path": copy_path, "version": version, "interface": interface, "is_partial": is_partial}
+        with self._recorder.record_operation("write", source=path, **fields) as result:
+            self._interfaces[interface].copy_file(path, copy_path)
+        self._remove_output(path, self._choose_interface(generator))
+        self._stat_output(copy_path, self._choose_interface(generator))
+        if result.error is None:
+            interface = self._choose_interface(generator, FILE_INTERFACES)
+            path = self._rename_output(copy_path, version, interface, is_partial)
+            self._stat_output(path, self._choose_interface(generator))
+            self.read_file(path, self._choose_interface(generator))
+            self._remove_output(path, self._choose_interface(generator))
 
     def read_archive(self, generator):
         path = generator.choice(self._scenario.list_files(self._scenario.choose_dataset(generator, time.time())))
@@ -155,8 +187,6 @@ class FileLoad:
         if action == "read":
             self.read_file(path, self._choose_interface(generator))
         elif action == "list":
-            self.list_outputs(SHARED_DIRECTORY)
+            self.list_outputs(SHARED_DIRECTORY, self._choose_interface(generator))
         else:
-            interface = self._choose_interface(generator, ("python", "command"))
-            with self._recorder.record_operation("stat", path=path, interface=interface) as result:
-                result["metadata"], result["is_complete"] = self._interfaces[interface].stat_file(path)
+            self._stat_output(path, self._choose_interface(generator))

@@ -5,6 +5,7 @@ import http.client
 import json
 import os
 import ssl
+import stat
 import subprocess
 import sys
 import tempfile
@@ -12,6 +13,7 @@ import time
 import tomllib
 from contextlib import closing, suppress
 from pathlib import Path
+from xml.etree import ElementTree
 
 import fsspec
 
@@ -39,6 +41,8 @@ def run_costage(*arguments, input=b""):
         return result.stdout
     if result.returncode != 1 or b"Traceback" in result.stderr:
         raise RuntimeError(f"exit status {result.returncode}: {message}")
+    if "exists" in message:
+        raise FileExistsError(message)
     raise (FileNotFoundError if "no such" in message.lower() else CommandError)(message)
 
 
@@ -48,8 +52,9 @@ def wait_for_agent():
             return costage.Client().get_identity()
 
 
-def describe_metadata(size, checksum):
-    return f"{size}:{checksum.rpartition(':')[2]}"
+def describe_entry(size="*", checksum="*", is_complete=None, **_):
+    """The defaults stand for fields that the interface does not report."""
+    return f"{size}:{checksum.rpartition(':')[2]}", is_complete
 
 
 class FileInterface:
@@ -67,8 +72,8 @@ class FileInterface:
                 parts.append(file.read(length))
         return parts
 
-    def write_file(self, path, data):
-        with self.open_file(path, "wb") as file:
+    def write_file(self, path, data, is_exclusive=False):
+        with self.open_file(path, "xb" if is_exclusive else "wb") as file:
             file.write(bytes(len(data) // 2) + data[len(data) // 2 :])
             file.seek(0)
             file.write(data[: len(data) // 2])
@@ -100,7 +105,11 @@ class PythonInterface(FileInterface):
 
     def stat_file(self, path):
         entry = self._client.stat(path)
-        return describe_metadata(entry.size, entry.checksum), entry.is_complete
+        return describe_entry(entry.size, entry.checksum, entry.is_complete)
+
+    def list_files(self, directory):
+        entries = self._client.list_directory(directory, recursive=True)
+        return {entry.path: describe_entry(entry.size, entry.checksum, entry.is_complete) for entry in entries}
 
 
 class CommandInterface:
@@ -113,17 +122,19 @@ class CommandInterface:
             data = Path(directory, "copy").read_bytes()
         return [data[offset : offset + length] for offset, length in ranges]
 
-    def write_file(self, path, data):
+    def write_file(self, path, data, is_exclusive=False):
         with tempfile.NamedTemporaryFile() as file:
             Path(file.name).write_bytes(data)
-            run_costage("put", "--overwrite", file.name, path)
+            run_costage("put", *["--overwrite"] * (not is_exclusive), file.name, path)
 
     def remove_file(self, path):
         run_costage("rm", path)
 
     def stat_file(self, path):
-        entry = json.loads(run_costage("stat", "--json", path))
-        return describe_metadata(entry["size"], entry["checksum"]), entry["is_complete"]
+        return describe_entry(**json.loads(run_costage("stat", "--json", path)))
+
+    def list_files(self, directory):
+        return {entry["path"]: describe_entry(**entry) for entry in json.loads(run_costage("ls", "--json", directory))}
 
 
 class FsspecInterface(FileInterface):
@@ -143,6 +154,15 @@ class FsspecInterface(FileInterface):
 
     def rename_file(self, path, new_path):
         self._create_file_system().mv(path, new_path)
+
+    def copy_file(self, path, new_path):
+        self._create_file_system().copy(path, new_path)
+
+    def stat_file(self, path):
+        return describe_entry(**self._create_file_system().info(path))
+
+    def list_files(self, directory):
+        return {entry["name"]: describe_entry(**entry) for entry in self._create_file_system().ls(directory)}
 
 
 class MountInterface(FileInterface):
@@ -171,15 +191,27 @@ class MountInterface(FileInterface):
         )
         subprocess.run([sys.executable, "-S", "-c", code, self._mount_point + path], input=data)
 
-    def write_file(self, path, data):
+    def write_file(self, path, data, is_exclusive=False):
         os.makedirs(os.path.dirname(self._mount_point + path), exist_ok=True)
-        super().write_file(path, data)
+        super().write_file(path, data, is_exclusive)
 
     def remove_file(self, path):
         os.unlink(self._mount_point + path)
 
     def rename_file(self, path, new_path):
         os.rename(self._mount_point + path, self._mount_point + new_path)
+
+    def copy_file(self, path, new_path):
+        command = ["cp", self._mount_point + path, self._mount_point + new_path]
+        if (result := subprocess.run(command, capture_output=True, text=True)).returncode:
+            raise CommandError(result.stderr)
+
+    def stat_file(self, path):
+        status = os.stat(self._mount_point + path)
+        return describe_entry(status.st_size, is_complete=not status.st_mode & stat.S_ISVTX)
+
+    def list_files(self, directory):
+        return {f"{directory}/{name}": describe_entry() for name in os.listdir(self._mount_point + directory)}
 
 
 class HttpsInterface:
@@ -192,7 +224,7 @@ class HttpsInterface:
         self._headers = {"Authorization": f"Bearer {Path(os.environ['BEARER_TOKEN_FILE']).read_text()}"}
 
     def _send_request(self, method, path, body=None, **headers):
-        """Only a refused connection is retried: the gateway may still be starting."""
+        """Return the reply's headers and body. Only a refused connection is retried: the gateway may be starting."""
         while True:
             with closing(http.client.HTTPSConnection(self._address, context=self._context)) as connection:
                 try:
@@ -205,19 +237,22 @@ class HttpsInterface:
                 except (OSError, http.client.HTTPException) as error:
                     raise GatewayError(repr(error)) from None
         if response.status == http.HTTPStatus.REQUESTED_RANGE_NOT_SATISFIABLE:
-            return b""
+            return response.headers, b""
         if response.status >= 300:
-            raise (FileNotFoundError if response.status == 404 else GatewayError)(f"{response.status} {data.decode()}")
-        return data
+            error_class = {404: FileNotFoundError, 412: FileExistsError}.get(response.status, GatewayError)
+            raise error_class(f"{response.status} {data.decode()}")
+        return response.headers, data
 
     def read_file(self, path):
-        return self._send_request("GET", path)
+        return self._send_request("GET", path)[1]
 
     def read_ranges(self, path, ranges):
-        return [self._send_request("GET", path, Range=f"bytes={start}-{start + count - 1}") for start, count in ranges]
+        return [
+            self._send_request("GET", path, Range=f"bytes={start}-{start + count - 1}")[1] for start, count in ranges
+        ]
 
-    def write_file(self, path, data):
-        self._send_request("PUT", path, data)
+    def write_file(self, path, data, is_exclusive=False):
+        self._send_request("PUT", path, data, **({"If-None-Match": "*"} if is_exclusive else {}))
 
     def abort_write(self, path, data):
         with (
@@ -231,6 +266,19 @@ class HttpsInterface:
 
     def rename_file(self, path, new_path):
         self._send_request("MOVE", path, Destination=f"https://{self._address}{new_path}")
+
+    def copy_file(self, path, new_path):
+        self._send_request("COPY", path, Destination=f"https://{self._address}{new_path}")
+
+    def stat_file(self, path):
+        headers, _ = self._send_request("HEAD", path)
+        checksum = headers["Digest"].removeprefix("adler32=")
+        return describe_entry(headers["Content-Length"], checksum, json.loads(headers["Costage-Complete"]))
+
+    def list_files(self, directory):
+        responses = ElementTree.fromstring(self._send_request("PROPFIND", directory, Depth="1")[1])
+        sizes = {each.findtext("{DAV:}href"): each.findtext(".//{DAV:}getcontentlength") for each in responses}
+        return {path: describe_entry(size) for path, size in sizes.items() if path.rstrip("/") != directory}
 
 
 INTERFACES = {

@@ -52,6 +52,8 @@ class Recorder:
             result.update(error=type(error).__name__, message=str(error)[:1000])
             if isinstance(error, FileNotFoundError):
                 result["error"] = "FileNotFoundError"
+            elif isinstance(error, FileExistsError):
+                result["error"] = "PathExistsError"
             elif not type(error).__module__.startswith(("costage", "tests")):
                 result["traceback"] = traceback.format_exc(-4)
         self._append_line({"id": operation_id, "end": time.time(), **result})

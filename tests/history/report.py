@@ -30,6 +30,8 @@ def summarize_history(history):
         "of these, within 1 s before a power loss": sum(
             any(0 <= time - write.end <= 1 for time in power_losses) for write in writes
         ),
+        "of these, copies": sum(bool(write.source) for write in writes),
+        "stats and listings": format_counts(event.interface for event in history.list_events("stat", "list")),
         "jobs": format_counts(statuses[-1].state for statuses in history.job_statuses.values()),
         "starved workers": len(list_starved_workers(history)),
         "tape passes": sum(map(len, history.tape_passes.values())),

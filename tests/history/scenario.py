@@ -34,6 +34,8 @@ class Scenario:
     think_time: float = 1.0
     """The mean delay between two operations of a client thread."""
     start: float = 0.0
+    has_one_clock: bool = True
+    """Whether all sites run on one machine."""
 
     @property
     def end(self):

@@ -151,6 +151,7 @@ def test_corrupt_tape_file(history):
         ("old-500", 10.5, set()),
         ("new-500", 9.5, set()),
         ("old-500", 12, {"stale_output"}),
+        ("old-500", 11.001, {"stale_output"}),
         (None, 12, {"missing_output"}),
         ("new-500", 5, {"unwritten_output"}),
         ("aborted-500", 12, {"unwritten_output"}),
@@ -179,6 +180,17 @@ def test_fsynced_output_is_incomplete(history, is_complete, expected_rules):
     history.add_write("part-500", 1, is_partial=True)
     metadata = compute_expected_metadata("part-500")
     history.add_event("stat", 5, 6, path=OUTPUT, metadata=metadata, is_complete=is_complete)
+    assert history.find_rules() == expected_rules
+
+
+@pytest.mark.parametrize(
+    ("metadata", "expected_rules"),
+    [("600:*", set()), ("*:*", set()), ("500:*", {"stale_output"}), ("60:*", {"unwritten_output"})],
+)
+def test_listing_without_checksums(history, metadata, expected_rules):
+    history.add_write("old-500", 1)
+    history.add_write("new-600", 10)
+    history.add_event("list", 12, 13, path=OUTPUT_DIRECTORY, entries={OUTPUT: (metadata, None)})
     assert history.find_rules() == expected_rules
 
 
@@ -332,4 +344,34 @@ def test_read_during_fault(history, paused_server, end, error, expected_rules):
     history.add_fault("pause", 10, 70, paused_server)
     result = {"error": error} if error else {"digests": [compute_expected_digest(PATH)]}
     history.add_event("read", 11, None if end == math.inf else end, path=PATH, **result)
+    assert history.find_rules() == expected_rules
+
+
+def test_delayed_read_of_a_file_with_an_unlabelled_block(history):
+    path = f"/data/edges/file0-{MIN_BLOCK_SIZE + 1}"
+    history.add_copy(path, "west", 1)
+    history.add_event("read", 11, 70, path=path, digests=[compute_expected_digest(path)])
+    assert history.find_rules() == {"delayed_read"}
+    history.add_fault("corrupt-disk", 2, 3, "server-west-0")
+    assert history.find_rules() == set()
+
+
+def test_swap_on_a_server_with_one_intact_block_permits_no_recall(history):
+    path = "/data/hot0/file0-500"
+    history.add_recall(1, path=path)
+    history.add_copy(path, "east", 3)
+    history.add_fault("corrupt-disk", 10, 30, "server-east-0")
+    history.events[-1]["arguments"] = ["server-east-0", "--mode=swap"]
+    history.add_recall(20, "copies_lost", path)
+    assert history.find_rules() == {"repeated_recall"}
+
+
+@pytest.mark.parametrize(
+    ("error", "expected_rules"),
+    [("AuthenticationError", set()), ("IntegrityError", {"failed_read"}), ("CostageTimeoutError", {"failed_read"})],
+)
+def test_read_after_the_loss_of_the_job_directory(history, error, expected_rules):
+    history.add_worker([10, 11])
+    history.add_fault("erase", 11, 20, "agent-east")
+    history.add_event("read", 11, 12, process="worker", path=PATH, error=error)
     assert history.find_rules() == expected_rules

@@ -7,6 +7,7 @@ from tests.history.checks.disks import list_complete_sites
 from tests.history.checks.durability import list_changes
 from tests.history.checks.history import CLOCK_TOLERANCE, Violation
 from tests.history.content import is_fully_labelled
+from tests.history.fault_schedule import DISK_LOSS_KINDS
 from tests.history.scenario import CORRUPT_PATH, OUTPUT_DIRECTORY
 
 MAX_DELAY = 30
@@ -31,7 +32,7 @@ def check_read_errors(history):
             )
             if error == "FileNotFoundError" or (error in (None, "ConflictError") and is_replaced):
                 continue
-        if not history.has_lost_host(read):
+        if read.error == "CostageTimeoutError" or not history.has_lost_host(read):
             yield Violation("failed_read", "the read had no timeout, and a copy existed", read)
 
 
@@ -54,9 +55,13 @@ def _is_copy_reachable(history, read, time):
     names = [read.path]
     if read.path.startswith(OUTPUT_DIRECTORY):
         names = [write.version for write in history.list_events("write", "job_output") if write["path"] == read.path]
-    for name in filter(is_fully_labelled, names):
+    damaged = {name for fault in history.list_faults(-math.inf, time, DISK_LOSS_KINDS) for name in fault.targets}
+    impaired_sites = {name.split("-")[1] for name in unreachable | damaged if name.startswith("server-")}
+    for name in names:
         blocks = history.disks.list_blocks(name, time, time)
-        if list_complete_sites(name, [b for b in blocks if b.start <= known_time and b.server not in unreachable]):
+        sites = list_complete_sites(name, [b for b in blocks if b.start <= known_time and b.server not in unreachable])
+        # A last block that is too short for a label can be on any server of the site.
+        if any(is_fully_labelled(name) or site not in impaired_sites for site in sites):
             return True
     return False
 

@@ -5,6 +5,7 @@ Each output name is checked as a register. A change that failed or never returne
 
 import math
 from collections import defaultdict
+from fnmatch import fnmatchcase
 
 from tests.history.checks.disks import list_complete_sites
 from tests.history.checks.history import CLOCK_TOLERANCE, Violation, group_by
@@ -49,14 +50,21 @@ def _matches_change(observation, change):
     value = observation.digest or observation.metadata
     if value is None or change.version is None:
         return value is None and change.version is None
-    if not value.startswith(f"{get_size(change.version)}:"):
+    if not value.startswith((f"{get_size(change.version)}:", "*:")):
         return False
     if observation.digest:
         return value == compute_expected_digest(change.version)
-    return value == compute_expected_metadata(change.version) and observation.is_complete != bool(change.is_partial)
+    has_same_state = observation.is_complete in (None, not change.is_partial)
+    return has_same_state and fnmatchcase(compute_expected_metadata(change.version), value)
 
 
-def _check_register(changes, observations, origin):
+def _is_acknowledged_before(change, observation, scenario):
+    """Times from one clock need no tolerance."""
+    has_same_clock = scenario.has_one_clock or change.process == observation.process
+    return has_same_clock and change.has_succeeded and change.end < observation.start
+
+
+def _check_register(changes, observations, scenario):
     changes = [Event(kind="initial state", start=-math.inf, end=-math.inf), *changes]
     # The time by which each change had certainly taken effect: its acknowledgement, or its first observation.
     effect_times = [change.end if change.has_succeeded else math.inf for change in changes]
@@ -73,9 +81,14 @@ def _check_register(changes, observations, origin):
             yield Violation("unwritten_output", "no close() or fsync() saved this content in this state", observation)
             continue
         latest_time, limit = max(effect_times[index] for index in indexes), observation.start - CLOCK_TOLERANCE
-        newer = [i for i, start in enumerate(starts) if start > latest_time and effect_times[i] < limit]
+        newer = [
+            i
+            for i, start in enumerate(starts)
+            if start > latest_time
+            and (effect_times[i] < limit or _is_acknowledged_before(changes[i], observation, scenario))
+        ]
         if newer:
-            change, effect_time = changes[newer[0]], effect_times[newer[0]] - origin
+            change, effect_time = changes[newer[0]], effect_times[newer[0]] - scenario.start
             rule = "stale_output" if observation.digest or observation.metadata else "missing_output"
             description = f"the {change.kind} of {change.version or change.path} took effect by {effect_time:.2f} s"
             yield Violation(rule, description, observation)
@@ -84,7 +97,7 @@ def _check_register(changes, observations, origin):
 def check_observations(history):
     changes = list_changes(history)
     for path, observations in _list_observations(history, changes).items():
-        yield from _check_register(changes.get(path, []), observations, history.scenario.start)
+        yield from _check_register(changes.get(path, []), observations, history.scenario)
 
 
 def check_exclusive_creation(history):

@@ -92,11 +92,13 @@ class History:
     def has_lost_host(self, event):
         """Return whether the caller's own host failed. A worker's directory and token are on its agent's disk."""
         worker = self.workers.get(event.process)
-        if worker and not worker.is_external:
+        if worker and not worker.is_external and event.error not in ("IntegrityError", "ProtocolError"):
             agent = self.get_agent(event.site)
             if self.list_faults(worker.start - LAUNCH_TIME, event.end, ("erase", "rollback"), agent):
                 return True
-        if event.interface == "https" and self.list_faults(event.start, event.end, ("kill",), f"gateway-{event.site}"):
+        if event.error == "GatewayError" and self.list_faults(
+            event.start, event.end, ("kill",), f"gateway-{event.site}"
+        ):
             return True  # An HTTP client has to repeat a request whose connection broke.
         return self.find_kill_time(event) <= event.end
 

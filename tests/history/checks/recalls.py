@@ -86,10 +86,12 @@ def _has_lost_copies(history, reads, end):
     if not is_observable:
         servers.update(history.scenario.list_processes("blockserver"))
     lost_intervals = {server: list_lost_intervals(history, server) for server in servers}
-    # The observer cannot tell that two blocks of one piece have changed places.
+    # The observer cannot tell that two blocks of one piece were exchanged.
     for fault in history.list_faults(start, end, ("corrupt-disk",)):
-        if "--mode=swap" in fault.arguments and fault.targets[0] in servers:
-            lost_intervals[fault.targets[0]].append((fault.start, fault.end))
+        server = fault.targets[0]
+        has_pair = not is_observable or len({block.indexes for block in blocks if block.server == server}) > 1
+        if "--mode=swap" in fault.arguments and has_pair:
+            lost_intervals[server].append((fault.start, fault.end))
 
     def has_copy(time):
         usable_blocks = [

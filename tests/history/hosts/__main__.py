@@ -42,7 +42,8 @@ commands = click.Group(help=__doc__.replace("\n\n", "\n\n\b\n"))
 def create_run(deployment, hosts, data_directory, tape_directory, **settings):
     topology = build_topology("https" in settings["interfaces"])
     create_deployment(deployment, topology, read_hosts(hosts), data_directory, tape_directory, 7000)
-    build_scenario(topology, load_config(deployment / "costage.toml"), think_time=0.4, **settings).save(deployment)
+    config = load_config(deployment / "costage.toml")
+    build_scenario(topology, config, think_time=0.4, has_one_clock=False, **settings).save(deployment)
 
 
 @commands.command("run")
