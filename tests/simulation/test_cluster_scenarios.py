@@ -6,6 +6,7 @@ import sys
 
 import pytest
 
+from costage.agent.storage.restripes import Restriper
 from costage.agent.storage.surplus import MAX_STATE_AGE
 from costage.model.identity import Identity
 from costage.model.records import ReplicaState
@@ -130,8 +131,7 @@ def advance_until(cluster, predicate, interval=0.01):
 
 def create_cluster_with_output():
     """Return an idle cluster, and an output's replica at a site whose stripes span all of its 3 or more servers."""
-    cluster = Cluster(0, fault_names=["slow_server"])
-    cluster.run()
+    cluster = Cluster(0, is_idle=True)
     cluster.add_server("archive")
     cluster.wait_for_convergence()
     client = Client(cluster, "writer", "archive").start()
@@ -165,26 +165,38 @@ def test_output_keeps_its_parity_after_a_drain_without_a_spare_server():
     assert cluster.copies.is_stored(replica.site, key)
 
 
-@pytest.mark.parametrize("is_resumed", [False, True])
-def test_block_on_a_former_server_saves_a_stripe_that_has_two_lost_servers(is_resumed):
+def lose_two_servers_during_a_drain():
+    """Return the cluster, a replica whose only remaining block is on the draining server, and that server."""
     cluster, replica = create_cluster_with_output()
     data_server, parity_server = (get_server(cluster, replica, number) for number in (0, -1))
     cluster.add_server(replica.site)
     cluster.wait_for_convergence()
     cluster.kernel.advance_time(5.0)
-    spare_server, states = cluster.list_servers(replica.site)[-1], set()
-    cluster.state.observers.append(lambda old, new: old == replica and states.add(new.state))
-
+    spare_server = cluster.list_servers(replica.site)[-1]
     set_draining(cluster, parity_server)
     for server in (data_server, spare_server):
         cluster.remove_process(server)
         server.replace_disk(server.create_disk())
     advance_until(cluster, lambda: get_server(cluster, replica, -1) is spare_server)
-    set_draining(cluster, parity_server, not is_resumed)
+    return cluster, replica, parity_server
+
+
+@pytest.mark.parametrize("is_resumed", [False, True])
+def test_block_on_a_former_server_saves_a_stripe_that_has_two_lost_servers(is_resumed):
+    (cluster, replica, former_server), states = lose_two_servers_during_a_drain(), set()
+    cluster.state.observers.append(lambda old, new: old == replica and states.add(new.state))
+    set_draining(cluster, former_server, not is_resumed)
     cluster.wait_for_convergence()
 
     assert states == {ReplicaState.SEALED}
     assert not get_server(cluster, cluster.state.files.get_replica(replica.file_id, replica.site), 0).is_removed
+
+
+def test_output_is_rebuilt_from_another_site_when_its_restripe_cannot_finish(monkeypatch):
+    cluster, replica, _ = lose_two_servers_during_a_drain()
+    monkeypatch.setattr(Restriper, "start_calls", lambda *arguments: None)
+    cluster.wait_for_convergence()
+    assert replica not in cluster.state.files.list_replicas(replica.file_id)
 
 
 def test_surplus_block_is_deleted_from_a_piece_that_has_assigned_blocks():

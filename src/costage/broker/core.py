@@ -93,7 +93,7 @@ class BrokerCore:
         self.context.agent_reports[report.site] = report
         probe_servers = self._servers.handle_agent_report(now, report)
         self._replicas.handle_agent_report(report)
-        self._restripes.handle_agent_report(report)
+        self._restripes.handle_agent_report(now, report)
         self.scheduler.handle_agent_report(now, report)
         return AgentReply(self.context.state.epoch, self.context.state.sequence, probe_servers)
 

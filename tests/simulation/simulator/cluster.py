@@ -32,8 +32,8 @@ CONVERGENCE_TIMEOUT = 400.0
 
 
 class Cluster:
-    def __init__(self, seed, *, fault_names=(), is_tracing=False):
-        """`fault_names` replaces the seed's choice of fault kinds."""
+    def __init__(self, seed, *, fault_names=(), is_idle=False, is_tracing=False):
+        """`fault_names` replaces the seed's choice of fault kinds. With `is_idle`, no load or fault is drawn."""
         self.kernel = Kernel(seed, is_tracing)
         generator = self.kernel.random
         self.config, self.files = draw_config(generator), draw_files(generator)
@@ -60,8 +60,10 @@ class Cluster:
         self.servers = {config.name: BlockServer(self, config) for config in self.config.servers}
         self.copies, self.reads, self.recalls = CopyChecker(self), ReadChecker(self), RecallChecker(self)
         self.durability, self.reservations = DurabilityChecker(self), ReservationChecker(self)
-        self.workload = Workload(self, FAULT_DURATION + 5)
-        self._faults = FaultInjector(self, FAULT_DURATION, fault_names)
+        self.workload, self._faults = Workload(self), FaultInjector(self, FAULT_DURATION)
+        if not is_idle:
+            self.workload.schedule_actions(FAULT_DURATION + 5)
+            self._faults.schedule_faults(FAULT_DURATION, fault_names)
         for process in self.list_processes():
             self.start_process(process)
 

@@ -15,17 +15,19 @@ MIN_SITE_CAPACITY = 22 * BLOCK_SIZE
 
 
 class FaultInjector:
-    def __init__(self, cluster, duration, fault_names):
+    def __init__(self, cluster, duration):
         self._cluster, self._random = cluster, cluster.kernel.random
         self._end_time = duration + cluster.config.server_lost_timeout
         self._leaving_names = set()
         self._has_destroyed_site = False
         self.tasks = []
+
+    def schedule_faults(self, duration, fault_names):
         kinds = [getattr(self, name) for name in dir(self) if name.startswith("inject_")]
         kinds = self._random.sample(kinds, self._random.randint(2, len(kinds)))
         kinds = [getattr(self, f"inject_{name}") for name in fault_names] or kinds
         for kind in self._random.choices(kinds, k=self._random.randint(2, 16)):
-            cluster.controller.call_later(self._random.uniform(1, duration), self._start_fault, kind)
+            self._cluster.controller.call_later(self._random.uniform(1, duration), self._start_fault, kind)
 
     def _start_fault(self, kind):
         self._cluster.kernel.trace("FAULT", kind.__name__)

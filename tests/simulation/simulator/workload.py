@@ -15,13 +15,15 @@ USERS = ("ada", "bob")
 
 
 class Workload:
-    def __init__(self, cluster, duration):
+    def __init__(self, cluster):
         self._cluster, self._random = cluster, cluster.kernel.random
         self.clients = []
+
+    def schedule_actions(self, duration):
         actions = [self._submit_job, self._read_file, self._save_output, self._change_name]
         weights = [weight * self._random.uniform(0.2, 1) for weight in (4, 4, 4, 1)]
         for action in self._random.choices(actions, weights, k=self._random.randint(10, 28)):
-            cluster.controller.call_later(duration * self._random.random() ** 1.5, self.start_action, action)
+            self._cluster.controller.call_later(duration * self._random.random() ** 1.5, self.start_action, action)
 
     def start_action(self, action, user=None):
         """Run `action(client, identity)` in a new client process."""

@@ -167,18 +167,15 @@ class Inspector:
         self._batch = None
         for replica, pieces in batch.replicas:
             # The answers say nothing about a replica that changed, or came under new doubt, after they were requested.
-            is_current = replica.file_id not in self._queue and self._index.get_replica(replica.file_id) == replica
-            if (
-                is_current
-                and self._judge_replica(replica, pieces, batch)
-                and self.surplus.list_holders(replica.file_id)
-            ):
+            if replica.file_id in self._queue or self._index.get_replica(replica.file_id) != replica:
+                continue
+            self._judge_replica(replica, pieces, batch)
+            if self.surplus.list_holders(replica.file_id):
                 held = {name: blocks.get(get_piece_key(replica)) for name, blocks in batch.held_blocks.items()}
                 self.surplus.handle_inspection(now, replica, pieces, held)
         self.surplus.start_deletions()
 
-    def _judge_replica(self, replica: Replica, pieces: dict[str, list[int]], batch: _Batch) -> bool:
-        """Record the facts to report, and return whether the replica is readable from its assigned servers."""
+    def _judge_replica(self, replica: Replica, pieces: dict[str, list[int]], batch: _Batch) -> None:
         lost: list[int] = []
         unknown: list[int] = []
         is_repairable = False
@@ -203,8 +200,7 @@ class Inspector:
         self.discard_facts(replica)
         if _is_readable_without(replica, layout, lost + unknown):
             self._handle_verdict(replica, Verdict(True, is_repairable, layout))
-            return True
-        if replica.file_id in batch.searched_ids:
+        elif replica.file_id in batch.searched_ids:
             source_layout = self._judge_search(replica, layout, lost, unknown, batch)
             if source_layout and replica.state is ReplicaState.SEALED:
                 self.displaced[ReplicaKey(replica.file_id, replica.generation)] = source_layout
@@ -212,7 +208,6 @@ class Inspector:
         else:
             self._search_ids.add(replica.file_id)
             self.request_inspection(replica.file_id)
-        return False
 
     def _judge_search(
         self, replica: Replica, layout: Layout, lost: list[int], unknown: list[int], batch: _Batch

@@ -2,8 +2,9 @@
 
 import itertools
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
+import numpy as np
 from msgspec.structs import replace
 
 from costage.broker.context import SILENCE_TIMEOUT, BrokerContext
@@ -16,6 +17,8 @@ from costage.model.state import Change
 from costage.protocol.admin_api import SetDraining
 
 _LAST_COPIES = "last copies within their recall window"
+_MAX_HAZARD_COUNT = 2000
+"""Bounds the time for which one request blocks the broker."""
 _INSPECTION_TIMEOUT = 5.0
 """An agent inspects a replica 2 s after its seal, and then counts it among its pending repairs."""
 
@@ -83,33 +86,43 @@ class DrainMonitor:
         Parity would replace one stopped server, but only if no other block of the stripe is corrupt.
         """
         context = self._context
-        layout_ids = {
-            layout.layout_id
-            for layout in context.state.layouts.values()
-            if layout.site == site
-            and context.space.count_replicas(layout.layout_id)
-            and not context.servers.draining.isdisjoint(layout.servers)
-        }
-        if not layout_ids:
-            return []
         input_file_ids = {
             file_id for job_id in context.state.job_plans for file_id in context.state.jobs[job_id].file_ids
         }
         replicas: defaultdict[str, list[Replica]] = defaultdict(list)
-        for replica in context.state.files.iterate_replicas(site):
-            # A writer's layout may be stale, so an unsealed replica can come to depend on a former server of its rows.
-            if replica.layout_id in layout_ids and (
-                replica.state is ReplicaState.FILLING
-                or (replica.is_readable and context.servers.uses_draining_server(replica))
-            ):
-                replicas[self._classify_replica(now, replica, input_file_ids)].append(replica)
-        replicas.pop("", None)
+        prefix = ""
+        for replica in self._iterate_candidates(now, site, input_file_ids):
+            if kind := self._classify_replica(now, replica, input_file_ids):
+                if sum(map(len, replicas.values())) == _MAX_HAZARD_COUNT:
+                    prefix = "at least "
+                    break
+                replicas[kind].append(replica)
         self._restripes.start_restripes(site, itertools.chain(*replicas.values()))
         if not self._restripes.restripes[site]:
             self._copy_replicas(now, site, [replica.file_id for replica in replicas.get(_LAST_COPIES, ())])
-        return [
-            f"{len(group)} {kind} have blocks on the draining servers of {site}" for kind, group in replicas.items()
-        ]
+        suffix = f"have blocks on the draining servers of {site}"
+        return [f"{prefix}{len(group)} {kind} {suffix}" for kind, group in replicas.items()]
+
+    def _iterate_candidates(self, now: float, site: str, input_file_ids: set[int]) -> Iterator[Replica]:
+        """Yield the replicas on draining servers, except the bulk that the file table shows to be dispensable."""
+        context, files = self._context, self._context.state.files
+        layouts = context.state.layouts.values()
+        layout_ids = [layout.layout_id for layout in layouts if not context.servers.draining.isdisjoint(layout.servers)]
+        file_ids, rows = files.scan_rows(site)
+        is_candidate = np.isin(rows["layout_id"], layout_ids) & (
+            rows["is_durable"]
+            | (rows["state"] == ReplicaState.FILLING)
+            | np.isin(file_ids, list(input_file_ids))
+            | (files.get_recall_times(file_ids) + context.config.recall_window > now)
+        )
+        for file_id in file_ids[is_candidate].tolist():
+            replica = files.get_replica(file_id, site)
+            # A writer's layout may be stale, so an unsealed replica can come to depend on a former server of its rows.
+            if replica and (
+                replica.state is ReplicaState.FILLING
+                or (replica.is_readable and context.servers.uses_draining_server(replica))
+            ):
+                yield replica
 
     def _classify_replica(self, now: float, replica: Replica, input_file_ids: set[int]) -> str:
         """Return what makes the replica indispensable, or an empty string."""

@@ -5,7 +5,7 @@ import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 
-from costage.broker.context import BrokerContext
+from costage.broker.context import SILENCE_TIMEOUT, BrokerContext
 from costage.broker.storage.restriping import RestripeManager
 from costage.model.records import Replica, ReplicaRemoval, ReplicaState, Server, ServerState
 from costage.model.state import Change
@@ -19,10 +19,8 @@ class ReplicaTracker:
     def __init__(self, context: BrokerContext, restripes: RestripeManager) -> None:
         self._context = context
         self._restripes = restripes
-        self._displaced: dict[str, set[ReplicaKey]] = {}
-        """By site, the latest `AgentReport.displaced`."""
-        self._recovering: dict[tuple[int, str], None] = {}
-        """The file ids and sites of the replicas that stay sealed on lost servers while a restripe may save them."""
+        self._recovering: dict[tuple[int, str], float] = {}
+        """By file id and site, since when a replica on lost servers has stayed sealed, awaiting its restripe."""
         self._scans: dict[str, Iterator[Replica]] = {}
         """By site, the replicas not yet compared with the lost servers."""
         self._unsealable: defaultdict[str, dict[int, None]] = defaultdict(dict)
@@ -60,21 +58,13 @@ class ReplicaTracker:
             context.set_replica_state(replica, ReplicaState.DAMAGED)
         for replica in self._find_replicas(report.site, report.deleted, ReplicaState.DELETING):
             context.apply(ReplicaRemoval(replica.file_id, replica.site))
-        self._displaced[report.site] = set(report.displaced)
 
     def handle_tick(self, now: float) -> None:
-        context = self._context
-        for site, report in context.agent_reports.items():
-            if not context.is_site_reachable(now, site):
-                self._displaced.pop(site, None)
-            elif report.displaced and context.servers.lost:
-                displaced = self._find_replicas(site, report.displaced, ReplicaState.SEALED)
-                self._restripes.start_restripes(site, itertools.filterfalse(self._is_sealable, displaced))
-        recovering, self._recovering = self._recovering, {}
-        for replica in filter(None, itertools.starmap(context.state.files.get_replica, recovering)):
-            self._check_lost_servers(replica)
         for site in list(self._scans):
-            self._continue_scan(site)
+            # A new leader first hears which replicas are displaced.
+            if site in self._context.agent_reports or now - self._context.started_at >= SILENCE_TIMEOUT:
+                self._continue_scan(now, site)
+        self._continue_recoveries(now)
         for site, file_ids in self._unsealable.items():
             # The replicas of an unreachable site stay, since they are whole again if the site was only cut off.
             if self._context.is_site_reachable(now, site):
@@ -92,7 +82,7 @@ class ReplicaTracker:
         has_up_layout = any(context.servers.unavailable.isdisjoint(layout.servers) for layout in layouts)
         return is_settled and has_up_layout and context.is_site_reachable(now, site)
 
-    def _continue_scan(self, site: str) -> None:
+    def _continue_scan(self, now: float, site: str) -> None:
         context = self._context
         may_be_damaged = any(
             len(context.servers.lost.intersection(layout.servers)) > layout.parity_count
@@ -102,27 +92,32 @@ class ReplicaTracker:
         replicas = list(itertools.islice(self._scans[site], _SCAN_BATCH_SIZE)) if may_be_damaged else []
         if len(replicas) < _SCAN_BATCH_SIZE:
             del self._scans[site]
+        displaced = set(context.agent_reports[site].displaced if site in context.agent_reports else ())
         for replica in replicas:
-            self._check_lost_servers(replica)
+            if replica.state is ReplicaState.DELETING or self._is_sealable(replica):
+                continue
+            if replica.state is not ReplicaState.SEALED:
+                self._unsealable[site][replica.file_id] = None
+            elif ReplicaKey(replica.file_id, replica.generation) in displaced:
+                self._recovering.setdefault((replica.file_id, site), now)
+            elif (replica.file_id, site) not in self._recovering:
+                context.set_replica_state(replica, ReplicaState.DAMAGED)
 
-    def _check_lost_servers(self, replica: Replica) -> None:
-        if replica.state is ReplicaState.DELETING or self._is_sealable(replica):
-            return
-        if replica.state is not ReplicaState.SEALED:
-            self._unsealable[replica.site][replica.file_id] = None
-        elif self._is_recovering(replica):
-            self._recovering[replica.file_id, replica.site] = None
-        else:
-            self._context.set_replica_state(replica, ReplicaState.DAMAGED)
-
-    def _is_recovering(self, replica: Replica) -> bool:
-        """Return whether the replica is being restriped, or is displaced and queued behind other restripes."""
-        restripes = self._restripes.restripes[replica.site]
-        if (restripe := restripes.get(replica.file_id)) and restripe.replica.state is ReplicaState.FILLING:
-            return True
-        return bool(restripes) and ReplicaKey(replica.file_id, replica.generation) in self._displaced.get(
-            replica.site, ()
-        )
+    def _continue_recoveries(self, now: float) -> None:
+        """Restripe the displaced replicas. Readers wait for them, so they count as damaged once progress stops."""
+        context = self._context
+        replicas: defaultdict[str, list[Replica]] = defaultdict(list)
+        for (file_id, site), started_at in list(self._recovering.items()):
+            replica = context.state.files.get_replica(file_id, site)
+            progressed_at = max(started_at, self._restripes.completion_times.get(site, started_at))
+            if replica is None or replica.state is not ReplicaState.SEALED or self._is_sealable(replica):
+                del self._recovering[file_id, site]
+            elif now - progressed_at >= context.config.server_lost_timeout:
+                context.set_replica_state(replica, ReplicaState.DAMAGED)
+            else:
+                replicas[site].append(replica)
+        for site in replicas:
+            self._restripes.start_restripes(site, replicas[site])
 
     def _discard_unsealable(self, now: float, file_id: int, site: str) -> None:
         """Tombstone the replica, so that the site can hold the file again in a layout without the lost servers."""

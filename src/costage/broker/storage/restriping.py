@@ -20,6 +20,8 @@ class RestripeManager:
         self._context = context
         self.restripes: defaultdict[str, dict[int, Restripe]] = defaultdict(dict)
         """By site and file id."""
+        self.completion_times: dict[str, float] = {}
+        """By site, when a target last replaced its source."""
         for restripe in context.state.restripes.values():
             self._observe_change(None, restripe)
         context.state.observers.append(self._observe_change)
@@ -54,7 +56,7 @@ class RestripeManager:
             else:
                 context.request_space(layout, replica)
 
-    def handle_agent_report(self, report: AgentReport) -> None:
+    def handle_agent_report(self, now: float, report: AgentReport) -> None:
         context = self._context
         for restripe in self._find_restripes(report.site, report.sealed, ReplicaState.FILLING):
             target = restripe.replica
@@ -62,6 +64,7 @@ class RestripeManager:
             if is_up and (source := self._get_source(target)):
                 context.apply(replace(source, generation=target.generation, layout_id=target.layout_id))
                 self._delete_replica(restripe, source)
+                self.completion_times[report.site] = now
         for restripe in self._find_restripes(report.site, report.deleted, ReplicaState.DELETING):
             context.remove_record(Restripe, restripe.generation)
 
@@ -83,12 +86,13 @@ class RestripeManager:
 
     def _get_source(self, target: Replica) -> Replica | None:
         """Return the replica that `target` is to replace, or None if the restripe must be aborted."""
-        state = self._context.state
+        state, servers = self._context.state, self._context.servers
         source = state.files.get_replica(target.file_id, target.site)
+        if source is None or source.state is not ReplicaState.SEALED or source.content_id != target.content_id:
+            return None
+        is_needed = servers.uses_draining_server(source) or not servers.is_usable_without(source, servers.lost)
         is_writable = all(accepts_replicas(state.servers[name]) for name in state.layouts[target.layout_id].servers)
-        if is_writable and source and source.state is ReplicaState.SEALED and source.content_id == target.content_id:
-            return source
-        return None
+        return source if is_needed and is_writable else None
 
     def _delete_replica(self, restripe: Restripe, replica: Replica) -> None:
         tombstone = replace(replica, state=ReplicaState.DELETING, is_durable=False)
