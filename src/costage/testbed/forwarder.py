@@ -1,4 +1,4 @@
-"""Delay and packet loss for one link, between two packet sockets. The kernel's token bucket caps the rate.
+"""Delay and packet loss for links, each between two packet sockets. The kernel's token bucket caps the rate.
 
 The sockets carry unsegmented (GSO) frames of up to 64 KiB with their virtio header, so the cost is per frame and no
 checksum is computed. Loss still applies to each MTU-sized segment: a frame that loses one is split around it.
@@ -14,6 +14,7 @@ import socket
 import struct
 import time
 from collections import deque
+from collections.abc import Sequence
 from contextlib import suppress
 
 _ETH_P_IP = 0x0800
@@ -30,7 +31,7 @@ _TCP_OFFSET = _IP_OFFSET + 20
 _MAX_FRAME_SIZE = _IP_OFFSET + 2**16
 
 _MAX_JITTER_FRACTION = 0.1
-_IDLE_TIMEOUT = 60.0
+_MAX_BATCH_INTERVAL = 0.001
 _MAX_BATCH_FRAME_COUNT = 64
 
 
@@ -104,7 +105,7 @@ class Direction:
         self.state.delay, self.state.loss = delay, loss
         # Under load, frames are collected at an interval and not one wake-up each, and must fit the buffer meanwhile.
         buffer_duration = self.source.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) / rate
-        self.state.batch_interval = min(delay * _MAX_JITTER_FRACTION, buffer_duration / 2)
+        self.state.batch_interval = min(delay * _MAX_JITTER_FRACTION, buffer_duration / 2, _MAX_BATCH_INTERVAL)
 
     def receive_frames(self) -> int:
         frames: list[bytes] = []
@@ -152,20 +153,16 @@ class Direction:
             self.state.frame_count += len(frames)
 
 
-def _compute_timeout(forward: Direction, backward: Direction, limit: float) -> float:
-    """Return the time until the next frame is due, up to `limit`."""
-    now = time.monotonic()
-    return max(min([limit, *(each.queue[0][0] - now for each in (forward, backward) if each.queue)]), 0)
-
-
-def run_forwarder(forward: Direction, backward: Direction) -> None:
+def run_forwarder(directions: Sequence[Direction]) -> None:
     with suppress(PermissionError):  # A real link does not slow down when the hosts are busy.
         os.nice(-15)
-    directions = {direction.source.fileno(): direction for direction in (forward, backward)}
+    sources = {direction.source.fileno(): direction for direction in directions}
     while True:
-        timeout = _compute_timeout(forward, backward, _IDLE_TIMEOUT)
-        frame_counts = [directions[source].receive_frames() for source in select.select(directions, (), (), timeout)[0]]
-        forward.send_due_frames()
-        backward.send_due_frames()
+        due_times = [direction.queue[0][0] for direction in directions if direction.queue]
+        timeout = max(min(due_times) - time.monotonic(), 0) if due_times else None
+        frame_counts = [sources[source].receive_frames() for source in select.select(sources, (), (), timeout)[0]]
+        busy_directions = [direction for direction in directions if direction.queue]
+        for direction in busy_directions:
+            direction.send_due_frames()
         if _MAX_BATCH_FRAME_COUNT not in frame_counts:
-            time.sleep(_compute_timeout(forward, backward, forward.state.batch_interval))
+            time.sleep(min([direction.state.batch_interval for direction in busy_directions], default=0))

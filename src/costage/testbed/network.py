@@ -1,4 +1,4 @@
-"""The shaped network: a namespace for each host, a router namespace for each site, and a forwarder for each link.
+"""The shaped network: a namespace for each host, a router namespace for each site, and forwarders for the links.
 
     host -- veth -- site router -- veth -- forwarder -- veth -- site router -- veth -- host
 
@@ -38,6 +38,7 @@ _MIN_BURST_SIZE = 2**17
 _MIN_LINK_QUEUE_SIZE = 2**20
 # Inside a site a packet has 64 KB, and the initial window of one connection ten of them.
 _SERVER_QUEUE_SIZE = 2**24
+_MAX_FORWARDER_RATE = 300e6
 
 _interface_numbers = itertools.count()
 
@@ -49,6 +50,16 @@ def _get_subnet(address: str) -> str:
 def _compute_queue_size(rate: float) -> int:
     """Return the buffer of a router's port. A server's own queue needs no such bound, since TCP limits it."""
     return max(round(rate * _QUEUE_DURATION), _MIN_LINK_QUEUE_SIZE)
+
+
+def _group_links(links: list[Link]) -> list[list[Link]]:
+    """Return the links of each forwarder. Slow links share one, because wake-ups are most of their CPU time."""
+    groups: list[list[Link]] = []
+    for link in links:
+        if not groups or link.rate + sum(other.rate for other in groups[-1]) > _MAX_FORWARDER_RATE:
+            groups.append([])
+        groups[-1].append(link)
+    return groups
 
 
 def _open_current_namespace() -> int:
@@ -129,8 +140,10 @@ class Network:
         self._blocked_pairs: set[tuple[str, str]] = set()
         for address in site_addresses.values():
             self.ensure_host(address)
-        for link in links:
-            self._add_link(link)
+        for group in _group_links(links):
+            directions = [direction for link in group for direction in self._add_link(link)]
+            descriptors = [direction.source.fileno() for direction in directions]
+            linux.fork_child("forwarder", partial(run_forwarder, directions), descriptors)
 
     def ensure_host(self, address: str) -> int:
         """Return the namespace descriptor of the host with `address`, which the first call creates."""
@@ -143,7 +156,7 @@ class Network:
             self._hosts[address] = _Host(namespace, index, router, router_index)
         return self._hosts[address].namespace.descriptor
 
-    def _add_link(self, link: Link) -> None:
+    def _add_link(self, link: Link) -> list[Direction]:
         pairs = [link.sites, (link.sites[1], link.sites[0])]
         sockets: list[socket.socket] = []
         for source, destination in pairs:
@@ -157,7 +170,7 @@ class Network:
         directions = [Direction(sockets[0], sockets[1]), Direction(sockets[1], sockets[0])]
         self._directions.update(zip(pairs, directions, strict=True))
         self.set_link(link)
-        linux.fork_child("forwarder", partial(run_forwarder, *directions), [each.fileno() for each in sockets])
+        return directions
 
     def set_link(self, link: Link) -> None:
         queue_size = _compute_queue_size(link.rate)
