@@ -13,6 +13,7 @@ from costage.agent.wakeups import Wakeups, compute_poll_deadline
 from costage.model.config import ClusterConfig
 from costage.model.errors import UnavailableError, UsageError
 from costage.model.identity import Identity
+from costage.model.jobs import JobState
 from costage.model.paths import OUTPUT_ROOT, is_output_path, normalize_path
 from costage.model.placement import ServerIndex
 from costage.model.records import FileFailure, FileInfo, FileLocation, Replica, ReplicaLocation, ReplicaState, Server
@@ -37,6 +38,10 @@ PEER_TIMEOUT = 1.5
 """For etcd and the broker; below the time after which a client turns to another agent."""
 
 _READER_COUNT_PERIOD = 30.0
+_START_LINK_FRACTION = 0.94
+"""Leaves room for headers and control traffic, so that the link's queue drains."""
+_MIN_START_RATE_FACTOR = 1.05
+"""Of a worker's reserved rate, since it may read all of its first files over one link."""
 
 _Result = TypeVar("_Result")
 
@@ -136,7 +141,27 @@ class LookupService:
         located = [self._locate_file(identity, file, site, estimates.get(file.file_id)) for file in files]
         layout_ids = {replica.layout_id for file in located for replica in file.location.replicas}
         capability = self._authority.issue_capability(self._reservations.build_read_claims(identity))
-        return Locations(located, self._state.build_cluster_map(layout_ids), capability, self._get_observed_rates())
+        cluster_map = self._state.build_cluster_map(layout_ids)
+        return Locations(located, cluster_map, capability, self._get_observed_rates(), self._divide_links(identity))
+
+    def _divide_links(self, identity: Identity) -> dict[str, float]:
+        """Return one worker's share of what the other running jobs leave of each link that its job has booked."""
+        job, plans = self._reservations.find_job(identity), self._state.job_plans
+        if job is None or (plan := plans.get(job.job_id)) is None:
+            return {}
+        rates = {}
+        for source in plan.source_rates:
+            if link := self._config.get_link(plan.site, source):
+                booked_rate = sum(
+                    other.source_rates.get(source, 0.0)
+                    for other in plans.values()
+                    if other.site == plan.site
+                    and other is not plan
+                    and self._state.job_statuses[other.job_id].state is JobState.RUNNING
+                )
+                free_rate = _START_LINK_FRACTION * link.rate - booked_rate
+                rates[source] = max(free_rate / job.worker_count, _MIN_START_RATE_FACTOR * plan.rate)
+        return rates
 
     async def _resolve_files(self, identity: Identity, raw_paths: list[str]) -> list[FileInfo]:
         if len(raw_paths) > MAX_LOCATE_PATH_COUNT:

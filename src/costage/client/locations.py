@@ -14,7 +14,7 @@ from pathlib import Path
 
 import msgspec
 
-from costage.client.reservation_monitor import ReservationMonitor
+from costage.client.reservation_monitor import ReservationMonitor, get_worker_thread_count
 from costage.client.session import Session
 from costage.model.errors import ConflictError, CostageError, IntegrityError, PathNotFoundError, UnavailableError
 from costage.model.layout import BLOCK_SIZE, MAX_DATA_COUNT
@@ -180,6 +180,8 @@ class Locator:
 
     def _update_reader(self, locations: Locations) -> None:
         self._reader.pool.set_capability(locations.capability)
+        for site, rate in locations.start_rates.items():
+            self._reader.pool.pacers[site].rate = rate * get_worker_thread_count()
         routes, servers = self._reader.planner.routes, locations.cluster_map.servers
         for server in servers.values():
             is_new = server.name not in routes.estimates

@@ -1,9 +1,11 @@
 """The client side of one pipelined connection to a block server."""
 
 import asyncio
+import functools
 import itertools
 import socket
 import ssl
+import time
 from collections.abc import Callable, Sequence
 from typing import Any, Protocol, cast
 
@@ -34,6 +36,7 @@ from costage.protocol.block import (
 )
 from costage.protocol.capabilities import encode_authentication, select_write_grant
 from costage.transfer.buffers import allocate_bytes
+from costage.transfer.pacing import RequestPacer
 
 SILENCE_TIMEOUT = 6.0
 """A connection with pending requests fails after this long without a byte. A live server sends keepalives."""
@@ -88,7 +91,12 @@ class BlockConnection(asyncio.BufferedProtocol):
     """Connects in the background, and accepts requests at once. A failure fails all of them and is final."""
 
     def __init__(
-        self, server: ServerEndpoint, client_site: str, capability: Capability, tls_context: ssl.SSLContext | None
+        self,
+        server: ServerEndpoint,
+        client_site: str,
+        capability: Capability,
+        tls_context: ssl.SSLContext | None,
+        pacer: RequestPacer | None = None,
     ) -> None:
         self.server = server
         self.error: CostageError | None = None
@@ -103,6 +111,10 @@ class BlockConnection(asyncio.BufferedProtocol):
         self._transport: asyncio.Transport | None = None
         self._challenge: bytes | None = None
         self._unsent: list[Buffer] = []
+        self._pacer = pacer or RequestPacer()
+        self._held_reads: list[tuple[float, Callable[[], int]]] = []
+        """For the pacer, once the connection is open."""
+        self._relay_message = b""
         self._pending: dict[int, PendingRequest] = {}
         self._ids = itertools.count(CONNECTION_REQUEST_ID + 1)
         self._header_buffer = memoryview(bytearray(_HEADER_BUFFER_SIZE))
@@ -131,9 +143,8 @@ class BlockConnection(asyncio.BufferedProtocol):
     ) -> PendingRequest:
         """Read a whole block of `length` bytes. The reply's metadata is the block's tags."""
         request = self._add_request(length, callback, context)
-        self._send_soon(
-            encode_request_header(Operation.READ_BLOCK, 0, request.request_id, key, block_number, grant, slack)
-        )
+        header = encode_request_header(Operation.READ_BLOCK, 0, request.request_id, key, block_number, grant, slack)
+        self._submit_read(request, header, slack, self._send_soon)
         return request
 
     def read_pages(
@@ -150,13 +161,13 @@ class BlockConnection(asyncio.BufferedProtocol):
         request = self._add_request(length, callback, context)
         body = encode_extents(extents)
         header = encode_request_header(Operation.READ_PAGES, len(body), request.request_id, key, 0, grant, slack)
-        self._send_parts(header + body)
+        self._submit_read(request, header + body, slack, self._send_parts)
         return request
 
     def request_relay(self, key: PieceKey, grant: bytes, block_number: int, length: int, origin: str) -> None:
         """Make the server answer the next read from its copy of a block that the server `origin` stores."""
         header = encode_request_header(Operation.RELAY, RELAY_BODY.size, next(self._ids), key, block_number, grant)
-        self._send_soon(header + RELAY_BODY.pack(length, origin.encode()))
+        self._relay_message = header + RELAY_BODY.pack(length, origin.encode())
 
     def report_corruption(self, key: PieceKey, grant: bytes, block_number: int) -> None:
         """Make the server verify its copy of a block, and quarantine it if it is corrupt."""
@@ -319,6 +330,23 @@ class BlockConnection(asyncio.BufferedProtocol):
             self._silence_timer = self._loop.call_later(KEEPALIVE_INTERVAL, self._check_silence)
         return request
 
+    def _submit_read(
+        self, request: PendingRequest, message: bytes, slack: float, send: Callable[[bytes], None]
+    ) -> None:
+        message, self._relay_message = self._relay_message + message, b""
+        if not self._pacer.is_active:
+            return send(message)
+        paced_read = time.monotonic() + max(slack, 0.0), functools.partial(self._send_paced_read, request, message)
+        if self._challenge is None:
+            return self._held_reads.append(paced_read)
+        return self._pacer.add_request(*paced_read)
+
+    def _send_paced_read(self, request: PendingRequest, message: bytes) -> int:
+        if request.request_id not in self._pending:
+            return 0
+        self._send_parts(message)
+        return request.length
+
     def _send_soon(self, message: bytes) -> None:
         """Send the messages of one loop iteration together, so that they wake the server once."""
         if not self._unsent:
@@ -338,6 +366,8 @@ class BlockConnection(asyncio.BufferedProtocol):
         self._challenge = challenge
         unsent, self._unsent = self._unsent, []
         self._send_parts(encode_authentication(self._capability, self.server.name, challenge), *unsent)
+        while self._held_reads:
+            self._pacer.add_request(*self._held_reads.pop())
 
     async def _open_socket(self) -> None:
         try:

@@ -1,9 +1,11 @@
 """The connections of one process and capability to block servers."""
 
 import ssl
+from collections import defaultdict
 
 from costage.model.records import Capability
 from costage.transfer.connection import BlockConnection, ServerEndpoint
+from costage.transfer.pacing import RequestPacer
 
 
 class ConnectionPool:
@@ -12,6 +14,8 @@ class ConnectionPool:
     def __init__(self, site: str, capability: Capability, tls_context: ssl.SSLContext) -> None:
         self.site = site
         self.capability = capability
+        self.pacers = defaultdict[str, RequestPacer](RequestPacer)
+        """By the site of the servers."""
         self._tls_context = tls_context
         self._connections: dict[tuple[str, int], BlockConnection] = {}
 
@@ -25,7 +29,7 @@ class ConnectionPool:
             connection.abort(f"the server moved to {server.address}")
         if connection is None or connection.error is not None:
             tls_context = None if server.site == self.site else self._tls_context
-            connection = BlockConnection(server, self.site, self.capability, tls_context)
+            connection = BlockConnection(server, self.site, self.capability, tls_context, self.pacers[server.site])
             self._connections[server.name, stream_index] = connection
         return connection
 
