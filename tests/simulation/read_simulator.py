@@ -78,10 +78,11 @@ class ReadSimulator:
 
         return Read(self.file, check_part), delivered
 
-    def read_parts(self, keys, timeout=60.0):
+    def read_parts(self, keys, timeout=60.0, store=None):
         """Return how long a blocking read takes, or infinity if it times out."""
         started_at = self.now
         read, delivered = self.create_read()
+        read.page_store = store
         self.planner.request_parts(self.now, read, [(key, self.now) for key in keys])
         is_complete = self.run_until(lambda: delivered == set(keys), timeout)
         self.planner.close_read(read)

@@ -5,6 +5,7 @@ import pytest
 
 from costage.client.ranges import iterate_batches, plan_parts
 from costage.model.layout import BLOCK_SIZE, PAGE_SIZE, count_blocks
+from costage.transfer.page_store import PageStore
 from costage.transfer.parts import WHOLE_BLOCK
 from tests.simulation.read_simulator import CONTENT, ReadSimulator
 
@@ -74,6 +75,17 @@ def test_slow_server_is_avoided_without_extra_bytes_and_used_again_after_recover
     for _ in range(10):
         simulator.read_parts(ALL_BLOCKS[:8])
     assert straggler.sent_bytes >= 9 * BLOCK_SIZE
+
+
+def test_reader_that_keeps_its_pages_reads_around_a_failed_server_without_extra_bytes():
+    simulator, store = ReadSimulator({"east": 12}), PageStore(len(CONTENT))
+    simulator.get_server(3).fault = "killed"
+    length = BLOCK_SIZE // 8
+    for offset in random.Random(0).sample(range(0, 8 * BLOCK_SIZE, length), 64):
+        if store.list_missing_ranges(offset, length):
+            assert simulator.read_parts([(offset // BLOCK_SIZE, ((offset % BLOCK_SIZE, length),))], store=store) < 0.1
+        assert store.read_range(offset, length) == CONTENT[offset : offset + length]
+    assert sum(server.sent_bytes for server in simulator.servers.values()) == 8 * BLOCK_SIZE
 
 
 def test_uniform_slowdown_does_not_multiply_the_load():

@@ -67,6 +67,8 @@ class DirectReader:
         self._pool, self._estimates, self._monitor = reader.pool, reader.planner.routes.estimates, monitor
         self._lock = threading.Lock()
         self._connections: dict[str, BlockingConnection] = {}
+        self.serves_streams = True
+        """The mount clears it, because its replies to the kernel overlap with the I/O thread's receiving."""
         self._is_enabled = False
         self._measured_size, self._measured_at = 0, time.monotonic()
         self._retry_at, self._retry_delay = -math.inf, 0.0
@@ -91,6 +93,8 @@ class DirectReader:
     def select_replica(self, owner: object, file: SourceFile) -> ReplicaDescription | None:
         """Return the replica that new requests of `owner` go to, or None if they go to the planner."""
         if not self._is_enabled or not (replicas := file.replicas) or file.relayed_layout:
+            return None
+        if owner is not None and not self.serves_streams:
             return None
         if self._pending and owner is not self._owner and time.monotonic() - self._used_at < _IDLE_TIME:
             return None

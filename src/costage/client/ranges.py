@@ -8,10 +8,10 @@ from costage.client.fragments import Fragment, plan_parts
 from costage.client.read_context import ReadCall
 from costage.model.layout import BLOCK_SIZE, PAGE_SIZE
 from costage.model.tags import Buffer
+from costage.transfer.page_store import FileRange, PageStore
 from costage.transfer.parts import Part, PartKey, Read
 
-Range = tuple[int, int]
-"""`(offset, length)`"""
+Range = FileRange
 
 MAX_BATCH_SIZE = 16 * BLOCK_SIZE
 """Bounds the receive buffers of one call, which exist in addition to its results."""
@@ -39,18 +39,30 @@ def iterate_batches(ranges: Sequence[Range], block_size: int) -> Iterator[list[F
         yield fragments[first_index:]
 
 
-def fetch_ranges(call: ReadCall, ranges: Sequence[Range]) -> list[bytes]:
-    """Return the bytes of each range. The ranges lie within the file, and may be unsorted, overlapping or empty."""
+def fetch_ranges(call: ReadCall, ranges: Sequence[Range], size: int) -> list[bytes]:
+    """Return the `size` bytes of `ranges`, which lie within the file, and may be unsorted, overlapping or empty."""
     pieces: list[list[bytes]] = [[] for _ in ranges]
-    now, size, rate = time.monotonic(), sum([length for _, length in ranges]), call.context.monitor.rate
-    call.context.direct_reader.record_read(now, size)
-    # A reply within the time that the reserved rate allows is not worth the extra load of a reconstruction.
-    needed_at = rate and now + min(size / rate, _MAX_SLACK)
+    needed_at = _compute_deadline(call, size)
     for fragments in iterate_batches(ranges, call.file.source.block_size):
         chunks = _fetch_fragments(call, fragments, needed_at)
         for (_, _, index), chunk in zip(fragments, chunks, strict=True):
             pieces[index].append(chunk)
     return list(map(b"".join, pieces))
+
+
+def fetch_pages(call: ReadCall, ranges: Sequence[Range], request_size: int, store: PageStore) -> int:
+    """Add the pages of `ranges` to `store`, for a request of `request_size` bytes, and return their total length."""
+    source, needed_at = call.file.source, _compute_deadline(call, request_size)
+    return sum(
+        _fetch_parts(call, plan_parts(fragments, source.size)[0], needed_at, lambda *_: None, store)
+        for fragments in iterate_batches(ranges, source.block_size)
+    )
+
+
+def _compute_deadline(call: ReadCall, request_size: int) -> float:
+    # A reply within the time that the reserved rate allows is not worth the extra load of a reconstruction.
+    rate = call.context.monitor.rate
+    return rate and time.monotonic() + min(request_size / rate, _MAX_SLACK)
 
 
 def _fetch_fragments(call: ReadCall, fragments: list[Fragment], needed_at: float) -> list[bytes]:
@@ -68,7 +80,13 @@ def _fetch_fragments(call: ReadCall, fragments: list[Fragment], needed_at: float
     return [chunk for number in slices for chunk in chunks[number]]
 
 
-def _fetch_parts(call: ReadCall, keys: list[PartKey], needed_at: float, on_data: Callable[[int, Buffer], None]) -> None:
+def _fetch_parts(
+    call: ReadCall,
+    keys: list[PartKey],
+    needed_at: float,
+    on_data: Callable[[int, Buffer], None],
+    store: PageStore | None = None,
+) -> int:
     # A lock that the I/O thread releases is the cheapest way to wake this thread.
     is_finished = threading.Lock()
     is_finished.acquire()
@@ -93,10 +111,11 @@ def _fetch_parts(call: ReadCall, keys: list[PartKey], needed_at: float, on_data:
         return is_done
 
     loop, reader = call.context.loop, call.context.reader
-    read = Read(call.file.source, store_part)
+    read = Read(call.file.source, store_part, page_store=store)
     try:
         loop.call_soon_threadsafe(reader.request_scattered_parts, read, keys, needed_at)
         call.wait_until(poll_parts)
     except BaseException:
         loop.call_soon_threadsafe(reader.close_read, read)
         raise
+    return received_size

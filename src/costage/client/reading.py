@@ -11,7 +11,8 @@ from collections.abc import Hashable, Iterable, Iterator
 from typing import Any
 
 from costage.client.locations import LOOKUP_BATCH_SIZE
-from costage.client.ranges import MAX_BATCH_SIZE, Range, fetch_ranges
+from costage.client.prefetch import Prefetcher
+from costage.client.ranges import MAX_BATCH_SIZE, Range
 from costage.client.read_ahead import ReadAhead, Stream
 from costage.client.read_context import ReadCall, ReadContext
 from costage.client.session import Session
@@ -30,16 +31,16 @@ class _ProcessState:
         self._inherited_state = inherited_state
         self._lock = threading.Lock()
         self._contexts: OrderedDict[Hashable, ReadContext] = OrderedDict()
-        self._read_ahead: ReadAhead | None = None
+        self._prefetcher: Prefetcher | None = None
 
-    def get_context(self, session: Session) -> tuple[ReadContext, ReadAhead]:
+    def get_context(self, session: Session) -> tuple[ReadContext, Prefetcher]:
         with self._lock:
-            self._read_ahead = self._read_ahead or ReadAhead()
+            self._prefetcher = self._prefetcher or Prefetcher(ReadAhead())
             context = self._contexts[session.key] = self._contexts.get(session.key) or ReadContext(session)
             self._contexts.move_to_end(session.key)
             if len(self._contexts) > _MAX_CONTEXT_COUNT:
                 self._contexts.popitem(last=False)
-            return context, self._read_ahead
+            return context, self._prefetcher
 
 
 _process_state = _ProcessState()
@@ -113,14 +114,14 @@ class InputFile(io.BufferedIOBase):
         view = memoryview(buffer).cast("B")
         offset, length = self._clip_range(self._position, len(view))
         position = 0
-        for chunk in self._iterate_chunks(self._start_call(), offset, length):
+        for chunk in self._iterate_chunks(self.start_call(), offset, length):
             view[position : position + len(chunk)] = chunk
             position += len(chunk)
         self._position += length
         return length
 
     def readline(self, size: int | None = -1, /) -> bytes:
-        self._start_call()
+        self.start_call()
         start = offset = self._position
         end = self.size if size is None or size < 0 else min(self.size, start + size)
         chunks = []
@@ -138,7 +139,7 @@ class InputFile(io.BufferedIOBase):
     def pread(self, offset: int, length: int) -> bytes:
         """Return up to `length` bytes from `offset`, without using or changing the position."""
         offset, length = self._clip_range(offset, length)
-        chunks = self._iterate_chunks(self._start_call(), offset, length)
+        chunks = self._iterate_chunks(self.start_call(), offset, length)
         if length <= MAX_BATCH_SIZE:
             return b"".join(chunks)
         # `join` would hold all chunks and the result at once.
@@ -148,20 +149,22 @@ class InputFile(io.BufferedIOBase):
 
     def pread_chunks(self, offset: int, length: int) -> list[Buffer]:
         """Like `pread`, but without the copy that joins the chunks."""
-        return list(self._iterate_chunks(self._start_call(), *self._clip_range(offset, length)))
+        return list(self._iterate_chunks(self.start_call(), *self._clip_range(offset, length)))
 
     def read_ranges(self, ranges: Iterable[Range]) -> list[bytes]:
         """Return the bytes of each `(offset, length)`, in order. Ranges may be unsorted, overlapping or empty."""
-        return fetch_ranges(self._start_call(), [self._clip_range(offset, length) for offset, length in ranges])
+        call = self.start_call()
+        return self._buffer.read_ranges(call, [self._clip_range(offset, length) for offset, length in ranges])
 
     def close(self) -> None:
         if self._state is _process_state and not self.closed:
             self._stream.close()
+            self._buffer.close()
         super().close()
 
     def _attach_to_process(self) -> None:
-        context, read_ahead = _process_state.get_context(self._session)
-        paths = [self.name]
+        context, prefetcher = _process_state.get_context(self._session)
+        read_ahead, paths = prefetcher.read_ahead, [self.name]
         if not all(map(context.locator.get_cached_file, paths + read_ahead.list_next_paths(self.name, 32))):
             paths += read_ahead.list_lookup_paths(self.name, LOOKUP_BATCH_SIZE - 1)
         deadline = math.inf if self._timeout is None else time.monotonic() + self._timeout
@@ -175,13 +178,14 @@ class InputFile(io.BufferedIOBase):
         file.announce_wait()
         self._context, self._file, self.content_id = context, file, file.source.content_id
         self._stream = read_ahead.open_stream(context, file)
+        self._buffer = prefetcher.open_buffer(context, file)
         self._state = _process_state
 
     def _check_open(self) -> None:
         if self.closed:
             raise UsageError(f"{self.name}: I/O operation on closed file")
 
-    def _start_call(self) -> ReadCall:
+    def start_call(self) -> ReadCall:
         self._check_open()
         if self._state is not _process_state:
             self._attach_to_process()
@@ -210,13 +214,17 @@ class InputFile(io.BufferedIOBase):
             yield pages[offset - pages_offset : end - pages_offset]
 
     def _iterate_blocks(self, call: ReadCall, offset: int, end: int) -> Iterator[Buffer]:
-        if not self._stream.record_read(offset, end - offset) and end - offset <= MAX_BATCH_SIZE:
-            yield from fetch_ranges(call, [(offset, end - offset)])
+        length = end - offset
+        if self._buffer.has_range(offset, length) or (
+            not self._stream.record_read(offset, length) and length <= MAX_BATCH_SIZE
+        ):
+            yield from self._buffer.read_ranges(call, [(offset, length)])
             return
         while offset < end:
             chunk: Buffer | None = self._stream.get_chunk(call, offset, end)
             if chunk is None:
-                (chunk,) = fetch_ranges(call, [(offset, min(end - offset, MAX_BATCH_SIZE - offset % BLOCK_SIZE))])
+                length = min(end - offset, MAX_BATCH_SIZE - offset % BLOCK_SIZE)
+                (chunk,) = self._buffer.read_ranges(call, [(offset, length)])
             else:
                 self._context.monitor.record_bytes(len(chunk))
             offset += len(chunk)

@@ -156,16 +156,11 @@ class ServerEstimate:
     def record_connection_start(self, now: float) -> None:
         self.connected_at = min(self.connected_at, now + _HANDSHAKE_ROUND_TRIPS * self.site.round_trip)
 
-    def record_request(self, now: float, byte_count: int) -> None:
+    def record_request(self, now: float) -> None:
         if not self.pending_bytes:
             self.site.first_request_at = min(self.site.first_request_at, now)
             self.record_connection_start(now)
             self.progress_at = max(now, self.connected_at)
-        self.add_pending_bytes(byte_count)
-
-    def add_pending_bytes(self, byte_count: int) -> None:
-        self.pending_bytes += byte_count
-        self.site.pending_bytes += byte_count
 
     def record_reply(self, now: float) -> None:
         self.progress_at = self.site.replied_at = now

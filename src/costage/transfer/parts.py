@@ -15,9 +15,11 @@ from costage.model.tags import (
     reconstruct_pages,
     verify_block,
     verify_pages,
+    xor_buffers,
 )
 from costage.transfer.connection import ServerEndpoint
 from costage.transfer.estimates import ServerEstimate
+from costage.transfer.page_store import FileRange, PageStore
 from costage.transfer.sources import SourceFile
 
 PageRuns = tuple[tuple[int, int], ...]
@@ -45,10 +47,21 @@ class Read:
     """Keeps read-ahead from sharing a saturated link with the part that is needed next."""
     deferred_parts: dict["Part", None] = field(default_factory=dict)
     """The requested parts that wait for `in_flight_limit` or a busy link, as an ordered set."""
+    page_store: PageStore | None = None
+    """Receives all verified data, operands included, and supplies operands."""
 
     @property
     def has_startable_part(self) -> bool:
         return bool(self.deferred_parts) and self.requested_count - len(self.deferred_parts) < self.in_flight_limit
+
+    def find_part(self, block_number: int, runs: PageRuns) -> "Part | None":
+        """Return the part if it is tracked or stored."""
+        part = self.parts.get((block_number, runs))
+        if part is not None or self.page_store is None or not runs:
+            return part
+        if pages := self.page_store.find_pages(_list_file_ranges(self.file, block_number, runs)):
+            part = self.parts[block_number, runs] = Part(self, block_number, runs, len(pages[0]), *pages)
+        return part
 
     def is_part_requested(self, block_number: int, runs: PageRuns) -> bool:
         part = self.parts.get((block_number, runs))
@@ -84,6 +97,12 @@ class Part:
     def list_extents(self) -> list[Extent]:
         return [(self.block_number, offset, length) for offset, length in self.runs]
 
+    def set_data(self, data: Buffer, tags: bytes) -> None:
+        self.data, self.tags = data, tags
+        if (store := self.read.page_store) is not None and self.block_number >= 0:
+            runs = self.runs or ((0, self.length),)
+            store.add_pages(_list_file_ranges(self.read.file, self.block_number, runs), data, tags)
+
     def verify_reply(self, data: Buffer, tags: bytes) -> bool:
         content_id = self.read.file.content_id
         if not self.runs:
@@ -91,7 +110,7 @@ class Part:
         return self.block_number < 0 or verify_pages(content_id, [(self.block_number, self.runs)], data, tags)
 
     def reconstruct_data(self, operands: list["Part"]) -> tuple[Buffer, bytes]:
-        """Return the verified data and, for a whole block, its original tags. Raises IntegrityError."""
+        """Return the verified data and its original tags. Raises IntegrityError."""
         content_id = self.read.file.content_id
         if not self.runs:
             blocks = [TaggedBlock(operand.block_number, operand.data, operand.tags) for operand in operands]
@@ -103,7 +122,7 @@ class Part:
             tag_slice = slice(count_pages(start) * TAG_SIZE, count_pages(end) * TAG_SIZE)
             pages = [(operand.data[start:end], operand.tags[tag_slice]) for operand in operands]
             data += reconstruct_pages(content_id, extent, pages)
-        return data, b""
+        return data, bytes(xor_buffers([operand.tags for operand in operands], count_pages(self.length) * TAG_SIZE))
 
 
 @dataclass(slots=True, eq=False)
@@ -123,6 +142,13 @@ class Fetch:
     needed_at: float = math.inf
     is_server_probe: bool = False
     """Whether it reads one page only to measure the server."""
+    is_background: bool = False
+    """Whether its deadline is so late that it delays no other request at the server, and its delay means nothing."""
+
+    def add_pending_bytes(self, byte_count: int) -> None:
+        self.estimate.site.pending_bytes += byte_count
+        if not self.is_background:
+            self.estimate.pending_bytes += byte_count
 
     def compute_delay(self, now: float) -> float:
         """Return the time that the request has taken beyond the round trip and the transfer; it may be negative."""
@@ -135,6 +161,11 @@ class Fetch:
         lateness = delay - max(estimate.delay, estimate.site.delay)
         # A delay that is expected, at a slow server or in a general slowdown, still makes an early reply unlikely.
         return max(-lateness, 2 * lateness, 2 * delay if estimate.is_slow else min(estimate.site.delay, delay))
+
+
+def _list_file_ranges(file: SourceFile, block_number: int, runs: PageRuns) -> list[FileRange]:
+    block_offset = block_number * file.block_size
+    return [(block_offset + offset, length) for offset, length in runs]
 
 
 def clip_runs(runs: PageRuns, block_length: int) -> PageRuns:

@@ -25,6 +25,8 @@ HEDGE_CREDIT_PER_PART = 0.04
 """Bounds the extra parts that hedges read, as a fraction of the requested parts."""
 _HEDGE_LEAD_TIME = 0.6
 """Read-ahead is hedged no earlier than this before it is needed, since servers postpone it on purpose."""
+BACKGROUND_SLACK = 2.5
+"""A request with a later deadline than this, and so than sequential read-ahead, uses only spare capacity."""
 _FAILOVER_DELAY = 0.5
 _FAILOVER_FACTOR = 8
 """A route with this much time left, and this many times another's, counts as failed: replacing it needs no credit."""
@@ -144,7 +146,7 @@ class ReadPlanner:
         for part in parts:
             for operand in itertools.chain([part], *part.reconstructions.values()):
                 for fetch in operand.fetches:
-                    if (delay := fetch.compute_delay(now)) > fetch.estimate.site.delay:
+                    if not fetch.is_background and (delay := fetch.compute_delay(now)) > fetch.estimate.site.delay:
                         fetch.estimate.site.record_delay(fetch.estimate, delay)
         for part in parts:
             self._plan_part(now, part)
@@ -223,6 +225,8 @@ class ReadPlanner:
         if is_mirrored(file, file.replicas[0].layout):
             return None
         estimate = self.routes.estimates[step.server_name]
+        if estimate.is_slow and part.read.window:
+            return None
         slack_fraction = 0.0 if estimate.site.held_delay else 0.25 if estimate.is_slow else 0.5
         return step if step.duration < max(STEERING_MARGIN, slack_fraction * (part.needed_at - now)) else None
 
@@ -302,6 +306,7 @@ class ReadPlanner:
             server = part.read.file.servers[step.server_name]
             estimate = self.routes.get_estimate(server)
             fetch = Fetch(part.read.file, server, step.generation, estimate, now, estimate.pending_bytes)
+            fetch.is_background = not can_share and needed_at - now > BACKGROUND_SLACK
             self._commands.fetches.append(fetch)
             if can_share:
                 self._open_fetches[key] = fetch
@@ -309,7 +314,8 @@ class ReadPlanner:
         fetch.length += part.length
         fetch.extent_count += len(part.runs)
         fetch.needed_at = min(fetch.needed_at, needed_at)
-        fetch.estimate.record_request(now, part.length)
+        fetch.estimate.record_request(now)
+        fetch.add_pending_bytes(part.length)
         part.fetches.append(fetch)
         return fetch
 
@@ -352,15 +358,18 @@ class ReadPlanner:
             if now - estimate.site.replied_at > STALE_TIME:
                 estimate.site.limit_delay(delay)
         else:
-            estimate.record_delay(delay)
-            estimate.site.record_network_delay(0.0 if estimate.is_slow else delay - 2 * queue_delay)
+            if not fetch.is_background:
+                estimate.record_delay(delay)
+                estimate.site.record_network_delay(0.0 if estimate.is_slow else delay - 2 * queue_delay)
+            elif estimate.site.round_trip or delay < estimate.site.delay:
+                estimate.site.record_delay(estimate, delay)
             estimate.site.adjust_read_ahead_limit(fetch.length)
         estimate.record_reply(now)
         estimate.record_load(queue_delay, service_rate)
 
     def _detach_fetch(self, fetch: Fetch) -> list[Part]:
         parts, fetch.parts = fetch.parts, []
-        fetch.estimate.add_pending_bytes(-fetch.length)
+        fetch.add_pending_bytes(-fetch.length)
         for part in parts:
             part.fetches.remove(fetch)
         return parts
@@ -385,12 +394,13 @@ class ReadPlanner:
             self._commands.corruption_reports.append((file, server, generation, block_number))
 
     def _complete_part(self, now: float, part: Part, data: Buffer, tags: bytes) -> None:
-        part.data, part.tags = data, tags
+        part.set_data(data, tags)
         if part.is_requested:
             part.read.on_part(part)
         for fetch in part.fetches:
             # The reply that would have measured this slower server is about to be cancelled.
-            fetch.estimate.delay = max(fetch.estimate.delay, 2 * fetch.compute_delay(now))
+            if not fetch.is_background:
+                fetch.estimate.delay = max(fetch.estimate.delay, 2 * fetch.compute_delay(now))
         self._withdraw_part(part)
         for dependent in list(part.dependents):
             self._finish_reconstruction(now, dependent)

@@ -74,6 +74,11 @@ class RouteFinder:
     def find_preferred_site(self, file: SourceFile) -> SiteEstimate | None:
         return self._sites.get(file.replicas[0].layout.site) if file.replicas else None
 
+    def has_healthy_server(self, file: SourceFile, block_number: int) -> bool:
+        """Return whether the block's preferred server is neither known to be slow nor to have failed."""
+        name = file.replicas[0].layout.get_server(file.content_id, block_number) if file.replicas else ""
+        return (estimate := self.estimates.get(name)) is None or not (estimate.is_slow or estimate.error)
+
     def list_routes(self, now: float, part: Part) -> list[Route]:
         """Return the direct route and the reconstruction of each replica. The first is the preferred route."""
         routes = []
@@ -146,7 +151,7 @@ class RouteFinder:
         *siblings, (parity_number, parity_runs) = _list_operands(replica.layout, file.size, part)
         steps = []
         for number, runs in siblings:
-            existing = part.read.parts.get((number, runs))
+            existing = part.read.find_part(number, runs)
             step = self.build_step(now, part, replica, number, runs, existing)
             if step.duration == math.inf:
                 # Data blocks are equal in all replicas, so two damaged replicas can complete each other.
