@@ -68,7 +68,7 @@ class DriveModel:
         self._orders: dict[int, RecallOrder] = {}
         self._cartridge: str | None = None
         self._position = 0
-        self._free_time = 0.0
+        self._free_time = self._mount_end_time = 0.0
         self._read_end_times: dict[int, float] = {}
         """The spool."""
         self._destinations: dict[int, ReplicaLocation] = {}
@@ -110,6 +110,7 @@ class DriveModel:
             self._read_end_times[file.file_id] = self._free_time + event["duration"]
         else:
             self._cartridge, self._position = orders[0].file.cartridge, 0
+            self._mount_end_time = self._free_time + self._tape.mount_time
         self._free_time += event["duration"]
         self._log.append(event | {"time": self._free_time, "drive": self._mover.drive, "cartridge": self._cartridge})
 
@@ -125,8 +126,9 @@ class DriveModel:
         returned_ids = tuple(order.file.file_id for order in self._list_unread_orders()) if self.is_failed else ()
         error = "drive failure" * self.is_failed
         spooled_ids = tuple(self._read_end_times)
+        cartridge = self._cartridge if now >= self._mount_end_time else None
         return MoverReport(
-            self._mover.name, self._cartridge, error, spooled_ids, returned_ids, tuple(self.results), sent_at=now
+            self._mover.name, cartridge, error, spooled_ids, returned_ids, tuple(self.results), sent_at=now
         )
 
 

@@ -12,18 +12,15 @@ from costage.testbed.topology import Server, Site, Tape
 ONE_CACHE_SITES = (Site("archive", 0, (Server(capacity=10**6),)), Site("east", 20, (Server(count=5, capacity=10**9),)))
 
 
-@pytest.mark.parametrize(
-    ("policy", "expected_count"), [(Policy(), 2), (Policy(shares_mounts=False, search_moves=0), 3)]
-)
-def test_queued_job_shares_the_mount_of_an_earlier_one(create_model, policy, expected_count):
-    model = create_model(dict.fromkeys("abc", 40), policy=policy, cartridges={"c": "a"}, tape=Tape(drives=1))
+def test_queued_job_shares_the_mount_of_an_earlier_one(create_model):
+    model = create_model(dict.fromkeys("abc", 40), cartridges={"c": "a"}, tape=Tape(drives=1))
     job_ids = []
     for name, site in zip("abc", ("east", "west", "east"), strict=True):
         job_ids.append(model.submit(f"/data/{name}", site=site, user=name))
         model.advance(0.5)
     for job_id in job_ids:
         model.wait_for_state(job_id, "completed")
-    assert model.summarize_tape().mount_count == expected_count
+    assert model.summarize_tape().mount_count == 2
 
 
 def test_search_recalls_first_for_the_job_that_runs_longest(create_model):

@@ -4,12 +4,12 @@ import math
 from collections import Counter
 from collections.abc import Iterator
 
+from costage.broker.scheduler.backlog import Backlog
 from costage.broker.scheduler.bookings import Booking
 from costage.broker.scheduler.decisions import Decider, Decision
 from costage.broker.scheduler.job_input import JobInput
 from costage.broker.scheduler.lifecycle import JobLifecycle
 from costage.broker.scheduler.planner import Planner
-from costage.broker.scheduler.prefetch import Prefetcher
 from costage.broker.scheduler.reasons import Reason
 from costage.broker.scheduler.resources import Resources
 from costage.broker.scheduler.sequencing import Sequencer
@@ -42,6 +42,7 @@ class PlanningRound:
         lifecycle: JobLifecycle,
         supervisor: Supervisor,
         sequencer: Sequencer,
+        backlog: Backlog,
     ) -> None:
         self._resources = resources
         self._context = resources.context
@@ -49,10 +50,9 @@ class PlanningRound:
         self._lifecycle = lifecycle
         self._supervisor = supervisor
         self._sequencer = sequencer
-        self._prefetcher = Prefetcher(resources, planner, sequencer)
         self._next_worker_counts: Counter[str] = Counter()
         self._blocked_sites: set[str] = set()
-        self.decider = Decider(now, resources, planner, supervisor)
+        self.decider = Decider(now, resources, planner, supervisor, backlog)
 
     def iterate_steps(self, previous_claims: SpaceClaims) -> Iterator[float]:
         """Run the round. Each step yields its work, in small jobs planned; the state may change between steps."""
@@ -67,13 +67,10 @@ class PlanningRound:
                 )
                 yield cost * _estimate_work(job_input)
         cold_fractions = {job_id: fraction for job_id, fraction in cold_fractions.items() if self._is_waiting(job_id)}
-        cold_ids = {job_id for job_id, fraction in cold_fractions.items() if fraction}
         # A claim lasts until its job is admitted, or smaller jobs would take the space as it is released.
-        self.decider.claimant_ids = [
-            claim.job_id for claim in previous_claims.claims.values() if claim.job_id in queued_ids
-        ]
+        claimant_ids = [claim.job_id for claim in previous_claims.claims.values() if claim.job_id in queued_ids]
         fair_ids = self._lifecycle.fair_share.order_jobs(self.decider.now, cold_fractions)
-        job_ids = self._sequencer.order_jobs(fair_ids, cold_ids, self.decider.claimant_ids)
+        job_ids = self._sequencer.order_jobs(fair_ids, claimant_ids)
         inputs = list(map(resources.inputs.get_input, job_ids))
         self._planner.feasibility.retain_plans(job_ids)
         list_sites = self._planner.feasibility.list_sites
@@ -81,9 +78,6 @@ class PlanningRound:
         resources.space.order.has_look_ahead = resources.policy.has_look_ahead
         yield from (_RANKING_COST for _ in resources.space.order.iterate_queue_update(queue))
         resources.space.invalidate_candidates()
-        cold_ids &= queued_ids
-        cold_inputs = [job_input for job_input in inputs if job_input.job.job_id in cold_ids]
-        self._prefetcher.extend_mounts(self.decider.now, cold_inputs, previous_claims)
         for position, job_id in enumerate(job_ids):
             if self._is_waiting(job_id):
                 job_input, version = resources.inputs.get_input(job_id), resources.index.version
@@ -123,8 +117,6 @@ class PlanningRound:
         else:
             self._lifecycle.assessments[job_id] = self.decider.assess_decision(decision)
             self._hold_position(decision)
-            if decision.reason.code == "cache" or decision.reason.is_start_shortage:
-                self._prefetcher.use_idle_drive(now, job_input, self.decider.claims)
 
     def _plan_admitted_job(self, booking: Booking) -> None:
         """Start the job if it can start. Its sources stay open until then, since free space and links change."""

@@ -6,6 +6,7 @@ from collections import Counter
 from collections.abc import Mapping
 from typing import NamedTuple
 
+from costage.broker.scheduler.backlog import Backlog
 from costage.broker.scheduler.bookings import Booking
 from costage.broker.scheduler.job_input import JobInput
 from costage.broker.scheduler.planner import Planner
@@ -28,15 +29,16 @@ class Decision(NamedTuple):
 class Decider:
     """Decides on a job that follows all those that its planning round has entered so far."""
 
-    def __init__(self, now: float, resources: Resources, planner: Planner, supervisor: Supervisor) -> None:
+    def __init__(
+        self, now: float, resources: Resources, planner: Planner, supervisor: Supervisor, backlog: Backlog
+    ) -> None:
         self.now = now
         self._resources = resources
         self._context = resources.context
         self._planner = planner
         self._supervisor = supervisor
+        self._backlog = backlog
         self.claims = SpaceClaims(resources)
-        self.claimant_ids: list[int] = []
-        """The jobs that had a claim in the previous round."""
         self.heads: dict[str, Decision] = {}
         """By site, the waiting job that no other may delay."""
         self._curves: dict[str, ReleaseCurve] = {}
@@ -75,15 +77,21 @@ class Decider:
         if not idle_plans:
             return self._defer_job(all_plans[0], self._supervisor.describe_silence(now, all_plans[0].site), math.inf)
         if obstacle := self._find_data_obstacle(job_input):
-            return self._defer_job(idle_plans[0], *obstacle)
+            decisions = [self._defer_job(plan, *obstacle) for plan in idle_plans]
+            return min(decisions, key=lambda decision: decision.booking.expected_start)
         tape = resources.tape.build_estimate(now)
         needs_recalls = job_input.sum_cold_size(resources.index) > 0
         limit_budgets = self.claims.limit_recall_budgets if needs_recalls else self.claims.limit_budgets
         budgets = limit_budgets(resources.estimate_budgets(now), job_input.job.job_id)
-        options = [option for plan in idle_plans for option in planner.iterate_options(now, plan, budgets)]
-        for booking in planner.rank_options(now, options, tape, self.calendars):
-            if not self.claims.find_conflict(booking) and planner.has_space(now, booking, 0):
-                return self.decide_start(booking)
+        # Budgets are estimates, and a plan that uses all of one may overfill a server.
+        for fraction in (1.0, 0.6):
+            limits = {site: fraction * size for site, size in budgets.items()}
+            options = [option for plan in idle_plans for option in planner.iterate_options(now, plan, limits)]
+            for booking in planner.rank_options(now, options, tape, self.calendars):
+                if not self.claims.find_conflict(booking) and planner.has_space(now, booking, 0):
+                    return self.decide_start(booking)
+            if not options:
+                break
         # The first job that lacks space may also take it from the jobs behind it, which costs them a recall.
         idle_plans = planner.rank_options(now, idle_plans, tape, self.calendars)
         for booking in idle_plans:
@@ -126,11 +134,9 @@ class Decider:
         cold_size, user = job_input.sum_cold_size(self._resources.index), job_input.job.user
         if (quota_time := resources.quotas.find_user_time(now, user, cold_size)) > now:
             return Reason("recall_quota", resources.quotas.describe_excess(user, cold_size)), quota_time
-        # A short tape queue keeps the order of recalls open for jobs that arrive later with a better rank.
-        backlog = tape.next_free_time - now
-        if backlog > resources.tape_lead and is_cold.any() and job_input.job.job_id not in self.claimant_ids:
-            drive_count = len(resources.tape.get_drives(now))
-            return Reason("tape", f"{prefix}; 0 of {drive_count} drives free for {format_duration(backlog)}"), now
+        if is_cold.any() and not self._backlog.may_request_recalls(now, job_input.job.job_id, tape):
+            queued_size = format_size(sum(queue.size for queue in resources.tape.list_queues()))
+            return Reason("tape", f"{prefix}; {len(tape.free_times)} drives have {queued_size} on order"), now
         return None
 
     def decide_start(self, booking: Booking) -> Decision:
@@ -139,7 +145,9 @@ class Decider:
         heads = [head.booking for head in self.heads.values()]
         reason = self._supervisor.find_start_obstacle(now, booking, heads)
         if reason is None:
-            if self._planner.has_slow_startup(booking) and (decision := self._wait_for_local_space(booking)):
+            if self._planner.has_slow_startup(booking, self.calendars) and (
+                decision := self._wait_for_local_space(booking)
+            ):
                 return decision
             booking.expected_start = now
             return Decision(
@@ -186,7 +194,10 @@ class Decider:
         return None
 
     def _defer_job(self, booking: Booking, reason: Reason, earliest_admission: float) -> Decision:
-        self._planner.estimate_staging(self.now, booking, self.tape, self.calendars)
+        if reason.code == "tape" and (ready_at := self._backlog.ready_times.get(booking.job.job_id)):
+            booking.is_staged, booking.ready_at = False, max(ready_at, self.now)
+        else:
+            self._planner.estimate_staging(self.now, booking, self.tape, self.calendars)
         booking.ready_at += max(earliest_admission - self.now, 0)
         runtime = self._resources.runtimes.predict_runtime(booking.job_input)
         booking.expected_start = self.calendars.find_start(booking.ready_at, runtime, booking.demand)

@@ -24,15 +24,14 @@ class JobInput:
     def __init__(self, job: Job, files: Sequence[FileInfo], process_indexes: Sequence[int] | None = None) -> None:
         self.job = job
         self.allows_prefetch = True
-        self.prefetched_cartridges: set[str] = set()
         self.local_deadline = float("inf")
         """Until when the job may wait for local space although it could start with remote reads."""
         self.file_ids = np.array([file.file_id for file in files], np.int64)
         self.sizes = np.array([file.size for file in files], np.int64)
         self.content_ids = np.array([file.content_id for file in files], np.int64)
-        self._positions = np.array([file.position for file in files], np.int64)
+        self.positions = np.array([file.position for file in files], np.int64)
         cartridge_indexes: dict[str, int] = {}
-        self._cartridge_indexes = np.array(
+        self.cartridge_indexes = np.array(
             [cartridge_indexes.setdefault(get_cartridge(file), len(cartridge_indexes)) for file in files], np.int32
         )
         self.cartridges = list(cartridge_indexes)
@@ -90,30 +89,10 @@ class JobInput:
 
     def sum_by_cartridge(self, selection: Booleans) -> dict[str, CartridgeLoad]:
         """Return the load of the selected files on each cartridge, the largest first."""
-        indexes = self._cartridge_indexes[selection]
+        indexes = self.cartridge_indexes[selection]
         file_counts, sizes = np.bincount(indexes), np.bincount(indexes, self.sizes[selection])
         loads = zip(self.cartridges, map(CartridgeLoad, file_counts.tolist(), map(int, sizes.tolist())), strict=False)
         return {name: load for name, load in sorted(loads, key=lambda item: -item[1].size) if load.file_count}
-
-    def select_first_files(self, selection: Booleans, size: float) -> Booleans:
-        """Return the first files of `selection`, by tape position, that together reach `size`."""
-        indexes = np.flatnonzero(selection)[np.argsort(self._positions[selection])]
-        first_files = np.zeros_like(selection)
-        first_files[indexes[: self.sizes[indexes].cumsum().searchsorted(size) + 1]] = True
-        return first_files
-
-    def select_cartridge(self, cartridge: str) -> Booleans:
-        return np.equal(self._cartridge_indexes, self.cartridges.index(cartridge))
-
-    def sum_read_times(self, selection: Booleans, keys: Integers, rate: float) -> dict[str, dict[int, float]]:
-        """Return by cartridge the read time of each group of selected files, where `keys` has each file's group."""
-        indexes = self._cartridge_indexes[selection]
-        groups, first_positions, members = np.unique(keys + indexes, return_index=True, return_inverse=True)
-        times = np.bincount(members, self.sizes[selection]) / rate
-        loads: dict[str, dict[int, float]] = {cartridge: {} for cartridge in self.sum_by_cartridge(selection)}
-        for key, index, time in zip(groups.tolist(), indexes[first_positions].tolist(), times.tolist(), strict=True):
-            loads[self.cartridges[index]][key] = time
-        return loads
 
 
 class JobInputs:

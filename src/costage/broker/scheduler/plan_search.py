@@ -1,15 +1,16 @@
-"""Local search for the order of waiting jobs, on a model with two stages: tape drives, then each site's slots.
+"""Local search for the order of tape reads and of job starts, on a model of the drives and of each site's slots.
 
-Times are seconds from the present. Jobs are indexes into the model's list.
+Times are seconds from the present. Jobs and reads are indexes into the lists of the `Model`.
 """
 
-import heapq
+import itertools
 import math
 import random
-from collections.abc import Mapping, Sequence
+from bisect import insort
+from heapq import heappop, heappush
 from typing import NamedTuple
 
-_END_EXPONENT = 12
+_END_EXPONENT = 32
 """The cost has the norm of the end times: close to the makespan, but it also rewards moving the second last job."""
 
 
@@ -18,192 +19,218 @@ class ModelJob(NamedTuple):
     slot_count: int
     runtime: float
     ready_time: float
-    """When the recalls that are already under way have ended."""
+    """When the transfers that need no further tape read have ended."""
     weight: float
-    loads: dict[str, dict[int, float]]
-    """By cartridge, the read time of each group of cold files. A group has the same key in all jobs that need it."""
+    """The cost of each second until its end."""
+    is_first: bool
+    """No other job of its site may have priority over it."""
+
+
+class Read(NamedTuple):
+    """A group of cold files."""
+
+    cartridge: str
+    start_position: int
+    end_position: int
+    duration: float
+    job_indexes: tuple[int, ...]
+    weight: float
+    """The cost of each second for which the jobs keep the files cached beyond their recall window."""
+
+
+class CachedGroup(NamedTuple):
+    retention_end: float
+    job_indexes: tuple[int, ...]
+    weight: float
+
+
+class Drive(NamedTuple):
+    """A drive at the end of the recalls that are under way."""
+
+    free_time: float
+    cartridge: str | None
+    position: int
 
 
 class SiteSlots(NamedTuple):
     free_count: int
     releases: list[tuple[float, int]]
-    """The end time and the slot count of each running job, sorted."""
+    """The end time and the slot count of each running job."""
 
 
-class TapeModel(NamedTuple):
-    free_times: list[float]
-    positioning_time: float
-    mounts: dict[str, tuple[int, float]]
-    """For each cartridge with recalls under way, its index into `free_times` and the end of those recalls."""
+class Model(NamedTuple):
+    jobs: list[ModelJob]
+    reads: list[Read]
+    cached_groups: list[CachedGroup]
+    drives: list[Drive]
+    sites: dict[str, SiteSlots]
+    mount_time: float
+    seek_time: float
+    delivery_time: float
+    """From the end of a job's last read until it can start."""
+    recall_window: float
+    drive_weight: float
+    """The cost of each second of a drive's work."""
 
 
-class Plan(NamedTuple):
-    tape_order: list[int]
-    """The order in which jobs request their recalls."""
-    start_orders: dict[str, list[int]]
-    """By site, the priority for slots."""
-    sharing_masks: dict[str, int]
-    """By cartridge, the bits of the jobs whose files are read whenever it is mounted for another job."""
+class TapeSchedule(NamedTuple):
+    mounts: list[list[int]]
+    """The reads of each mount. Their concatenation is the read order."""
+    end_times: list[float]
+    ready_times: list[float]
+    drive_time: float
 
 
-class FileGroup(NamedTuple):
-    """Files that the same jobs need. They take cache space until the last of those jobs ends."""
+def simulate_tape(model: Model, read_order: list[int]) -> TapeSchedule:
+    """Give each read to the drive that has its cartridge, or else to the first free drive."""
+    free_times = [drive.free_time for drive in model.drives]
+    cartridges = [drive.cartridge for drive in model.drives]
+    positions = [drive.position for drive in model.drives]
+    ready_times, end_times = [job.ready_time for job in model.jobs], [0.0] * len(read_order)
+    reads, seek_time, delivery_time = model.reads, model.seek_time, model.delivery_time
+    # The present mounts come first, so that a small change of the free times does not give their drives away.
+    latest_mounts: list[list[int]] = [[] for _ in model.drives]
+    mounts = latest_mounts.copy()
+    previous_cartridge, drive = None, 0
+    for index in read_order:
+        cartridge, start_position, end_position, duration, job_indexes, _ = reads[index]
+        if cartridge != previous_cartridge:
+            previous_cartridge = cartridge
+            if cartridge in cartridges:
+                drive = cartridges.index(cartridge)
+            else:
+                drive = free_times.index(min(free_times))
+                free_times[drive] += model.mount_time
+                cartridges[drive], positions[drive] = cartridge, 0
+                latest_mounts[drive] = []
+                mounts.append(latest_mounts[drive])
+        latest_mounts[drive].append(index)
+        time = free_times[drive] + duration + (seek_time if positions[drive] != start_position else 0.0)
+        free_times[drive] = end_times[index] = time
+        positions[drive] = end_position
+        time += delivery_time
+        for job_index in job_indexes:
+            if time > ready_times[job_index]:
+                ready_times[job_index] = time
+    return TapeSchedule(list(filter(None, mounts)), end_times, ready_times, sum(free_times))
 
-    weight: float
-    job_indexes: list[int]
 
-
-class _SiteCost(NamedTuple):
-    power_sum: float
-    weighted_sum: float
-    end_times: dict[int, float]
-
-
-class _Mount(NamedTuple):
-    duration: float
-    end_offsets: list[tuple[int, float]]
-    job_mask: int
+def _simulate_site(model: Model, order: list[int], ready_times: list[float], end_times: list[float]) -> None:
+    """Start each job as soon as it is ready and fits, with the priority of `order`, and set its `end_times` entry."""
+    jobs = model.jobs
+    free_count, releases = model.sites[jobs[order[0]].site]
+    slot_counts = [jobs[index].slot_count for index in order]
+    # An event has the count of released slots, or the complement of the rank of a job that becomes ready.
+    events = sorted(releases + [(ready_times[index], ~rank) for rank, index in enumerate(order)])
+    waiting: list[int] = []
+    while events:
+        time, value = heappop(events)
+        if value < 0:
+            insort(waiting, ~value)
+        else:
+            free_count += value
+        if waiting and not (events and events[0][0] == time):
+            for rank in waiting.copy():
+                if (slot_count := slot_counts[rank]) <= free_count:
+                    waiting.remove(rank)
+                    free_count -= slot_count
+                    end_times[order[rank]] = end = time + jobs[order[rank]].runtime
+                    heappush(events, (end, slot_count))
 
 
 class PlanSearch:
-    def __init__(
-        self,
-        jobs: Sequence[ModelJob],
-        tape: TapeModel,
-        sites: Mapping[str, SiteSlots],
-        file_groups: Sequence[FileGroup],
-        plan: Plan,
-    ) -> None:
-        self.jobs, self._tape, self._sites = jobs, tape, sites
-        self._mounts: dict[tuple[str, int, int, int | None], _Mount] = {}
-        self._file_groups = file_groups
-        self.plan = plan
-        self._ready_times = self._simulate_tape(plan)
-        self._site_costs = self._simulate_sites(self._ready_times)
-        self.cost = self._sum_costs(self._site_costs)
+    def __init__(self, model: Model, read_order: list[int], start_order: list[int]) -> None:
+        self.model = model
+        self.tape = simulate_tape(model, read_order)
+        self._start_orders: dict[str, list[int]] = {}
+        for index in start_order:
+            self._start_orders.setdefault(model.jobs[index].site, []).append(index)
+        self.end_times = self._simulate_sites(self.tape)
+        self.cost = self._compute_cost(self.tape, self.end_times)
 
-    def _get_mount(self, cartridge: str, sharing_mask: int, served_mask: int, first_index: int | None) -> _Mount:
-        """Return the reads of one mount, after earlier ones for `served_mask`. It is for the job `first_index`."""
-        mount_key = (cartridge, sharing_mask, served_mask, first_index)
-        if mount := self._mounts.get(mount_key):
-            return mount
-        loads = {index: groups for index in self.plan.tape_order if (groups := self.jobs[index].loads.get(cartridge))}
-        ends = {key: 0.0 for index, groups in loads.items() if served_mask >> index & 1 for key in groups}
-        duration, indexes = 0.0, [index for index in loads if sharing_mask >> index & 1]
-        if first_index is not None:
-            duration, indexes = self._tape.positioning_time, [first_index, *indexes]
-        for index in indexes:
-            unread = {key: time for key, time in loads[index].items() if key not in ends}
-            duration += sum(unread.values())
-            ends |= dict.fromkeys(unread, duration)
-        end_offsets = [
-            (index, max(map(ends.__getitem__, groups)))
-            for index, groups in loads.items()
-            if not served_mask >> index & 1 and groups.keys() <= ends.keys()
+    def _simulate_sites(self, tape: TapeSchedule) -> list[float]:
+        end_times = tape.ready_times.copy()
+        for order in self._start_orders.values():
+            _simulate_site(self.model, order, tape.ready_times, end_times)
+        return end_times
+
+    def _compute_cost(self, tape: TapeSchedule, end_times: list[float]) -> float:
+        model, horizon, window = self.model, max(end_times) or 1.0, self.model.recall_window
+        cost = horizon * math.pow(sum([(time / horizon) ** _END_EXPONENT for time in end_times]), 1 / _END_EXPONENT)
+        cost += sum([job.weight * time for job, time in zip(model.jobs, end_times, strict=True)])
+        new_groups = [
+            (time + window, read.job_indexes, read.weight)
+            for read, time in zip(model.reads, tape.end_times, strict=True)
+            if time + window < horizon
         ]
-        mount = self._mounts[mount_key] = _Mount(duration, end_offsets, sum(1 << index for index, _ in end_offsets))
-        return mount
-
-    def _simulate_tape(self, plan: Plan) -> list[float]:
-        """Return when the last file of each job is read."""
-        free_times, starts = self._tape.free_times.copy(), []
-        served_masks = dict.fromkeys(plan.sharing_masks, 0)
-        for cartridge, (drive_index, start) in self._tape.mounts.items():
-            mount = self._get_mount(cartridge, plan.sharing_masks.get(cartridge, 0), 0, None)
-            free_times[drive_index] += mount.duration
-            served_masks[cartridge] = mount.job_mask
-            starts.append((start, mount))
-        heapq.heapify(free_times)
-        for index in plan.tape_order:
-            for cartridge in self.jobs[index].loads:
-                if not served_masks[cartridge] >> index & 1:
-                    mount = self._get_mount(cartridge, plan.sharing_masks[cartridge], served_masks[cartridge], index)
-                    served_masks[cartridge] |= mount.job_mask
-                    starts.append((heapq.heapreplace(free_times, free_times[0] + mount.duration), mount))
-        ready_times = [job.ready_time for job in self.jobs]
-        for start, mount in starts:
-            for index, offset in mount.end_offsets:
-                if start + offset > ready_times[index]:
-                    ready_times[index] = start + offset
-        return ready_times
-
-    def _simulate_site(self, site: str, order: list[int], ready_times: list[float]) -> _SiteCost:
-        """Start each job, in `order`, as soon as it is ready and fits."""
-        jobs, (free_count, releases) = self.jobs, self._sites[site]
-        events = sorted([*releases, *((ready_times[index], 0) for index in order)])
-        waiting, power_sum, weighted_sum = order, 0.0, 0.0
-        end_times = dict.fromkeys(order, 0.0)
-        while waiting and events:
-            time, slot_count = heapq.heappop(events)
-            free_count += slot_count
-            remaining = []
-            for index in waiting:
-                if ready_times[index] > time or (job := jobs[index]).slot_count > free_count:
-                    remaining.append(index)
-                    continue
-                free_count -= job.slot_count
-                heapq.heappush(events, (end := time + job.runtime, job.slot_count))
-                end_times[index] = end
-                power_sum += end**_END_EXPONENT
-                weighted_sum += end * job.weight
-            waiting = remaining
-        return _SiteCost(power_sum, weighted_sum, end_times)
-
-    def _simulate_sites(self, ready_times: list[float]) -> dict[str, _SiteCost]:
-        return {site: self._simulate_site(site, order, ready_times) for site, order in self.plan.start_orders.items()}
-
-    def _sum_costs(self, site_costs: Mapping[str, _SiteCost]) -> float:
-        power_sum, weighted_sum, end_times = 0.0, 0.0, {}
-        for cost in site_costs.values():
-            power_sum += cost.power_sum
-            weighted_sum += cost.weighted_sum
-            end_times.update(cost.end_times)
-        for weight, indexes in self._file_groups:
-            weighted_sum += weight * max(map(end_times.__getitem__, indexes))
-        return math.pow(power_sum, 1 / _END_EXPONENT) + weighted_sum
+        for retention_end, job_indexes, weight in (*model.cached_groups, *new_groups):
+            release_time = retention_end
+            for index in job_indexes:
+                if end_times[index] > release_time:
+                    release_time = end_times[index]
+            cost += weight * (release_time - retention_end)
+        return cost + model.drive_weight * tape.drive_time
 
     def try_move(self, generator: random.Random) -> bool:
         """Change one order at random, and keep the change unless it costs more. Return whether it costs less."""
-        previous_cost, choice = self.cost, generator.random()
-        if len(self.plan.tape_order) < 2 or choice > 0.5:
-            self._try_start_move(generator)
+        previous_cost = self.cost
+        if len(self.model.reads) > 1 and generator.random() < 0.6:
+            tape = simulate_tape(self.model, list(itertools.chain(*self._change_mounts(generator))))
+            if tape.end_times == self.tape.end_times:
+                return False
+            end_times = self._simulate_sites(tape)
+            if (cost := self._compute_cost(tape, end_times)) <= self.cost:
+                self.tape, self.end_times, self.cost = tape, end_times, cost
         else:
-            self._try_tape_plan(self._move_recalls(generator) if choice > 0.1 else self._toggle_sharing(generator))
+            self._try_start_move(generator)
         return self.cost < previous_cost
 
-    def _choose_group(self, generator: random.Random) -> list[int]:
-        """Return jobs with the same cold files. They move together, since the first causes the recalls of all."""
-        loads = self.jobs[generator.choice(self.plan.tape_order)].loads
-        return [index for index in self.plan.tape_order if self.jobs[index].loads == loads]
-
-    def _move_recalls(self, generator: random.Random) -> Plan:
-        group = self._choose_group(generator)
-        order = [index for index in self.plan.tape_order if index not in group]
-        position = generator.randint(0, len(order))
-        return self.plan._replace(tape_order=order[:position] + group + order[position:])
-
-    def _toggle_sharing(self, generator: random.Random) -> Plan:
-        group, masks = self._choose_group(generator), self.plan.sharing_masks
-        cartridge, bits = generator.choice(list(self.jobs[group[0]].loads)), sum(1 << index for index in group)
-        mask = masks[cartridge] & ~bits if masks[cartridge] & bits else masks[cartridge] | bits
-        return self.plan._replace(sharing_masks=masks | {cartridge: mask})
-
-    def _try_tape_plan(self, plan: Plan) -> None:
-        ready_times = self._simulate_tape(plan)
-        site_costs = self._site_costs if ready_times == self._ready_times else self._simulate_sites(ready_times)
-        if (cost := self._sum_costs(site_costs)) < self.cost or (
-            cost == self.cost and plan.sharing_masks is self.plan.sharing_masks
-        ):
-            self.plan, self._ready_times, self._site_costs, self.cost = plan, ready_times, site_costs, cost
+    def _change_mounts(self, generator: random.Random) -> list[list[int]]:
+        mounts, reads = self.tape.mounts.copy(), self.model.reads
+        # The first mounts are chosen more often, because they are the next to become irrevocable.
+        source, destination = int(len(mounts) * generator.random() ** 1.5), generator.randrange(len(mounts))
+        if generator.random() < 0.5:
+            source, destination = destination, source
+        mount, choice = mounts[source], generator.random()
+        cut = generator.randrange(len(mount))
+        read = reads[mount[cut]]
+        if choice < 0.2:
+            mounts[source], mounts[destination] = mounts[destination], mount
+        elif choice < 0.45:
+            mounts.insert(destination, mounts.pop(source))
+        elif choice < 0.55:  # Start the mount with another read.
+            mount = generator.choice((mount, sorted(mount)))
+            mounts[source] = mount[cut:] + mount[:cut]
+        elif choice < 0.7:  # Split the mount.
+            mounts[source], part = generator.sample((mount[:cut], mount[cut:]), 2)
+            mounts.insert(destination, part)
+        elif choice < 0.8:  # Move reads of the same cartridge into the mount.
+            others = [
+                index for index, other in enumerate(reads) if other.cartridge == read.cartridge and index not in mount
+            ]
+            if others:
+                others = generator.choice((others, [generator.choice(others)]))
+                mounts = [[index for index in other if index not in others] for other in mounts]
+                mounts[source] = generator.choice((mount + others, sorted(mount + others)))
+        else:  # Bring all mounts of one job together.
+            job_index = generator.choice(read.job_indexes)
+            moved = [other for other in mounts if any(job_index in reads[index].job_indexes for index in other)]
+            mounts = [other for other in mounts if other not in moved]
+            mounts[destination:destination] = moved
+        return mounts
 
     def _try_start_move(self, generator: random.Random) -> None:
-        site = generator.choice(self.jobs).site
-        order = self.plan.start_orders[site].copy()
+        site = generator.choice(self.model.jobs).site
+        order, end_times = self._start_orders[site].copy(), self.end_times.copy()
         source, destination = generator.randrange(len(order)), generator.randrange(len(order))
+        if self.model.jobs[order[min(source, destination)]].is_first:
+            return
         if generator.random() < 0.5:
             order.insert(destination, order.pop(source))
         else:
             order[source], order[destination] = order[destination], order[source]
-        site_costs = self._site_costs | {site: self._simulate_site(site, order, self._ready_times)}
-        if (cost := self._sum_costs(site_costs)) < self.cost:
-            self.plan.start_orders[site], self._site_costs, self.cost = order, site_costs, cost
+        _simulate_site(self.model, order, self.tape.ready_times, end_times)
+        if end_times == self.end_times:
+            self._start_orders[site] = order
+        elif (cost := self._compute_cost(self.tape, end_times)) < self.cost:
+            self._start_orders[site], self.end_times, self.cost = order, end_times, cost

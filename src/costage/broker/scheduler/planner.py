@@ -22,9 +22,9 @@ _STAGING_LATENCY = 0.3
 """The commits and reports between a plan and its first transfer, and between its last transfer and the launch."""
 _REPLANNING_GAIN = 0.05
 """An admitted job gets another plan only if that gains this fraction of its run time."""
-_STARTUP_ROUND_TRIPS = 15
-"""Measured on a shared link: connecting, authenticating, slow start, and all workers' first requests at once."""
-_MAX_STARTUP_FRACTION = 0.02
+_STARTUP_ROUND_TRIPS = 4
+_FIRST_READ_SIZE = 2**17
+_MAX_STARTUP_FRACTION = 0.03
 _MIN_FILL_FRACTION = 0.05
 """The fraction of a link that fills get even when reads have booked all of it."""
 
@@ -123,21 +123,26 @@ class Planner:
             self.estimate_staging(now, booking, tape, calendars)
             costs[booking] = booking.expected_start = calendars.find_start(booking.ready_at, runtime, booking.demand)
             if len(options) > 1 and booking.expected_start < math.inf:
-                costs[booking] += runtime * self._compute_link_cost(booking)
+                costs[booking] += runtime * self._compute_link_cost(booking, calendars)
                 costs[booking] += (booking.expected_start + runtime - now) * self._compute_space_cost(now, booking)
                 costs[booking] -= runtime * _REPLANNING_GAIN * (booking.admission_order < math.inf)
         return sorted(options, key=costs.__getitem__)
 
-    def has_slow_startup(self, booking: Booking) -> bool:
+    def has_slow_startup(self, booking: Booking, calendars: CalendarSet) -> bool:
         """Return whether the first remote reads would keep the workers waiting for much of their run time."""
-        links = (
-            self._resources.context.config.get_link(source, booking.site)
-            for source in booking.source_rates.keys() - {booking.site}
-        )
-        startup_time = _STARTUP_ROUND_TRIPS * max((link.round_trip for link in links if link), default=0)
-        return startup_time > _MAX_STARTUP_FRACTION * self._resources.runtimes.predict_runtime(booking.job_input)
+        resources, start = self._resources, booking.expected_start
+        limit = _MAX_STARTUP_FRACTION * resources.runtimes.predict_runtime(booking.job_input)
+        for source, rate in booking.source_rates.items():
+            if source != booking.site and (link := resources.context.config.get_link(source, booking.site)):
+                # All workers connect, and then share the unbooked rate for their first reads.
+                free_rate = calendars[Resource("link", source, booking.site)].get_free_amount(start, start)
+                free_rate += resources.context.config.headroom * link.rate
+                size = rate / booking.job.rate * _FIRST_READ_SIZE
+                if size > free_rate * (limit - _STARTUP_ROUND_TRIPS * link.round_trip):
+                    return True
+        return False
 
-    def _compute_link_cost(self, booking: Booking) -> float:
+    def _compute_link_cost(self, booking: Booking, calendars: CalendarSet) -> float:
         is_remote = booking.sources != self._index.site_bits[booking.site]
         if not is_remote.any():
             return 0.0
@@ -145,7 +150,9 @@ class Planner:
         # Another queued job would pull a shared file over the link again.
         is_shared = self._resources.space.order.find_shared_files(booking.job_input.file_ids[is_remote], booking.site)
         weighted_size = policy.link_price * int(sizes.sum()) + policy.shared_price * int(sizes[is_shared].sum())
-        return weighted_size / max(booking.job.total_size, 1) + policy.startup_price * self.has_slow_startup(booking)
+        return weighted_size / max(booking.job.total_size, 1) + policy.startup_price * self.has_slow_startup(
+            booking, calendars
+        )
 
     def _compute_space_cost(self, now: float, booking: Booking) -> float:
         """Second replicas cost in proportion to the part of the available space that they take."""
@@ -202,6 +209,7 @@ class Planner:
             estimated_start if estimated_start < math.inf else None,
             booking.sum_source_sizes(index),
             site=booking.site,
+            ready_at=booking.ready_at,
             staged_size=int(job_input.sizes[~self.find_missing_files(booking)].sum()),
             recall_size=int(job_input.sizes[index.sealed[job_input.file_ids] == 0].sum()),
         )

@@ -1,69 +1,145 @@
-"""Recalls files for jobs that are not admitted yet: to share a mount, or to use a drive that would be idle."""
+"""Keeps the drives busy with the planned reads of queued jobs, a few files at a time."""
 
 import math
+from collections import Counter
 
 import numpy as np
 
-from costage.broker.scheduler.cache_space import Contents
+from costage.broker.scheduler.backlog import Backlog
 from costage.broker.scheduler.calendars import Resource
+from costage.broker.scheduler.file_groups import FileGroup
 from costage.broker.scheduler.job_input import JobInput
+from costage.broker.scheduler.lifecycle import JobLifecycle
 from costage.broker.scheduler.planner import Planner
-from costage.broker.scheduler.replica_index import Booleans
 from costage.broker.scheduler.resources import Resources
-from costage.broker.scheduler.sequencing import Sequencer
 from costage.broker.scheduler.space_claims import SpaceClaims
+from costage.broker.scheduler.staging import list_contents
+from costage.broker.scheduler.tape_queue import CartridgeLoad, TapeEstimate
+from costage.broker.storage.space import Integers
 from costage.model.jobs import ANY_SITE, Job, JobKind
 
+_FEED_INTERVAL = 0.25
 _MAX_CACHE_FRACTION = 0.6
-_CHUNK_LEAD_COUNT = 1.5
-"""Above 1, so that a mount is extended before its drive counts as free."""
+_MAX_TICK_WORK = 20.0
+_CHUNK_LEAD_COUNT = 0.6
+"""The read time of one request, as a fraction of `Resources.tape_lead`."""
+_MOUNT_CHUNK_COUNT = 3
+"""A cartridge is mounted only if this many chunks have space."""
+
+
+def _add_load(tape: TapeEstimate, group: FileGroup) -> None:
+    tape.add_loads({group.cartridge: CartridgeLoad(len(group.sizes), int(group.sizes.sum()))})
 
 
 class Prefetcher:
     """Its replicas are not pinned. Eviction takes them only for a job that is earlier in the queue."""
 
-    def __init__(self, resources: Resources, planner: Planner, sequencer: Sequencer) -> None:
-        self._sequencer = sequencer
+    def __init__(self, resources: Resources, planner: Planner, lifecycle: JobLifecycle, backlog: Backlog) -> None:
         self._resources = resources
         self._index = resources.index
         self._planner = planner
+        self._lifecycle = lifecycle
+        self._backlog = backlog
+        self._next_feed_time = 0.0
+        self._stalled_since = math.inf
+        self._pending_chunks: list[FileGroup] = []
+        """Requested files that wait for evictions, and so are not in the tape queue yet."""
 
-    def extend_mounts(self, now: float, inputs: list[JobInput], claims: SpaceClaims) -> None:
-        """Give each drive that is about to finish its cartridge the files that `inputs`, in order, need from it."""
-        resources = self._resources
-        tape, horizon = resources.tape.build_estimate(now), now + _CHUNK_LEAD_COUNT * resources.tape_lead
-        rate = resources.context.config.tape.drive_rate
-        for cartridge in filter(None, resources.tape.get_drives(now).values()):
-            for job_input in inputs:
-                if tape.end_times.get(cartridge, math.inf) > horizon:
-                    break
-                if cartridge in job_input.cartridges:
-                    selection = job_input.select_cartridge(cartridge) & self._index.find_cold_files(job_input.file_ids)
-                    size = job_input.sizes[selection].sum()
-                    if (
-                        size
-                        and (
-                            cartridge in job_input.prefetched_cartridges
-                            or self._sequencer.should_share_mount(job_input.job.job_id, cartridge, size / rate)
-                        )
-                        and self._recall_files(now, job_input, selection, claims)
-                    ):
-                        tape.add_loads(job_input.sum_by_cartridge(selection))
+    def handle_tick(self, now: float, claims: SpaceClaims) -> None:
+        if now < self._next_feed_time or not self._backlog.read_order:
+            return
+        self._next_feed_time = now + _FEED_INTERVAL
+        self._feed_drives(now, claims)
+        for job_id, start_time in sorted(self._backlog.start_times.items(), key=lambda item: item[1]):
+            assessment = self._lifecycle.assessments.get(job_id)
+            if assessment and assessment.reason.code == "tape" and self._resources.space.work < _MAX_TICK_WORK:
+                self._fill_ahead(
+                    now, self._resources.inputs.get_input(job_id), str(assessment.site), start_time, claims
+                )
 
-    def use_idle_drive(self, now: float, job_input: JobInput, claims: SpaceClaims) -> None:
-        """Recall one cartridge of a job that has no plan yet, to any site that has the space."""
-        tape = self._resources.tape.build_estimate(now)
-        if self._resources.policy.uses_idle_drives and tape.next_free_time <= now + self._resources.tape_lead:
-            is_cold = self._index.find_cold_files(job_input.file_ids)
-            for cartridge in job_input.sum_by_cartridge(is_cold):
-                selection = is_cold & job_input.select_cartridge(cartridge)
-                if cartridge not in tape.end_times and self._recall_files(now, job_input, selection, claims):
-                    return
+    def _feed_drives(self, now: float, claims: SpaceClaims) -> None:
+        """Request the next planned files of each drive that is about to be idle. Later choices stay open."""
+        tape, horizon = self._resources.tape.build_estimate(now), now + self._resources.tape_lead
+        self._pending_chunks = [chunk for chunk in self._pending_chunks if self._index.pending[chunk.file_ids].any()]
+        for chunk in self._pending_chunks:
+            _add_load(tape, chunk)
+        for group in sorted(self._backlog.read_order, key=self._get_priority, reverse=True):
+            if tape.next_free_time > horizon:
+                break
+            if tape.end_times.get(group.cartridge, now) <= horizon:
+                group = group.select_files(np.flatnonzero(self._index.find_cold_files(group.file_ids)))
+                if len(group.file_ids) and self._recall_chunk(now, group, claims, group.cartridge in tape.cartridges):
+                    _add_load(tape, group)
+                    if self._resources.space.work >= _MAX_TICK_WORK:
+                        break
+        self._backlog.is_stalled = max(tape.free_times) <= now
 
-    def _fits_easily(self, job_input: JobInput) -> bool:
+    def _recall_chunk(self, now: float, group: FileGroup, claims: SpaceClaims, is_mounted: bool) -> bool:
+        """Request the first files of `group`, each for the first job that needs it. Return whether any has space."""
+        resources, unserved_ids = self._resources, self._backlog.unserved_ids
+        # A damaged replica is restored in place when its job is admitted.
+        indexes = np.flatnonzero(self._index.incomplete[group.file_ids] == 0)
+        job_ids = group.job_ids & self._lifecycle.queued_ids
+        inputs = [resources.inputs.get_input(job_id) for job_id in self._backlog.start_order if job_id in job_ids]
+        inputs = [item for item in inputs if len(indexes) and self._can_prefetch(item)]
+        served_ids = [item.job.job_id for item in inputs]
+        unserved_ids |= job_ids.difference(served_ids)
+        chunk_size = _CHUNK_LEAD_COUNT * resources.tape_lead * resources.context.config.tape.drive_rate
+        min_space = 0 if is_mounted else min(_MOUNT_CHUNK_COUNT * chunk_size, group.sizes.sum())
+        file_count = max(int(group.sizes[indexes].cumsum().searchsorted(chunk_size)) + 1, resources.tape.queue_depth)
+        chunk, has_requested = group.select_files(indexes[:file_count]), False
+        for job_input in inputs:
+            if not (is_cold := self._index.find_cold_files(chunk.file_ids)).any():
+                break
+            if len(members := np.flatnonzero(is_cold & np.isin(chunk.file_ids, job_input.file_ids))):
+                readers = [other for other in inputs if chunk.file_ids[members[0]] in other.file_ids]
+                has_requested |= self._recall_files(
+                    now, job_input.job, chunk.select_files(members), readers, claims, min_space
+                )
+        if has_requested:
+            unserved_ids.difference_update(served_ids)
+            self._stalled_since = math.inf
+        elif waiting_ids := [job_id for job_id in served_ids if job_id not in unserved_ids]:
+            self._stalled_since = min(self._stalled_since, now)
+            # Only admission can claim space, or take it from later jobs.
+            if now > self._stalled_since + resources.policy.direct_leads * resources.tape_lead:
+                self._stalled_since = now
+                unserved_ids.add(waiting_ids[0])
+        return has_requested
+
+    def _fill_ahead(self, now: float, job_input: JobInput, site: str, start_time: float, claims: SpaceClaims) -> None:
+        """Copy the job's cached files to `site`, so that the copies end together with its last recalls."""
+        resources, index, bit = self._resources, self._index, self._index.site_bits[site]
+        held = self._planner.find_held_replicas(now, job_input)
+        is_copied = (index.get_reachable(job_input.file_ids) > 0) & (held & bit == 0)
+        ceilings, size = resources.forecast.get_ceilings(), int(job_input.sizes[is_copied].sum())
+        rate = sum(ceilings[Resource("link", source, site)] for source in index.list_sites(held[is_copied]))
+        if rate and start_time - now < resources.policy.fill_ahead * (size / rate + resources.tape_lead / 2):
+            budget = claims.limit_recall_budgets(resources.estimate_budgets(now), job_input.job.job_id).get(site, 0)
+            if job_input.sizes[held & bit == 0].sum() < budget and self._can_prefetch(job_input):
+                self._request_replicas(now, site, job_input.file_ids[is_copied], claims)
+
+    def _request_replicas(self, now: float, site: str, file_ids: Integers, claims: SpaceClaims) -> bool:
+        resources, space = self._resources, self._resources.space
+        files = list(resources.context.namespace.get_files(file_ids.tolist()).values())
+        demand = space.compute_demand(site, list_contents(files)) + resources.stager.compute_pending_demand(site)
+        if not files or (victims := space.select_victims(now, site, demand, 0)) is None:
+            return False
+        space.evict_replicas(victims)
+        resources.stager.request_replicas(now, site, files)
+        claims.use_spare_size(site, sum(file.size for file in files))
+        return True
+
+    def _get_priority(self, group: FileGroup) -> int:
+        statuses = self._resources.context.state.job_statuses
+        return max((statuses[job_id].priority for job_id in group.job_ids & self._lifecycle.queued_ids), default=0)
+
+    def _can_prefetch(self, job_input: JobInput) -> bool:
         """A job that needs most of a cache could be blocked for a recall window by its own misplaced replicas."""
         space, output_sizes = self._resources.space, self._resources.context.space.output_sizes
-        return job_input.allows_prefetch and any(
+        if not job_input.allows_prefetch or self._lifecycle.find_input_failure(job_input):
+            return False
+        return any(
             all(
                 space.compute_footprints(site, job_input.sizes[plan.sources == self._index.site_bits[site]]).sum()
                 <= _MAX_CACHE_FRACTION * (space.estimate_capacity(site) - output_sizes[site])
@@ -80,33 +156,38 @@ class Prefetcher:
         direct_rate = ceilings.get(Resource("link", movers[0].site, job.site), math.inf)
         return 2 * ceilings[Resource("link", site, job.site)] >= min(direct_rate, job.worker_count * job.rate)
 
-    def _recall_files(self, now: float, job_input: JobInput, selection: Booleans, claims: SpaceClaims) -> bool:
-        resources, space, job = self._resources, self._resources.space, job_input.job
-        # A damaged replica is restored in place when its job is admitted.
-        selection = selection & (self._index.incomplete[job_input.file_ids] == 0)
-        # Space is reserved shortly before each read, and `extend_mounts` continues with the rest.
-        chunk_size = _CHUNK_LEAD_COUNT * resources.tape_lead * resources.context.config.tape.drive_rate
-        selection = job_input.select_first_files(selection, chunk_size)
-        contents = Contents(job_input.content_ids[selection], job_input.sizes[selection])
-        size = int(contents.sizes.sum())
-        if not (size and self._fits_easily(job_input)) or resources.quotas.find_user_time(now, job.user, size) > now:
-            return False
+    def _rank_sites(self, now: float, budgets: dict[str, float], readers: list[JobInput]) -> list[str]:
+        """Prefer the sites that read the files, that have much free space, and whose link from the mover is idle."""
+        resources, assessments = self._resources, self._lifecycle.assessments
+        reader_sites = [assessments[item.job.job_id].site for item in readers if item.job.job_id in assessments]
+        capacities, tape_site = resources.get_timeline(now).capacities, resources.context.config.movers[0].site
+        unsent_sizes: Counter[str] = Counter()
+        for recall in resources.context.state.recalls.values():
+            unsent_sizes[recall.site] += int(self._index.sizes[recall.file_id])
+
+        def compute_score(site: str) -> float:
+            link_time = unsent_sizes[site] / max(capacities.get(Resource("link", tape_site, site), math.inf), 1)
+            score = budgets[site] / max(resources.space.estimate_capacity(site), 1)
+            score += resources.policy.consumer_bonus * ((site in reader_sites) + (site in reader_sites[:1]) / 5)
+            return score - max(link_time / resources.tape_lead - 1, 0) / 2
+
+        return sorted(budgets, key=compute_score, reverse=True)
+
+    def _recall_files(
+        self, now: float, job: Job, chunk: FileGroup, readers: list[JobInput], claims: SpaceClaims, min_space: float
+    ) -> bool:
+        resources, size = self._resources, int(chunk.sizes.sum())
         budgets = claims.limit_recall_budgets(resources.estimate_budgets(now), job.job_id)
-        held = self._planner.find_held_replicas(now, job_input)
-
-        def rank_site(site: str) -> tuple[bool, int, float]:
-            return site == job.site, int(np.count_nonzero(held & self._index.site_bits[site])), budgets[site]
-
-        for site in sorted(budgets, key=rank_site, reverse=True):
-            if budgets[site] >= size and self._is_near(job, site):
-                demand = space.compute_demand(site, contents) + resources.stager.compute_pending_demand(site)
-                if (victims := space.select_victims(now, site, demand, 0)) is not None:
-                    space.evict_replicas(victims)
-                    files = resources.context.namespace.get_files(job_input.file_ids[selection].tolist())
-                    resources.stager.request_replicas(now, site, files.values())
-                    space.invalidate_candidates()
-                    resources.quotas.charge_recall(now, job.user, size)
-                    job_input.prefetched_cartridges.update(job_input.sum_by_cartridge(selection))
-                    claims.use_spare_size(site, size)
-                    return True
+        budgets = {site: budget for site, budget in budgets.items() if budget >= size and self._is_near(job, site)}
+        if (
+            not budgets
+            or sum(budgets.values()) < min_space
+            or resources.quotas.find_user_time(now, job.user, size) > now
+        ):
+            return False
+        for site in self._rank_sites(now, budgets, readers):
+            if self._request_replicas(now, site, chunk.file_ids, claims):
+                resources.quotas.charge_recall(now, job.user, size)
+                self._pending_chunks.append(chunk)
+                return True
         return False

@@ -1,10 +1,10 @@
 """Runs planning rounds in slices, so that a long queue never stalls the broker."""
 
-import math
 from collections.abc import Iterator
 from functools import partial
 
 from costage.broker.scheduler.admission import PlanningRound
+from costage.broker.scheduler.backlog import Backlog
 from costage.broker.scheduler.decisions import Decider
 from costage.broker.scheduler.job_input import JobInput
 from costage.broker.scheduler.lifecycle import JobLifecycle
@@ -15,18 +15,16 @@ from costage.broker.scheduler.sequencing import Sequencer
 from costage.broker.scheduler.supervisor import Supervisor
 from costage.model.errors import JobRefusedError
 
-SEARCH_INTERVAL = 2.0
-"""How often the plan search gets a new model of the cluster."""
 SLICE_WORK = 28.0
 """The work of one slice, in planned jobs. A sans-I/O core has no clock, so it counts work and not time."""
 
 
 class QueuePlanner:
-    def __init__(self, resources: Resources, planner: Planner, lifecycle: JobLifecycle, supervisor: Supervisor) -> None:
+    def __init__(
+        self, resources: Resources, planner: Planner, lifecycle: JobLifecycle, supervisor: Supervisor, backlog: Backlog
+    ) -> None:
         self._space = resources.space
-        self._sequencer = Sequencer(resources, lifecycle)
-        self._parts = (resources, planner, lifecycle, supervisor, self._sequencer)
-        self._next_search_time = 0.0
+        self._parts = (resources, planner, lifecycle, supervisor, Sequencer(resources, lifecycle, backlog), backlog)
         self._active: tuple[PlanningRound, Iterator[float]] | None = None
         self.complete_round: PlanningRound | None = None
         self.backfill_ids: list[int] = []
@@ -55,15 +53,6 @@ class QueuePlanner:
                 self._active = (planning_round, steps)
                 return
         self.complete_round = planning_round
-
-    def improve_order(self, now: float) -> None:
-        """Run a slice of the plan search."""
-        if now < self._next_search_time:
-            self._next_search_time = min(self._next_search_time, now + SEARCH_INTERVAL)
-            self._sequencer.run_slice()
-        else:
-            self._next_search_time = math.inf
-            self._sequencer.start_search(now)
 
     def _get_decider(self, now: float) -> Decider:
         decider = (self.complete_round or PlanningRound(now, *self._parts)).decider

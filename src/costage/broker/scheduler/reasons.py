@@ -25,6 +25,8 @@ class Assessment(NamedTuple):
     staged_size: int = 0
     recall_size: int = 0
     site: str | None = None
+    ready_at: float = 0.0
+    """The estimated end of staging."""
 
 
 def describe_resource(resource: Resource, amount: float) -> str:

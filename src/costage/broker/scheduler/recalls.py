@@ -77,6 +77,7 @@ class RecallDispatcher:
                 tape.mounted_cartridges.pop(report.mover, None)
             else:
                 tape.mounted_cartridges[report.mover] = report.mounted_cartridge
+                tape.queue_depth = report.queue_depth
                 tape.record_spooled_files(report.spooled_file_ids)
                 self._assign_recalls(now, report)
         return self._list_orders(report.mover)

@@ -6,11 +6,13 @@ from typing import Any
 
 from costage.broker.context import Handlers
 from costage.broker.indexes import StateIndexes
+from costage.broker.scheduler.backlog import Backlog
 from costage.broker.scheduler.best_effort import BestEffortStager
 from costage.broker.scheduler.job_requests import JobRequests
 from costage.broker.scheduler.lifecycle import JobLifecycle
 from costage.broker.scheduler.planner import Planner
 from costage.broker.scheduler.policy import Policy
+from costage.broker.scheduler.prefetch import Prefetcher
 from costage.broker.scheduler.queue_planner import QueuePlanner
 from costage.broker.scheduler.recalls import RecallDispatcher
 from costage.broker.scheduler.resources import Resources
@@ -39,7 +41,9 @@ class Scheduler:
         planner = Planner(resources)
         self._lifecycle = JobLifecycle(resources)
         self._supervisor = Supervisor(resources, planner, self._lifecycle)
-        self._queue = QueuePlanner(resources, planner, self._lifecycle, self._supervisor)
+        self._backlog = Backlog(resources, self._lifecycle)
+        self._prefetcher = Prefetcher(resources, planner, self._lifecycle, self._backlog)
+        self._queue = QueuePlanner(resources, planner, self._lifecycle, self._supervisor, self._backlog)
         self._dispatcher = RecallDispatcher(resources)
         self.best_effort = BestEffortStager(resources)
         handlers: Handlers = {
@@ -95,6 +99,7 @@ class Scheduler:
                 self._next_staging_time = now + STAGING_INTERVAL
                 self.resources.space.order.scan_chunk(now)
                 self.resources.stager.handle_tick(now)
+            self._prefetcher.handle_tick(now, self.best_effort.claims)
             if self._has_sealed_replica and self._supervisor.has_staging_ended():
                 self._next_round_time = self._next_supervision_time = now
             self._has_sealed_replica = False
@@ -113,6 +118,6 @@ class Scheduler:
                 self._is_search_due = is_long_round and not self._queue.is_planning
             else:
                 self._is_search_due = False
-                self._queue.improve_order(now)
+                self._backlog.improve_plan(now)
             if self._queue.complete_round:
                 self.best_effort.claims = self._queue.complete_round.decider.claims

@@ -34,6 +34,7 @@ class CartridgeQueue:
     """By assigned mover; None counts the unassigned files."""
     spooled_sizes: dict[int, int] = field(default_factory=dict)
     """By file id, the files that need no further drive time: they only wait for the link."""
+    mount_started_at: float = math.inf
 
     def list_movers(self) -> list[str]:
         return [mover for mover, file_count in self.file_counts.items() if mover and file_count]
@@ -52,6 +53,8 @@ class TapeEstimate:
         self.free_times = [now] * len(drives) or [math.inf]
         self.drive_indexes: dict[str, int] = {}
         """By cartridge, its index into `free_times`."""
+        self.cartridges = list(drives.values()) or [None]
+        """The cartridge that each drive has at its free time."""
         unassigned = {}
         for queue in sorted(queues, key=lambda queue: queue.name not in self._mounted):
             load = CartridgeLoad(len(queue.files), queue.size - sum(queue.spooled_sizes.values()))
@@ -59,7 +62,11 @@ class TapeEstimate:
                 continue
             if mover := next((mover for mover in queue.list_movers() if mover in drives), None):
                 index = self.drive_indexes[queue.name] = list(drives).index(mover)
+                if self.free_times[index] == now and queue.name not in self._mounted:
+                    queue.mount_started_at = min(queue.mount_started_at, now)
+                    self.free_times[index] -= min(now - queue.mount_started_at, config.mount_time)
                 self.free_times[index] += self._estimate_duration(queue.name, load)
+                self.cartridges[index] = queue.name
                 self.end_times[queue.name] = self.free_times[index]
             else:
                 unassigned[queue.name] = load
@@ -80,6 +87,8 @@ class TapeEstimate:
         for cartridge, load in loads.items():
             if cartridge in self.end_times:
                 index, duration = self.drive_indexes[cartridge], load.size / self._config.drive_rate
+            elif cartridge in self.cartridges:
+                index, duration = self.cartridges.index(cartridge), load.size / self._config.drive_rate
             else:
                 index, duration = free_times.index(min(free_times)), self._estimate_duration(cartridge, load)
             ends.append((index, self.end_times.get(cartridge, free_times[index]) + duration))
@@ -89,6 +98,7 @@ class TapeEstimate:
     def add_loads(self, loads: Mapping[str, CartridgeLoad]) -> None:
         for cartridge, end in zip(loads, self._schedule_loads(loads, self.free_times), strict=True):
             self.drive_indexes[cartridge], self.end_times[cartridge] = end
+            self.cartridges[end[0]] = cartridge
 
     def estimate_end(self, queued_cartridges: Iterable[str], new_loads: Mapping[str, CartridgeLoad]) -> float:
         """Return when `queued_cartridges` and `new_loads` would all be read, or 0 if there are none."""
@@ -108,6 +118,8 @@ class TapeQueue:
         self._new_recalls = dict(context.state.recalls)
         self.mounted_cartridges: dict[str, str | None] = {}
         """By mover, for the movers whose latest report showed a working drive."""
+        self.queue_depth = 0
+        """The file count that a mover must have on order, so that an external tape system can sort the requests."""
         context.state.observers.append(self._observe_change)
 
     def _observe_change(self, old: Change | None, new: Change | None) -> None:
