@@ -39,8 +39,8 @@ class Parameters(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     dataset_count: int = 60
     median_file_size: float = 2e6
     cartridge_size: float = 240e6
-    cache_fraction: float = 0.6
-    """The raw capacity as a fraction of the archive. Parity takes a third of it, since files have only two blocks."""
+    cache_fraction: float = 0.5
+    """The raw capacity as a fraction of the archive. Parity takes a sixth of it."""
     slots: tuple[int, ...] = (140, 120, 100, 80)
     server_counts: tuple[int, ...] = (11, 10, 9, 8)
     archive_server_count: int = 4

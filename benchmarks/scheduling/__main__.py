@@ -18,7 +18,7 @@ TOPOLOGIES: dict[str, dict[str, Any]] = {
     "tape": {},
     "slots": {"slots": (80, 70, 60, 60), "drive_count": 10},
     "link": {"archive_link_rate": 10e6, "link_rate": 3.2e6, "drive_count": 10},
-    "cache": {"cache_fraction": 0.4},
+    "cache": {"cache_fraction": 0.33},
 }
 """The main benchmark's parameters, changed so that the named resource is the scarcest."""
 
