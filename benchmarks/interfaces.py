@@ -2,9 +2,11 @@
 
 import argparse
 import contextlib
+import importlib
+import io
+import multiprocessing
 import os
 import random
-import statistics
 import tempfile
 import time
 from functools import partial
@@ -24,13 +26,13 @@ REPEAT_COUNT = 7
 BASKET_ENTRY_COUNT = 20_000
 MOUNT_OPTIONS = {"mount": [], "mount-direct-io": ["--direct-io"]}
 
-gateway_connections = []
+process_state = {}
 
 
 def open_url(path):
-    if not gateway_connections:
-        gateway_connections.append(GatewayConnection(timeout=None))
-    return gateway_connections[0].start_request("GET", path)
+    if "gateway" not in process_state:
+        process_state["gateway"] = GatewayConnection(timeout=None)
+    return process_state["gateway"].start_request("GET", path)
 
 
 def read_files(files, read_size, open_file):
@@ -43,33 +45,51 @@ def read_files(files, read_size, open_file):
         assert offset == archive_file.size
 
 
-def prepare_reads(sizes, read_size, testbed, directory):
+def read_in_processes(files, read_size, open_file):
+    """Read each file in a process of its own. The processes stay for the following runs."""
+    if "pool" not in process_state:
+        process_state["pool"] = multiprocessing.get_context("spawn").Pool(len(files))
+    process_state["pool"].starmap(read_files, [([file], read_size, open_file) for file in files], chunksize=1)
+
+
+def open_with_fsspec(path):
+    return fsspec.open(f"costage://{path}")
+
+
+def open_mounted_file(mount_directory, path):
+    return io.FileIO(f"{mount_directory}{path}")
+
+
+def prepare_reads(sizes, read_size, testbed, directory, read=read_files):
     files = [ArchiveFile(f"{directory}/{index}", size) for index, size in enumerate(sizes)]
     testbed.archive_files(files)
-    openers = {"Python API": costage.open, "fsspec": lambda path: fsspec.open(f"costage://{path}"), "HTTPS": open_url}
+    openers = {"Python API": costage.open, "fsspec": open_with_fsspec, "HTTPS": open_url}
     for name in MOUNT_OPTIONS:
-        openers[name] = partial(lambda mount, path: open(f"{mount}{path}", "rb", 0), testbed.directory / name)  # noqa: SIM115
-    return {name: partial(read_files, files, read_size, open_file) for name, open_file in openers.items()}
+        openers[name] = partial(open_mounted_file, testbed.directory / name)
+    return {name: partial(read, files, read_size, open_file) for name, open_file in openers.items()}
 
 
-def check_analysis(url, expected_counts):
-    assert np.array_equal(count_masses([url]), expected_counts)
+def check_analysis(unused_urls, expected_counts):
+    assert np.array_equal(count_masses([unused_urls.pop()]), expected_counts)
 
 
 def prepare_analysis(basket_count, testbed, directory):
     """The example's analysis, on a file in which its branches are a third of the bytes."""
-    local_path, path = testbed.directory / "events.root", f"{directory}/events.root"
+    local_path = testbed.directory / "events.root"
     generator = np.random.default_rng()
     collections = ("Electron", "Muon", "Tau")
     with uproot.recreate(local_path) as file:
         tree = file.mktree("Events", dict.fromkeys(collections, generate_muons(generator, 1).type.content))
         for _ in range(basket_count):
             tree.extend({name: generate_muons(generator, BASKET_ENTRY_COUNT) for name in collections})
-    testbed.archive_files([ArchiveFile(path, content=local_path)])
-    urls = {"local file": local_path, "fsspec": f"costage://{path}"}
-    urls |= {name: f"{testbed.directory}/{name}{path}" for name in MOUNT_OPTIONS}
+    # A new copy for each run, because a mount remembers the branches that were read of a file.
+    paths = [f"{directory}/{index}.root" for index in range(1 + REPEAT_COUNT)]
+    testbed.archive_files(ArchiveFile(path, content=local_path) for path in paths)
+    prefixes = {"fsspec": "costage://"} | {name: f"{testbed.directory}/{name}" for name in MOUNT_OPTIONS}
+    urls = {"local file": [local_path] * len(paths)}
+    urls |= {name: [prefix + path for path in paths] for name, prefix in prefixes.items()}
     expected_counts = count_masses([local_path])
-    return {name: partial(check_analysis, url, expected_counts) for name, url in urls.items()}
+    return {name: partial(check_analysis, urls[name], expected_counts) for name in urls}
 
 
 WORKLOADS = {
@@ -77,6 +97,7 @@ WORKLOADS = {
     "small-reads": partial(prepare_reads, [50_000_000], 2**13),
     "uproot-small": partial(prepare_analysis, 1),
     "uproot": partial(prepare_analysis, 100),
+    "four-readers": partial(prepare_reads, [500_000_000] * 4, 2**20, read=read_in_processes),
     "sequential": partial(prepare_reads, [500_000_000] * 2, 2**20),
 }
 
@@ -90,19 +111,20 @@ def time_alternately(cases, mounted_directory):
             for path in mounted_directory.iterdir() if name == "mount" else ():
                 with path.open("rb") as file:
                     os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-            start_time = time.perf_counter()
+            start_times = np.array([time.perf_counter(), time.process_time()])
             run_case()
-            durations[name].append(time.perf_counter() - start_time)
+            durations[name].append([time.perf_counter(), time.process_time()] - start_times)
     return durations
 
 
 def print_results(workload, durations):
-    reference, (_, *reference_samples) = next(iter(durations.items()))
-    for name, (first, *samples) in durations.items():
-        median = statistics.median(samples)
-        ratio = median / statistics.median(reference_samples)
+    reference = next(iter(durations))
+    for name, runs in durations.items():
+        first, *samples = (duration for duration, _ in runs)
+        median, cpu_time = np.median(runs[1:], axis=0)
+        ratio = median / np.median(durations[reference][1:], axis=0)[0]
         comparison = f"; {ratio:.2f}x the time, {1 / ratio:.0%} of the rate" * (name != reference)
-        spread = f"{min(samples):.3f} to {max(samples):.3f}; warm-up {first:.3f}"
+        spread = f"{min(samples):.3f} to {max(samples):.3f}; warm-up {first:.3f}; caller's CPU {cpu_time:.2f}"
         print(f"{workload}, {name}: {median:.3f} s ({spread}){comparison}", flush=True)
 
 
@@ -127,4 +149,5 @@ def main():
 
 
 if __name__ == "__main__":
-    main()
+    # Other processes import this module's functions by name, which they cannot do from `__main__`.
+    importlib.import_module("benchmarks.interfaces").main()
