@@ -4,13 +4,12 @@ micromamba create -p /tmp/root -c conda-forge root_base
 micromamba run -p /tmp/root .venv/bin/pytest tests/cluster/optional_root.py
 """
 
-import http.server
 import re
 
 import pytest
 
-from costage.testbed import ArchiveFile, wait_until
-from costage.testbed.interfaces import GatewayConnection, run_mount
+from costage.testbed import ArchiveFile
+from costage.testbed.interfaces import run_mount
 from tests.programs import INTERFACE_TOPOLOGY, build_grid_environment
 
 WRITE_EVENTS = """
@@ -40,30 +39,9 @@ def topology():
     return INTERFACE_TOPOLOGY
 
 
-def relay_requests(port_path):
-    """Pass the gateway's replies on in plain HTTP, because ROOT's curl client has no setting for the testbed's CA."""
-
-    class Relay(http.server.BaseHTTPRequestHandler):
-        def do_GET(self):
-            reply = GatewayConnection().fetch_reply(
-                self.command, self.path, headers={"Range": self.headers.get("Range", "")}
-            )
-            self.send_response_only(reply.status)
-            for header in reply.headers.items():
-                self.send_header(*header)
-            self.end_headers()
-            self.wfile.write(reply.body)
-
-        do_HEAD = do_GET
-
-    with http.server.HTTPServer(("127.0.0.1", 0), Relay) as server:
-        port_path.write_text(str(server.server_port))
-        server.serve_forever()
-
-
 def test_root_gets_the_local_result(testbed, tmp_path):
-    def run_root(code, file):
-        command = ["root", "-l", "-b", "-q", "-e", " ".join([*code.split(), "gSystem->Exit(0);"])]
+    def run_root(code, file, launcher=()):
+        command = [*launcher, "root", "-l", "-b", "-q", "-e", " ".join([*code.split(), "gSystem->Exit(0);"])]
         output = testbed.run_command("east", command, env=environment | {"FILE": str(file)}, check=True).stdout
         print(file, output.strip())
         return re.findall(r"sum=(\d+)", output)
@@ -80,10 +58,8 @@ def test_root_gets_the_local_result(testbed, tmp_path):
         for file in [mount / "data/mount.root", f"{environment['URL']}/data/https.root"] * 2:
             assert run_root(SUM_EVENTS, file) == [expected]
     assert run_root(SUM_EVENTS, f"{environment['URL']}/outputs/demo/events.root") == [expected]
-    relay = testbed.start_function("east", relay_requests, tmp_path / "port")
-    try:
-        port = wait_until(lambda: (tmp_path / "port").exists() and (tmp_path / "port").read_text())
-        code = f'gEnv->SetValue("Curl.ReplaceDavix", "yes");{SUM_EVENTS}'
-        assert run_root(code, f"http://127.0.0.1:{port}/data/https.root") == [expected]
-    finally:
-        relay.process.kill()
+    # ROOT's curl client trusts only libcurl's built-in CA bundle, so a private mount namespace replaces that file.
+    script = 'mount --bind "$X509_CERT_DIR/ca.pem" "$(curl-config --ca)" && exec "$@"'
+    code = f'gEnv->SetValue("Curl.ReplaceDavix", "yes"); {SUM_EVENTS} R__ASSERT(file->InheritsFrom("TCurlFile"));'
+    url = f"{environment['URL']}/data/https.root?authz=Bearer%20{environment['BEARER_TOKEN']}"
+    assert run_root(code, url, ["unshare", "--mount", "sh", "-c", script, "sh"]) == [expected]

@@ -7,6 +7,7 @@ import random
 import socket
 import ssl
 import zlib
+from urllib.parse import quote
 from xml.etree import ElementTree
 
 import pytest
@@ -152,6 +153,14 @@ def test_every_method_needs_a_token_that_covers_the_path(run_requests):
             assert send(method, "/outputs/other/../demo/private", headers=destination).status == 400
         assert send("POST", "/api/v1/archiveinfo", headers={"Authorization": ""}).status == 401
         assert send("PUT", "/outputs/other/own", b"own").status == 201
+        for path, authorization, status in (
+            ("other/own", None, 200),
+            ("other/own", "x", 401),
+            ("demo/private", None, 403),
+        ):
+            connection = GatewayConnection()
+            connection.request("GET", f"/outputs/{path}?authz={quote(authorization or connection.authorization)}")
+            assert connection.getresponse().status == status
         assert send("MOVE", "/outputs/other/own", headers={"Destination": "/outputs/demo/private"}).status == 403
         assert [send("DELETE", path).status for path in ("/", "/outputs", "/data/run1")] == [403] * 3
 

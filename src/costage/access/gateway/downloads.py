@@ -6,6 +6,7 @@ import html
 import posixpath
 import secrets
 from collections.abc import Iterator, Sequence
+from functools import partial
 from urllib.parse import quote
 
 from aiohttp import web
@@ -73,18 +74,30 @@ async def handle_get(request: web.Request) -> web.StreamResponse:
             # The headers must describe the version of an output that the body has.
             if is_output_path(path) and get_version(await _stat_path(request, path)) != get_version(entry):
                 continue
-            # The headers wait for the first batch, so that an unreadable file gets an error status.
-            batches = _iterate_batches(file, parts)
-            remaining_size = (response.content_length or 0) - len(trailer)
+            await _send_body(request, response, _iterate_batches(file, parts), trailer)
+            return response
+
+
+async def _send_body(
+    request: web.Request, response: web.StreamResponse, batches: Iterator[Sequence[Buffer]], trailer: bytes
+) -> None:
+    """Read each batch while the previous one is encrypted."""
+    start_read = partial(asyncio.get_running_loop().run_in_executor, None, batches.__next__)
+    if remaining_size := (response.content_length or 0) - len(trailer):
+        next_batch = start_read()
+        try:
             while remaining_size:
-                chunks = await asyncio.to_thread(batches.__next__)
+                chunks = await next_batch
+                if remaining_size := remaining_size - sum(map(len, chunks)):
+                    next_batch = start_read()
+                # The headers wait for the first batch, so that an unreadable file gets an error status.
                 await response.prepare(request)
                 for chunk in chunks:
-                    remaining_size -= len(chunk)
                     await response.write(chunk)
-            await response.prepare(request)
-            await response.write_eof(trailer)
-            return response
+        finally:
+            next_batch.cancel()
+    await response.prepare(request)
+    await response.write_eof(trailer)
 
 
 async def _stat_path(request: web.Request, path: str) -> Entry:

@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections import Counter
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -13,11 +13,12 @@ from aiohttp.typedefs import Handler
 from costage.access.gateway import tape_api, webdav
 from costage.access.gateway.context import CLIENT, IDENTITY
 from costage.access.gateway.downloads import handle_get
+from costage.access.gateway.listener import serve_connections
 from costage.access.gateway.stage_requests import StageRequestStore
 from costage.access.gateway.uploads import handle_put
 from costage.client.client import Client
 from costage.model import errors
-from costage.model.config import load_config, split_address
+from costage.model.config import load_config
 from costage.model.layout import BLOCK_SIZE
 from costage.protocol.rpc_server import IDLE_CONNECTION_TIMEOUT, get_http_status
 from costage.protocol.tls import create_server_context
@@ -54,21 +55,49 @@ class _Authenticator:
         self._config_path = config_path
         self._site = site
         self._verifier = verifier
-        self._request_counts: Counter[str] = Counter()
+        self._request_slots: dict[str, threading.Semaphore] = {}
 
     @web.middleware
     async def admit_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
-        token = parse_bearer_header(request.headers.get("Authorization"))
+        # ROOT's curl client cannot send the header. XRootD and dCache accept the same query parameter.
+        token = parse_bearer_header(request.headers.get("Authorization") or request.query.get("authz"))
         identity = request[IDENTITY] = self._verifier.verify_token(token)
-        if self._request_counts[identity.user] >= MAX_USER_REQUEST_COUNT:
+        request[CLIENT] = Client(self._config_path, self._site, token)
+        slots = self._request_slots.setdefault(identity.user, threading.Semaphore(MAX_USER_REQUEST_COUNT))
+        if not slots.acquire(blocking=False):
             message = f"{identity.user} is at the limit of {MAX_USER_REQUEST_COUNT} concurrent requests\n"
             raise web.HTTPTooManyRequests(text=message, headers={"Retry-After": "1"})
-        request[CLIENT] = Client(self._config_path, self._site, token)
-        self._request_counts[identity.user] += 1
         try:
             return await handler(request)
         finally:
-            self._request_counts[identity.user] -= 1
+            slots.release()
+
+
+async def _start_executor(application: web.Application) -> None:
+    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_THREAD_COUNT))
+
+
+def _create_runner(authenticator: _Authenticator, routes: list[web.RouteDef]) -> web.AppRunner:
+    application = web.Application(
+        middlewares=[_report_errors, authenticator.admit_request], client_max_size=tape_api.MAX_BODY_SIZE
+    )
+    application.add_routes(routes)
+    application.on_startup.append(_start_executor)
+    return web.AppRunner(
+        application,
+        access_log=None,
+        auto_decompress=False,
+        handler_cancellation=True,
+        keepalive_timeout=IDLE_CONNECTION_TIMEOUT,
+        read_bufsize=BLOCK_SIZE,
+        shutdown_timeout=1.0,
+    )
+
+
+async def _expire_requests(store: StageRequestStore) -> None:
+    while True:
+        await asyncio.to_thread(store.remove_expired_requests)
+        await asyncio.sleep(_EXPIRY_INTERVAL)
 
 
 async def run_service(config_path: Path, name: str) -> None:
@@ -76,12 +105,8 @@ async def run_service(config_path: Path, name: str) -> None:
     process = next((gateway for gateway in config.gateways if gateway.name == name), None)
     if process is None:
         raise errors.UsageError(f"{config_path} has no gateway named {name!r}")
-    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_THREAD_COUNT))
     store = StageRequestStore(Path(process.data_directory, "stage-requests"))
     authenticator = _Authenticator(config_path, process.site, TokenVerifier(config.security_directory))
-    application = web.Application(
-        middlewares=[_report_errors, authenticator.admit_request], client_max_size=tape_api.MAX_BODY_SIZE
-    )
     file_handlers: dict[str, Handler] = {
         "GET": handle_get,
         "PUT": partial(handle_put, Path(process.data_directory)),
@@ -92,23 +117,11 @@ async def run_service(config_path: Path, name: str) -> None:
         "MOVE": webdav.handle_move_or_copy,
         "COPY": webdav.handle_move_or_copy,
     }
-    application.add_routes(tape_api.TapeApi(process.site, store).routes)
-    application.add_routes(web.route(method, "/{path:.*}", handler) for method, handler in file_handlers.items())
-    runner = web.AppRunner(
-        application,
-        access_log=None,
-        auto_decompress=False,
-        handler_cancellation=True,
-        keepalive_timeout=IDLE_CONNECTION_TIMEOUT,
-        read_bufsize=BLOCK_SIZE,
-        shutdown_timeout=1.0,
-    )
-    await runner.setup()
+    routes = tape_api.TapeApi(process.site, store).routes
+    routes += [web.route(method, "/{path:.*}", handler) for method, handler in file_handlers.items()]
+    context = create_server_context(config.security_directory)
+    expiry = asyncio.create_task(_expire_requests(store))
     try:
-        context = create_server_context(config.security_directory)
-        await web.TCPSite(runner, *split_address(process.address), ssl_context=context, backlog=4096).start()
-        while True:
-            await asyncio.to_thread(store.remove_expired_requests)
-            await asyncio.sleep(_EXPIRY_INTERVAL)
+        await serve_connections(process.address, context, partial(_create_runner, authenticator, routes))
     finally:
-        await runner.cleanup()
+        expiry.cancel()

@@ -1,14 +1,13 @@
 """Version 1 of the WLCG Tape REST API."""
 
 import asyncio
-import weakref
 from collections.abc import Callable, Iterable
 from typing import Annotated, Any, TypeVar
 
 import msgspec
 from aiohttp import web
 
-from costage.access.gateway.context import CLIENT, IDENTITY, run_query
+from costage.access.gateway.context import CLIENT, IDENTITY, LockTable, run_query
 from costage.access.gateway.stage_requests import StageRequest, StageRequestStore, start_request
 from costage.client.client import Client
 from costage.model.errors import AccessDeniedError, PathNotFoundError, UsageError
@@ -73,7 +72,7 @@ class TapeApi:
     def __init__(self, site: str, store: StageRequestStore) -> None:
         self._site = site
         self._store = store
-        self._locks: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
+        self._locks = LockTable()
         self.routes = [
             web.get("/.well-known/wlcg-tape-rest-api", self._describe_endpoint),
             web.post(PREFIX + "/stage{slash:/?}", self._create_request),
@@ -97,17 +96,13 @@ class TapeApi:
 
     async def _update_request(self, request: web.Request, update: Callable[[StageRequest], object]) -> StageRequest:
         def apply_update() -> StageRequest:
-            stage = self._store.load_request(request.match_info["id"], request[IDENTITY])
-            update(stage)
-            (self._store.remove_request if request.method == "DELETE" else self._store.save_request)(stage)
-            return stage
+            with self._locks.get_lock(request.match_info["id"]):
+                stage = self._store.load_request(request.match_info["id"], request[IDENTITY])
+                update(stage)
+                (self._store.remove_request if request.method == "DELETE" else self._store.save_request)(stage)
+                return stage
 
-        async def run_exclusively() -> StageRequest:
-            async with self._locks.setdefault(request.match_info["id"], asyncio.Lock()):
-                return await asyncio.to_thread(apply_update)
-
-        # The lock must outlast the thread, also if the caller disconnects.
-        return await asyncio.shield(run_exclusively())
+        return await asyncio.to_thread(apply_update)
 
     async def _poll_request(self, request: web.Request) -> web.Response:
         stage = await self._update_request(request, lambda stage: stage.update_files(request[CLIENT]))

@@ -3,14 +3,12 @@
 import asyncio
 import shutil
 import tempfile
-import threading
-import weakref
 from pathlib import Path
 from typing import BinaryIO
 
 from aiohttp import web
 
-from costage.access.gateway.context import CLIENT, IDENTITY, get_path
+from costage.access.gateway.context import CLIENT, IDENTITY, LockTable, get_path
 from costage.access.gateway.digests import format_digest_headers, parse_digest_headers
 from costage.access.gateway.downloads import check_if_match
 from costage.client.upload import Uploader
@@ -25,7 +23,7 @@ SPOOL_RESERVE_SIZE = 2**28
 _MIN_SAVE_TIMEOUT = 300.0
 _MIN_SAVE_RATE = 1e6
 
-_save_locks: "weakref.WeakValueDictionary[str, threading.Lock]" = weakref.WeakValueDictionary()
+_save_locks = LockTable()
 """By path. A save continues after its client has given up, and must not overtake that client's next PUT."""
 
 
@@ -39,7 +37,7 @@ async def handle_put(spool_directory: Path, request: web.Request) -> web.Respons
     expected_checksums = parse_digest_headers(request.headers)
     _check_space(spool_directory, path, request.content_length or 0)
     session, overwrite = request[CLIENT].session, "If-None-Match" not in request.headers
-    save_lock = _save_locks.setdefault(path, threading.Lock())
+    save_lock = _save_locks.get_lock(path)
 
     def save_spool(spool: BinaryIO) -> Output:
         with spool, save_lock:

@@ -1,0 +1,60 @@
+"""Spreads connections over several event loops, because encrypting one fast download occupies a whole core."""
+
+import asyncio
+import contextlib
+import itertools
+import logging
+import os
+import socket
+import ssl
+import threading
+from collections.abc import Callable
+
+from aiohttp import web
+
+from costage.model.config import split_address
+
+_MAX_LOOP_COUNT = 8
+_BACKLOG = 4096
+_ACCEPT_RETRY_DELAY = 1.0
+
+_logger = logging.getLogger(__name__)
+
+
+class _LoopThread:
+    def __init__(self, runner: web.AppRunner, context: ssl.SSLContext) -> None:
+        self._runner = runner
+        self._context = context
+        # Unlike uvloop, this loop releases the GIL while it sends.
+        self._loop = asyncio.SelectorEventLoop()
+        threading.Thread(target=self._loop.run_forever, name="costage-gateway", daemon=True).start()
+        asyncio.run_coroutine_threadsafe(runner.setup(), self._loop).result()
+
+    def add_connection(self, connection: socket.socket) -> None:
+        asyncio.run_coroutine_threadsafe(self._start_tls(connection), self._loop)
+
+    async def _start_tls(self, connection: socket.socket) -> None:
+        assert self._runner.server is not None
+        with contextlib.suppress(OSError):
+            await self._loop.connect_accepted_socket(self._runner.server, connection, ssl=self._context)
+
+    async def close(self) -> None:
+        await asyncio.wrap_future(asyncio.run_coroutine_threadsafe(self._runner.cleanup(), self._loop))
+
+
+async def serve_connections(address: str, context: ssl.SSLContext, create_runner: Callable[[], web.AppRunner]) -> None:
+    """Serve until cancelled. The handlers of different runners run in different threads."""
+    family, _, _, _, socket_address = socket.getaddrinfo(*split_address(address), type=socket.SOCK_STREAM)[0]
+    loop_count = min(len(os.sched_getaffinity(0)), _MAX_LOOP_COUNT)
+    threads = [_LoopThread(create_runner(), context) for _ in range(loop_count)]
+    try:
+        with socket.create_server(socket_address, family=family, backlog=_BACKLOG) as listener:
+            listener.setblocking(False)
+            for thread in itertools.cycle(threads):
+                try:
+                    thread.add_connection((await asyncio.get_running_loop().sock_accept(listener))[0])
+                except OSError as error:
+                    _logger.warning("cannot accept a connection on %s: %s", address, error)
+                    await asyncio.sleep(_ACCEPT_RETRY_DELAY)
+    finally:
+        await asyncio.gather(*(thread.close() for thread in threads))
