@@ -136,6 +136,32 @@ def test_trees_survive_get_put_and_rm(run_costage, tmp_path):
     run_costage("ls /outputs/demo/tree", 1)
 
 
+def test_several_sources_and_globs(run_costage, tmp_path):
+    write_tree(tmp_path / "in", {"a1": b"1", "a2": b"2", "a[1]": b"3", "sub/a1": b"4"})
+    assert "would both be copied" in run_costage("put in/a1 in/sub/a1 /outputs/demo/globs", 2).stderr
+    run_costage("put -r in/a1 in/a2 in/a[1] in/sub /outputs/demo/globs")
+    assert run_costage("cat /outputs/demo/globs/a? /outputs/demo/globs/a[1]").stdout == "123"
+    assert "would both be copied" in run_costage("get /outputs/demo/globs/**/a1 out", 2).stderr
+    run_costage("get /outputs/demo/globs/a? /data/run1/b* out")
+    assert read_tree(tmp_path / "out") == {"a1": b"1", "a2": b"2", "b c.root": b"abc"}
+    run_costage("rm /outputs/demo/globs/a[1] /outputs/demo/globs/*/a1")
+    assert run_costage("ls -1h /outputs/demo/globs").stdout == "/outputs/demo/globs/a1\n/outputs/demo/globs/a2\n"
+
+
+@pytest.mark.parametrize(
+    ("script", "cause"),
+    [
+        (b"#!/bin/sh\r\n", "Windows line endings"),
+        (b"\xef\xbb\xbf#!/bin/sh\n", "expected a first line"),
+        (b"#! /missing/python -u\n", "interpreter /missing/python in"),
+    ],
+)
+def test_script_that_cannot_start_is_refused_at_submission(run_costage, tmp_path, script, cause):
+    (tmp_path / "script").write_bytes(script)
+    (tmp_path / "script").chmod(0o755)
+    assert cause in run_costage("run /data/never-read -- ./script", 2).stderr
+
+
 def test_put_replaces_only_with_overwrite(run_costage, read_json, tmp_path):
     (tmp_path / "result").write_text("first")
     run_costage("put result /outputs/demo/")

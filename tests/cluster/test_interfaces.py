@@ -10,6 +10,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+import awkward
 import fsspec
 import h5py
 import numpy as np
@@ -104,18 +105,32 @@ def test_reads_to_across_and_from_the_end_are_exact(testbed):
     testbed.run_function("east", check_reads)
 
 
-@pytest.mark.skipif(not SAMPLE_DIRECTORY.is_dir(), reason=f"no scikit-hep-testdata files in {SAMPLE_DIRECTORY}")
-def test_uproot_reads_real_files_cold_and_cached(testbed):
-    def check_sums():
-        import awkward
+def write_samples(directory):
+    """Write a TTree and an RNTuple with a jagged branch, and return their sums by path, tree and branch."""
+    generator = np.random.default_rng(0)
+    counts = generator.poisson(3, 10_000)
+    momenta = generator.exponential(30, counts.sum()).astype("float32")
+    events = {"Jet_pt": awkward.unflatten(momenta, counts)}
+    for name in ("mktree", "mkrntuple"):
+        with uproot.recreate(directory / f"{name}.root") as file:
+            getattr(file, name)("Events", events)
+    return {(path, "Events", "Jet_pt"): momenta.sum(dtype="float64") for path in directory.iterdir()}
 
+
+def test_uproot_reads_trees_and_rntuples_cold_and_cached(testbed, tmp_path):
+    """Where the scikit-hep-testdata files are present, they are read too."""
+
+    def check_sums():
         for interface in INTERFACES * 2:
-            for (name, tree, branch), expected in SAMPLE_SUMS.items():
-                array = open_with_uproot(interface, f"/data/{interface}/{name}")[tree][branch].array()
+            for (path, tree, branch), expected in sums.items():
+                array = open_with_uproot(interface, f"/data/{interface}/{path.name}")[tree][branch].array()
                 assert awkward.ravel(array).to_numpy().sum(dtype="float64") == pytest.approx(expected, rel=1e-12)
 
-    for name, _, _ in SAMPLE_SUMS:
-        archive_copies(testbed, SAMPLE_DIRECTORY / name)
+    sums = write_samples(tmp_path)
+    if SAMPLE_DIRECTORY.is_dir():
+        sums |= {(SAMPLE_DIRECTORY / name, *branch): total for (name, *branch), total in SAMPLE_SUMS.items()}
+    for path, _, _ in sums:
+        archive_copies(testbed, path)
     testbed.run_function("east", check_sums)
 
 

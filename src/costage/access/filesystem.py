@@ -1,11 +1,15 @@
 """The fsspec file system for `costage://` URLs."""
 
+import contextlib
 import glob
 import os
 import posixpath
 import warnings
 from collections import OrderedDict, defaultdict
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -23,7 +27,10 @@ from costage.model.paths import URL_PREFIX, is_output_path, is_within, normalize
 from costage.protocol.user_api import Entry
 
 MAX_TRACKED_OUTPUT_COUNT = 100_000
+PARALLEL_TRANSFER_COUNT = 16
 
+_Pairs = list[tuple[str, str]]
+"""The sources and targets that fsspec has chosen for an operation, collected so that it runs afterwards."""
 _Bounds = int | list[int | None] | None
 
 
@@ -66,7 +73,27 @@ def _resolve_target(
     return source, target
 
 
-def _check_collisions(moves: list[list[str]]) -> None:
+def _transfer_files(transfer_file: Callable[..., None], pairs: _Pairs, callback: Callback) -> None:
+    """Transfer in parallel, since each small file takes several round trips between sites."""
+
+    def transfer_pair(pair: tuple[str, str]) -> None:
+        with callback.branched(*pair) as file_callback:
+            transfer_file(*pair, callback=file_callback)
+
+    callback.set_size(len(pairs))
+    with contextlib.ExitStack() as stack:
+        results: Iterator[None] = map(transfer_pair, pairs)
+        # Of several sources with one target, the last must win.
+        if 1 < len(pairs) == len({target for _, target in pairs}):
+            executor = ThreadPoolExecutor(PARALLEL_TRANSFER_COUNT)
+            # Ctrl-C must return also while other transfers wait for tape.
+            stack.callback(executor.shutdown, wait=False, cancel_futures=True)
+            results = executor.map(transfer_pair, pairs)
+        for _ in results:
+            callback.relative_update()
+
+
+def _check_collisions(moves: _Pairs) -> None:
     used_paths = {source for source, _ in moves}
     for source, target in moves:
         if target != source and target in used_paths:
@@ -202,10 +229,28 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
             matches.update(self.find(name, maxdepth, options.get("withdirs", True)) if recursive else [name])
         return sorted(matches)
 
-    def get(self, rpath: Any, lpath: Any, *arguments: Any, **options: Any) -> None:
-        super().get(*_resolve_target(self, rpath, LocalFileSystem(), lpath), *arguments, **options)
+    def get(
+        self,
+        rpath: Any,
+        lpath: Any,
+        recursive: bool = False,
+        callback: Callback = DEFAULT_CALLBACK,
+        maxdepth: int | None = None,
+        **options: Any,
+    ) -> None:
+        pairs: _Pairs = []
+        super().get(*_resolve_target(self, rpath, LocalFileSystem(), lpath), recursive, maxdepth=maxdepth, pairs=pairs)
+        _transfer_files(partial(self.get_file, **options), pairs, callback)
 
-    def put(self, lpath: Any, rpath: Any, *arguments: Any, **options: Any) -> None:
+    def put(
+        self,
+        lpath: Any,
+        rpath: Any,
+        recursive: bool = False,
+        callback: Callback = DEFAULT_CALLBACK,
+        maxdepth: int | None = None,
+        **options: Any,
+    ) -> None:
         lpath, rpath = _resolve_target(local := LocalFileSystem(), lpath, self, rpath)
 
         def escape_name(path: Any) -> Any:
@@ -213,12 +258,17 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
 
         if not isinstance(rpath, list):
             lpath = escape_name(lpath) if isinstance(lpath, str) else list(map(escape_name, lpath))
-        super().put(lpath, rpath, *arguments, **options)
+        pairs: _Pairs = []
+        super().put(lpath, rpath, recursive, maxdepth=maxdepth, pairs=pairs)
+        _transfer_files(partial(self.put_file, **options), pairs, callback)
 
     def copy(self, path1: Any, path2: Any, *arguments: Any, **options: Any) -> None:
         super().copy(*_resolve_target(self, path1, self, path2), *arguments, **options)
 
     def get_file(self, rpath: str, lpath: Any = None, callback: Callback = DEFAULT_CALLBACK, **options: Any) -> None:
+        if "pairs" in options:
+            options["pairs"].append((rpath, lpath))
+            return
         info = self.info(rpath)
         if not info["is_complete"]:
             warnings.warn(describe_incomplete_output(info["name"]), RuntimeWarning, stacklevel=2)
@@ -231,6 +281,9 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
     def put_file(
         self, lpath: str, rpath: str, callback: Callback = DEFAULT_CALLBACK, mode: str = "overwrite", **options: Any
     ) -> None:
+        if "pairs" in options:
+            options["pairs"].append((lpath, rpath))
+            return
         if os.path.isdir(lpath):
             return
         callback.set_size(os.path.getsize(lpath))
@@ -248,12 +301,12 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
         with self._open(path, "wb" if mode == "overwrite" else "xb") as file:
             file.write(value)
 
-    def cp_file(self, path1: str, path2: str, moves: list[list[str]] | None = None, **options: Any) -> None:
-        """Copy a file, or only append its source and target to `moves`."""
+    def cp_file(self, path1: str, path2: str, pairs: _Pairs | None = None, **options: Any) -> None:
+        """Copy a file, or only append its source and target to `pairs`."""
         if self.isdir(path1):
             return
-        if moves is not None:
-            moves.append(self._strip_protocol([path1, path2]))
+        if pairs is not None:
+            pairs.append((self._strip_protocol(path1), self._strip_protocol(path2)))
         else:
             self.invalidate_cache(path2)
             copy_file(self._client, *self._strip_protocol([path1, path2]), overwrite=True, timeout=self._wait_timeout)
@@ -273,8 +326,8 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
             if source_type == "file" and not path2.endswith("/") and not self.isdir(target):
                 # fsspec expands no glob characters in a pair of lists.
                 path1, path2 = [source], [target]
-        moves: list[list[str]] = []
-        self.copy(path1, path2, recursive, maxdepth, on_error="raise", moves=moves)
+        moves: _Pairs = []
+        self.copy(path1, path2, recursive, maxdepth, on_error="raise", pairs=moves)
         _check_collisions(moves)
         for source, target in moves:
             self.invalidate_cache(target)

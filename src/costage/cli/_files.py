@@ -1,14 +1,38 @@
-"""Describing and completing paths of the cluster's namespace."""
+"""Expanding, describing and completing paths of the cluster's namespace."""
 
+import glob
 import posixpath
+from collections.abc import Iterable, Iterator
 
 import click
+from click.shell_completion import CompletionItem
 
+from costage.client.client import Client
 from costage.client.session import Session
-from costage.model.errors import CostageError
+from costage.model.errors import CostageError, PathNotFoundError
+from costage.model.paths import normalize_path
 from costage.protocol.user_api import Entry, ListDirectory
 
 COMPLETION_TIMEOUT = 2.0
+
+
+def _match_glob(client: Client, pattern: str) -> list[Entry]:
+    from costage.access.filesystem import CostageFileSystem  # Deferred: it imports the data path.
+
+    paths = set(CostageFileSystem().glob(pattern))
+    directories = sorted({posixpath.dirname(path) for path in paths})
+    return [entry for directory in directories for entry in client.list_directory(directory) if entry.path in paths]
+
+
+def expand_paths(client: Client, paths: Iterable[str]) -> Iterator[Entry]:
+    """Yield the entry of each path, or the matches of each glob. An existing name is never a glob."""
+    for path in map(normalize_path, paths):
+        if not glob.has_magic(path):
+            yield client.stat(path)
+        elif entries := _match_glob(client, path):
+            yield from entries
+        else:
+            raise PathNotFoundError(f"{path}: no file matches the pattern")
 
 
 def format_locations(entry: Entry) -> str:
@@ -29,3 +53,9 @@ def complete_path(context: click.Context, parameter: click.Parameter, prefix: st
     if len(matches) == 1 and matches[0].endswith("/"):
         matches += complete_path(context, parameter, matches[0])
     return matches
+
+
+def complete_any_path(context: click.Context, parameter: click.Parameter, prefix: str) -> list[CompletionItem]:
+    """Complete a path of the cluster or, if there is none, a local one."""
+    matches = complete_path(context, parameter, prefix) if prefix.startswith("/") else []
+    return list(map(CompletionItem, matches)) or [CompletionItem(prefix, type="file")]

@@ -6,7 +6,7 @@ import math
 import click
 
 from costage.cli._copies import run_copies
-from costage.cli._files import complete_path
+from costage.cli._files import complete_any_path, expand_paths
 from costage.cli._output import print_message
 from costage.client.client import Client
 from costage.client.copying import describe_incomplete_output, download_file, plan_download, request_recalls
@@ -27,19 +27,19 @@ class _WaitNoticeFilter(logging.Filter):
 
 
 @click.command("get")
-@click.argument("path", shell_complete=complete_path)
-@click.argument("local", default=".", type=click.Path(readable=False))
+@click.argument("arguments", metavar="PATH... [LOCAL]", nargs=-1, required=True, shell_complete=complete_any_path)
 @click.option("-r", "-R", "--recursive", is_flag=True, help="Copy all files below a directory.")
 @click.option("-n", "--no-clobber", is_flag=True, help="Skip existing local files; resumes an interrupted copy.")
 @click.option("--timeout", metavar="DURATION", help="Fail if data is unavailable for this long. Default: wait.")
-def command(path: str, local: str, recursive: bool, no_clobber: bool, timeout: str | None) -> None:
-    """Copy PATH to the local disk, as cp does.
+def command(arguments: tuple[str, ...], recursive: bool, no_clobber: bool, timeout: str | None) -> None:
+    """Copy files to the local disk, as cp does. PATH may be a quoted glob. After a single PATH, LOCAL is optional.
 
     A local file appears, or is replaced, only when all of it has been verified.
     """
     timeout_seconds = None if timeout is None else parse_duration(timeout)
     client = Client()
-    copies = plan_download(client, path, local, recursive=recursive)
+    *paths, local = arguments if len(arguments) > 1 else (*arguments, ".")
+    copies = plan_download(client, list(expand_paths(client, paths)), local, recursive=recursive)
     copies = [copy for copy in copies if not (no_clobber and copy.local_path.exists())]
     for copy in copies:
         if not copy.entry.is_complete:

@@ -1,45 +1,32 @@
 """`costage ls`"""
 
 import glob
-import posixpath
 from collections.abc import Iterator
 
 import click
 
-from costage.cli._files import complete_path, format_locations, format_path
+from costage.cli._files import complete_path, expand_paths, format_locations, format_path
 from costage.cli._output import escape_controls, json_option, print_json
 from costage.client.client import Client
-from costage.model.errors import PathNotFoundError
 from costage.model.paths import normalize_path
 from costage.model.units import format_size
 from costage.protocol.user_api import Entry
 
 
-def _expand_glob(client: Client, pattern: str) -> Iterator[Entry]:
-    from costage.access.filesystem import CostageFileSystem  # Deferred: it imports the data path.
-
-    paths = set(CostageFileSystem().glob(pattern))
-    for directory in sorted({posixpath.dirname(path) for path in paths}):
-        yield from (entry for entry in client.list_directory(directory) if entry.path in paths)
-
-
 def _list_entries(client: Client, path: str, recursive: bool) -> Iterator[Entry]:
-    try:
+    if not glob.has_magic(path):
         yield from client.list_directory(path, recursive=recursive)
-    except PathNotFoundError:
-        matches = list(_expand_glob(client, normalize_path(path))) if glob.has_magic(path) else []
-        if not matches:
-            raise
-        for entry in matches:
-            yield from (
-                client.list_directory(entry.path, recursive=True) if recursive and entry.is_directory else [entry]
-            )
+        return
+    for entry in expand_paths(client, [path]):
+        is_listed = entry.is_directory and (recursive or entry.path == normalize_path(path))
+        yield from client.list_directory(entry.path, recursive=recursive) if is_listed else [entry]
 
 
 @click.command("ls")
 @click.argument("paths", metavar="[PATH]...", nargs=-1, shell_complete=complete_path)
 @click.option("-r", "-R", "--recursive", is_flag=True, help="List all files below PATH.")
 @click.option("-1/-l", "--paths-only/--long", help="Print only the paths, as --files-from reads them. Default: --long.")
+@click.option("-h", "-a", is_flag=True, hidden=True, expose_value=False)  # The defaults, as in `ls -lha`.
 @json_option
 def command(paths: tuple[str, ...], recursive: bool, paths_only: bool, as_json: bool) -> None:
     """List files, with their sizes and where they are cached. Never recalls.

@@ -4,7 +4,7 @@ import os
 import posixpath
 import shutil
 import stat
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import BinaryIO, NamedTuple
 
@@ -41,20 +41,29 @@ def copy_file(client: Client, path: str, new_path: str, *, overwrite: bool, time
             target.abort()
 
 
-def plan_download(client: Client, path: str, destination: str, *, recursive: bool) -> list[Copy]:
-    """Map `path` to local files as `cp` does: into `destination` if that is a directory, else onto it."""
-    entry = client.stat(path)
-    if entry.is_directory and not recursive:
-        raise PathIsDirectoryError(f"{entry.path} is a directory: use --recursive to copy its files")
-    target = Path(destination)
-    if target.is_dir() or (destination.endswith("/") and not entry.is_directory):
-        target /= posixpath.basename(entry.path)
-    if not entry.is_directory:
-        return [Copy(entry, target)]
-    return [
-        Copy(child, target / Path(normalize_path(child.path)).relative_to(entry.path))
-        for child in client.list_directory(entry.path, recursive=True)
-    ]
+def plan_download(client: Client, entries: Sequence[Entry], destination: str, *, recursive: bool) -> list[Copy]:
+    """Map `entries` to local files as `cp` does: into `destination` if that is a directory, else onto it."""
+    copies = []
+    for entry in entries:
+        if entry.is_directory and not recursive:
+            raise PathIsDirectoryError(f"{entry.path} is a directory: use --recursive to copy its files")
+        target = Path(destination)
+        if len(entries) > 1 or target.is_dir() or (destination.endswith("/") and not entry.is_directory):
+            target /= posixpath.basename(entry.path)
+        files = client.list_directory(entry.path, recursive=True) if entry.is_directory else [entry]
+        copies += [Copy(file, target / Path(normalize_path(file.path)).relative_to(entry.path)) for file in files]
+    return _require_distinct_targets(copies, lambda copy: (copy.entry.path, copy.local_path))
+
+
+def _require_distinct_targets(copies: list[Copy], get_paths: Callable[[Copy], tuple[object, object]]) -> list[Copy]:
+    """Return `copies` without repetitions. `get_paths` returns the source and the target of a copy."""
+    sources: dict[object, object] = {}
+    for source, target in map(get_paths, copies):
+        if sources.setdefault(target, source) != source:
+            raise UsageError(
+                f"{sources[target]} and {source} would both be copied to {target}: copy their common directory instead"
+            )
+    return list({get_paths(copy): copy for copy in copies}.values())
 
 
 def request_recalls(client: Client, copies: list[Copy]) -> None:
@@ -100,27 +109,33 @@ def download_file(
             temporary_path.unlink(missing_ok=True)
 
 
-def plan_upload(client: Client, source: Path, destination: str, *, recursive: bool, overwrite: bool) -> list[Copy]:
+def plan_upload(
+    client: Client, sources: Sequence[Path], destination: str, *, recursive: bool, overwrite: bool
+) -> list[Copy]:
     """Map local files to outputs as `cp` does, and raise for any name that is in use."""
-    is_directory = stat.S_ISDIR(source.stat().st_mode)
-    if is_directory and not recursive:
-        raise PathIsDirectoryError(f"{source} is a directory: use --recursive to copy its files")
-    target = normalize_path(destination)
-    client.get_identity().require_write(target, modify=overwrite)
-    existing_paths = _list_file_paths(client, target)
-    is_user_directory = target.count("/") == 2
-    if is_user_directory or existing_paths - {target} or (destination.endswith("/") and not is_directory):
-        target = normalize_path(f"{target}/{os.path.basename(os.path.abspath(source))}")
-    copies = [
-        Copy(Entry(normalize_path(f"{target}/{path.relative_to(source)}"), size=path.stat().st_size), path)
-        for path in (_walk_files(source) if is_directory else [source])
-    ]
+    root = normalize_path(destination)
+    client.get_identity().require_write(root, modify=overwrite)
+    existing_paths = _list_file_paths(client, root)
+    is_user_directory = root.count("/") == 2
+    is_into_directory = len(sources) > 1 or is_user_directory or existing_paths - {root}
+    copies = []
+    for source in sources:
+        is_directory = stat.S_ISDIR(source.stat().st_mode)
+        if is_directory and not recursive:
+            raise PathIsDirectoryError(f"{source} is a directory: use --recursive to copy its files")
+        target = root
+        if is_into_directory or (destination.endswith("/") and not is_directory):
+            target += f"/{os.path.basename(os.path.abspath(source))}"
+        copies += [
+            Copy(Entry(normalize_path(f"{target}/{path.relative_to(source)}"), size=path.stat().st_size), path)
+            for path in (_walk_files(source) if is_directory else [source])
+        ]
     if not copies:
-        raise UsageError(f"the directory {source} has no files")
+        raise UsageError(f"the directory {sources[0]} has no files")
     for copy in copies:
         if copy.entry.path in existing_paths and not overwrite:
             raise PathExistsError(f"{copy.entry.path} already exists: use --overwrite to replace it")
-    return copies
+    return _require_distinct_targets(copies, lambda copy: (copy.local_path, copy.entry.path))
 
 
 def _list_file_paths(client: Client, path: str) -> set[str]:

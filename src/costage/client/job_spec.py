@@ -1,6 +1,7 @@
 """Conversion of a user's arguments into a JobSpec, with the checks that must pass before any recall."""
 
 import os
+import re
 import shutil
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import TypedDict, TypeVar, Unpack
@@ -18,6 +19,7 @@ DatasetArgument = PathArgument | Iterable[PathArgument]
 
 # Workers get a job token, and the user's own must not be stored in the control state.
 _SECRET_VARIABLES = ("BEARER_TOKEN", "BEARER_TOKEN_FILE")
+_MAX_FIRST_LINE_LENGTH = 256
 
 _NumberT = TypeVar("_NumberT", int, float)
 
@@ -133,6 +135,21 @@ def _resolve_directory(directory: PathArgument) -> str:
     return absolute_path
 
 
+def _check_interpreter(executable: str, path: str, directory: str) -> None:
+    """The kernel would report these errors only after the recall, most of them as "No such file or directory"."""
+    if not os.access(path, os.R_OK):
+        return
+    with open(path, "rb") as file:
+        line = file.readline(_MAX_FIRST_LINE_LENGTH)
+    if not line.startswith((b"#!", b"\x7fELF")):
+        raise UsageError(f"{executable} starts with {line[:12]!r}: expected a first line such as '#!/bin/sh'")
+    if match := re.match(rb"#!\s*(\S+)", line):
+        if line.endswith(b"\r\n"):
+            raise UsageError(f"{executable} has Windows line endings: convert it with dos2unix")
+        if not os.path.exists(os.path.join(directory, interpreter := os.fsdecode(match[1]))):
+            raise UsageError(f"the interpreter {interpreter} in the first line of {executable} does not exist")
+
+
 def _check_command(command: Sequence[PathArgument], directory: str, environment: dict[str, str]) -> tuple[str, ...]:
     if isinstance(command, str) or not command:
         raise UsageError(f"invalid command {command!r}: expected a list of arguments, such as ['python', 'run.py']")
@@ -144,10 +161,13 @@ def _check_command(command: Sequence[PathArgument], directory: str, environment:
             raise UsageError(f"the executable {executable} does not exist (the working directory is {directory})")
         if not os.access(path, os.X_OK):
             raise UsageError(f"{executable} is not executable: run chmod +x on it, or name its interpreter first")
+        _check_interpreter(executable, path, directory)
     else:
         search_path = os.pathsep.join(os.path.join(directory, entry) for entry in os.get_exec_path(environment))
         if shutil.which(executable, path=search_path) is None:
             hint = f": did you mean ./{executable}?" if os.path.isfile(os.path.join(directory, executable)) else ""
+            if not hint and " " in executable:
+                hint = ": give each word as an argument of its own, or put 'sh -c' before a quoted command line"
             raise UsageError(f"the executable {executable!r} is not in PATH{hint}")
     if needs_mount(arguments) and not (shutil.which("fusermount3") and os.path.exists("/dev/fuse")):
         raise UsageError(
