@@ -12,6 +12,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+import fsspec
 import psutil
 import pytest
 
@@ -227,6 +228,25 @@ def test_open_sees_the_latest_acknowledged_version(testbed, mount):
         assert not (mount / "outputs/demo/versioned").exists()
 
     testbed.run_function("east", read_versions)
+
+
+def test_open_sees_changes_made_during_a_listing(testbed, mount):
+    def change_listed_outputs():
+        filesystem, root = fsspec.filesystem("costage"), "/outputs/demo/listed"
+        filesystem.pipe({f"{root}/{name}": b"" for name in ("read", "appended", "removed")})
+        os.chdir(f"{mount}{root}")
+        with os.scandir() as listing:
+            next(listing)
+            filesystem.pipe({f"{root}/read": b"new", f"{root}/appended": b"new"})
+            filesystem.rm(f"{root}/removed")
+            assert Path("read").read_bytes() == b"new"
+            for name in ("appended", "removed"):
+                with open(name, "a") as file:
+                    file.write("+")
+        return list_outputs("listed")
+
+    expected = {"read": (b"new", True), "appended": (b"new+", True), "removed": (b"+", True)}
+    assert testbed.run_function("east", change_listed_outputs) == expected
 
 
 @pytest.mark.parametrize("shell", ["bash", "sh"])

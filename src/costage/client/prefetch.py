@@ -181,9 +181,10 @@ class FileBuffer:
         width = source.replicas[0].layout.data_count if source.replicas else 1
         unfinished_numbers = numbers + [number for number, _ in self._reads.values()]
         for number in numbers:
-            if routes.has_healthy_server(source, number) or sum(
-                other // width == number // width for other in unfinished_numbers
-            ) == 1:
+            if (
+                routes.has_healthy_server(source, number)
+                or sum(other // width == number // width for other in unfinished_numbers) == 1
+            ):
                 return number
         return None if self._reads else numbers[0]
 

@@ -30,7 +30,7 @@ _BATCH_TIME = 0.03
 """The window moves in steps of up to this much reading time, so that a server wakes once for several blocks."""
 
 
-def _get_budget_size() -> int:
+def get_budget_size() -> int:
     if not (text := os.environ.get("COSTAGE_READ_AHEAD")):
         return max(DEFAULT_BUDGET, MIN_WORKER_BUDGET * get_worker_thread_count())
     try:
@@ -58,7 +58,7 @@ class ReadAhead:
 
     def __init__(self) -> None:
         self.lock = threading.Lock()
-        self.budget = BlockBudget(_get_budget_size())
+        self.budget = BlockBudget(get_budget_size())
         self._paths = _read_file_list()
         self._path_indexes = {path: index for index, path in enumerate(self._paths)}
         self._unclaimed_paths = set(self._paths)

@@ -8,6 +8,8 @@ import enum
 _KERNEL_READ_AHEAD_SIZE = 1 << 17
 _MIN_DIRECT_READ_SIZE = 1 << 19
 _MAX_THREAD_COUNT = 4096
+_REORDER_DISTANCE = 2 * _KERNEL_READ_AHEAD_SIZE
+_MIN_SCAN_LENGTH = 1 << 22
 
 
 class _ReadSize(enum.Enum):
@@ -16,6 +18,20 @@ class _ReadSize(enum.Enum):
     """One small request, with which the kernel also ends a large read that exceeds its request limit."""
     SMALL = enum.auto()
     """Final, so that a wrong guess slows one file at most."""
+
+
+class ScanDetector:
+    """Recognizes a handle that reads every byte, as `cp` does, for which sequential read-ahead is cheaper."""
+
+    def __init__(self) -> None:
+        self._start_offset = self._run_length = 0
+
+    def record_read(self, offset: int, length: int) -> bool:
+        """Return whether the read is part of a scan."""
+        if abs(offset - self._start_offset - self._run_length) > _REORDER_DISTANCE + self._run_length // 8:
+            self._start_offset, self._run_length = offset, 0
+        self._run_length += length
+        return self._start_offset == 0 or self._run_length > _MIN_SCAN_LENGTH
 
 
 class CachePolicy:

@@ -4,22 +4,29 @@ import contextlib
 import errno
 import os
 import time
-from typing import NamedTuple
+from functools import cached_property
+from typing import TYPE_CHECKING, NamedTuple
 
 from costage.access.entries import get_version
 from costage.access.mount import abi
-from costage.access.mount.cache_policy import CachePolicy
+from costage.access.mount.cache_policy import CachePolicy, ScanDetector
 from costage.access.mount.channel import Reply, Request
 from costage.access.mount.nodes import Node, NodeTable
 from costage.access.mount.spool import Spool
 from costage.access.mount.tree import Tree, require_output_path
+from costage.client.read_ahead import get_budget_size
 from costage.client.reading import InputFile, open_input
 from costage.client.reservation_monitor import current_worker
 from costage.client.session import Session
-from costage.model.errors import CostageError, ReservationRevokedError
+from costage.model.errors import CostageError, PathNotFoundError, ReservationRevokedError
 from costage.model.paths import is_output_path
 from costage.protocol.incidents import record_incident
 
+if TYPE_CHECKING:
+    from costage.access.mount.basket_reader import BasketReader
+
+MIN_PREFETCHED_FILE_SIZE = 1 << 23
+"""A smaller ROOT file has too few baskets to repay the three reads that locate them."""
 REVOKED_READ_DELAY = 60.0
 """After a revocation a read blocks until the job's SIGTERM. It fails after this long, in case no signal comes."""
 
@@ -31,6 +38,7 @@ class _Handle(NamedTuple):
     is_writable: bool
     is_direct: bool
     worker_id: int
+    scan_detector: ScanDetector
 
 
 class OpenFiles:
@@ -45,6 +53,13 @@ class OpenFiles:
         self._incomplete_sources: dict[int, int] = {}
         """By thread id: the handle of the file that the thread last opened for reading, if that file is incomplete."""
 
+    @cached_property
+    def _basket_reader(self) -> "BasketReader":
+        # Deferred: importing NumPy would delay the start of every job that has a mount.
+        from costage.access.mount.basket_reader import BasketReader
+
+        return BasketReader(get_budget_size())
+
     def open_file(self, request: Request) -> Reply:
         return self.open_node(request, self._nodes.get_node(request.node_id), *abi.OPEN_IN.unpack_from(request.body))
 
@@ -56,7 +71,7 @@ class OpenFiles:
         current_worker.set(worker_id)
         with node.lock:
             node.handle_count += 1
-        handle = self._handles[request.id] = _Handle(node, None, is_writable, is_direct, worker_id)
+        handle = self._handles[request.id] = _Handle(node, None, is_writable, is_direct, worker_id, ScanDetector())
         try:
             if is_writable:
                 self._prepare_spool(node, flags).writers.record_open(request.thread_id)
@@ -82,24 +97,30 @@ class OpenFiles:
     def _open_source(self, node: Node) -> InputFile:
         try:
             source = open_input(self._session, node.path)
+            # The I/O thread then receives the next blocks while this one replies to the kernel.
+            source.start_call().context.direct_reader.serves_streams = False
+            if not is_output_path(node.path) or get_version(self._tree.stat_path(node.path)) == get_version(node.entry):
+                return source
+        except PathNotFoundError:
+            pass
         except ReservationRevokedError:
             time.sleep(REVOKED_READ_DELAY)
             raise
-        if is_output_path(node.path) and get_version(self._tree.stat_path(node.path)) != get_version(node.entry):
-            # The kernel looks the path up again, and repeats the open.
-            raise OSError(errno.ESTALE, f"{node.path} was replaced after its lookup")
-        return source
+        # The kernel looks the path up again, and repeats the open.
+        node.listing_id = None
+        raise OSError(errno.ESTALE, f"{node.path} was removed or replaced after its lookup")
 
     def _prepare_spool(self, node: Node, flags: int) -> Spool:
         require_output_path(node.path)
         with node.lock:
             if (spool := node.spool) is None:
                 spool = Spool(self._session, node.path, not flags & os.O_EXCL, node.record_save)
-                if node.entry.checksum and not node.entry.size:
-                    spool.adopt_placeholder()
-                elif not flags & os.O_TRUNC:
+                is_placeholder = node.entry.checksum and not node.entry.size
+                if is_placeholder or not flags & os.O_TRUNC:
                     with self._open_source(node) as source:
                         spool.load_content(source)
+                if is_placeholder:
+                    spool.adopt_placeholder()
             if flags & os.O_TRUNC:
                 spool.truncate_data(0)
             node.spool = spool
@@ -107,14 +128,16 @@ class OpenFiles:
 
     def read_file(self, request: Request) -> Reply:
         handle_id, offset, length = abi.TRANSFER_IN.unpack_from(request.body)
-        node, source, _, is_direct, worker_id = self._handles[handle_id]
+        node, source, _, is_direct, worker_id, scan_detector = self._handles[handle_id]
         if node.spool:
             return [node.spool.read_data(offset, length)]
         assert source is not None
         self.cache_policy.record_read(request.thread_id, is_direct, offset, length, node.entry.size)
         current_worker.set(worker_id)
         try:
-            return source.pread_chunks(offset, length)
+            if source.size < MIN_PREFETCHED_FILE_SIZE or scan_detector.record_read(offset, length):
+                return source.pread_chunks(offset, length)
+            return self._basket_reader.read_chunks(source, offset, length)
         except ReservationRevokedError:
             time.sleep(REVOKED_READ_DELAY)
             raise

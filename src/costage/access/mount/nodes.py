@@ -18,7 +18,7 @@ from costage.protocol.user_api import Entry
 
 _ARCHIVE_CACHE_TIME = 3600
 _OUTPUT_DIRECTORY_CACHE_TIME = 5
-_PREFERRED_IO_SIZE = 1 << 15
+_PREFERRED_IO_SIZE = 1 << 12
 """Python's buffer size for the file. A larger one would multiply the bytes of sparse reads."""
 
 
@@ -28,6 +28,8 @@ class Node:
     entry: Entry
     lookup_count: int = 0
     handle_count: int = 0
+    listing_id: int | None = None
+    """The directory handle that last listed the node."""
     spool: Spool | None = None
     """Holds the content from the first open for writing until the last handle is released."""
     lock: threading.Lock = field(default_factory=threading.Lock)

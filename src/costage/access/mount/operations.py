@@ -9,6 +9,7 @@ import tempfile
 import time
 from collections.abc import Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 from costage.access.mount import abi
 from costage.access.mount.abi import Feature, Opcode
@@ -24,6 +25,13 @@ from costage.protocol.user_api import Entry
 _MAX_BACKGROUND_REQUEST_COUNT = 1024
 """Page faults are background requests. At the default of 12, a few cold files would block those of all others."""
 _MAX_NAME_LENGTH = 255
+_LISTING_CACHE_TIME = 10.0
+
+
+class _Listing(NamedTuple):
+    entries: list[Entry]
+    thread_id: int
+    expires_at: float
 
 
 def serve_mount(
@@ -50,7 +58,7 @@ class _Operations:
         self._nodes = nodes
         self._tree = tree
         self._files = files
-        self._listings: dict[int, list[Entry]] = {}
+        self._listings: dict[int | None, _Listing] = {}
         self.handlers: dict[int, Handler] = {
             Opcode.INIT: self._negotiate_features,
             Opcode.STATFS: self._describe_space,
@@ -102,7 +110,16 @@ class _Operations:
         return self._join_path(request.node_id, _decode_names(request.body[name_offset:])[0])
 
     def _look_up_name(self, request: Request) -> Reply:
-        return [self._nodes.record_lookup(self._tree.stat_path(self._get_child_path(request))).encode_entry()]
+        path = self._get_child_path(request)
+        entry = self._find_listed_entry(request.thread_id, path) or self._tree.stat_path(path)
+        return [self._nodes.record_lookup(entry).encode_entry()]
+
+    def _find_listed_entry(self, thread_id: int, path: str) -> Entry | None:
+        """Answer a thread from the listing that it has open. `ls -l` would otherwise consult etcd for each output."""
+        node = self._nodes.find_node(path)
+        if node and not node.is_discarded and (listing := self._listings.get(node.listing_id)):
+            return node.entry if listing.thread_id == thread_id and time.monotonic() < listing.expires_at else None
+        return None
 
     def _forget_node(self, request: Request) -> None:
         self._nodes.forget_lookups(request.node_id, *abi.UINT64_IN.unpack_from(request.body))
@@ -137,8 +154,9 @@ class _Operations:
         handle_id, first_index, remaining_size = abi.TRANSFER_IN.unpack_from(request.body)
         directory = self._nodes.get_node(request.node_id)
         if first_index == 0 or handle_id not in self._listings:
-            self._listings[handle_id] = [Entry("."), Entry(".."), *self._tree.list_directory(directory.path)]
-        entries, records = self._listings[handle_id], []
+            entries = [Entry("."), Entry(".."), *self._tree.list_directory(directory.path)]
+            self._listings[handle_id] = _Listing(entries, request.thread_id, time.monotonic() + _LISTING_CACHE_TIME)
+        entries, records = self._listings[handle_id].entries, []
         for index in range(first_index, len(entries)):
             name = posixpath.basename(entries[index].path).encode()
             padded_name = name + bytes(-len(name) % 8)
@@ -146,7 +164,10 @@ class _Operations:
             if remaining_size < 0:
                 break
             # The kernel counts no lookup for these two names.
-            node = directory if name in (b".", b"..") else self._nodes.record_lookup(entries[index])
+            node = directory
+            if name not in (b".", b".."):
+                node = self._nodes.record_lookup(entries[index])
+                node.listing_id = handle_id
             header = abi.DIRENT.pack(node.id, index + 1, len(name), stat.S_IFMT(node.get_mode()) >> 12)
             records.append(node.encode_entry() + header + padded_name)
         return [b"".join(records)]
