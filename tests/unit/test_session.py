@@ -92,3 +92,16 @@ async def test_expired_token_is_discovered_again(mute_sites, tmp_path, monkeypat
     monkeypatch.setenv("BEARER_TOKEN", token)
     assert await asyncio.to_thread(session.call, GetSite()) == "local"
     assert token.encode() not in pickle.dumps(session)
+
+
+def test_snapshot_replaces_parsing_until_the_configuration_changes(tmp_path, monkeypatch):
+    config_path, snapshot_path = tmp_path / "costage.toml", tmp_path / "snapshot"
+    write_config(tmp_path, dict(zip(SITES, (1, 2, 3), strict=True)))
+    expected_config = config.load_config(config_path)
+    monkeypatch.setenv(config.SNAPSHOT_FILE_VARIABLE, str(snapshot_path))
+    snapshot_path.write_bytes(config.encode_snapshot(config_path, config_path.read_bytes()))
+    with monkeypatch.context() as patch:
+        patch.delattr(config, "read_toml")
+        assert config.load_config(config_path) == expected_config
+    write_config(tmp_path, dict(zip(SITES, (4, 5, 6), strict=True)))
+    assert config.load_config(config_path).agents[0].address == "127.0.0.1:4"

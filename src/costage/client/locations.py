@@ -193,7 +193,13 @@ class Locator:
                 estimate.error = UnavailableError(f"block server {server.name} at {server.address} is unreachable")
         reserved_files = [file.location for file in locations.files if file.is_reserved and file.location.replicas]
         for layout_id in {location.replicas[0].layout_id for location in reserved_files}:
-            self._reader.connect_layout(locations.cluster_map.layouts[layout_id], servers)
+            layout = locations.cluster_map.layouts[layout_id]
+            self._reader.connect_layout(layout, servers)
+            if layout.site == self._session.site and get_worker_thread_count() >= len(layout.servers):
+                # Later, each of a handshake's two round trips would queue behind the other threads' first replies.
+                for name in servers.keys() & layout.servers:
+                    if routes.estimates[name].error is None:
+                        self._reader.pool.get_connection(servers[name])
 
     def _update_file(self, file: RemoteFile, located: LocatedFile, locations: Locations) -> CostageError | None:
         location, servers, layouts = located.location, locations.cluster_map.servers, locations.cluster_map.layouts

@@ -1,6 +1,5 @@
 """`python -m costage.worker JOB_DIRECTORY`: runs all of the job's shares or, as a Slurm task, the one of its rank."""
 
-import gc
 import os
 import resource
 import sys
@@ -27,8 +26,8 @@ def main() -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
     shares = launch.shares if rank is None else [launch.shares[int(rank)]]
     Supervisor(directory, launch, shares, int(rank or 0)).run_shares()
-    # Skips the garbage collection at exit, for which the job's end would wait.
-    gc.freeze()
+    # Skips the interpreter's finalization, for which the job's end would wait.
+    os._exit(0)
 
 
 if __name__ == "__main__":

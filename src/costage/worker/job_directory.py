@@ -45,6 +45,7 @@ class JobDirectory:
         self.launch_path = path / "launch.json"
         self.token_path = path / "token"
         self.locations_path = path / "locations"
+        self.config_snapshot_path = path / "config"
         self.handle_path = path / "handle"
         """Identifies the supervisors to the compute backend. Its creation commits the launch."""
         self.run_path = path / "run"

@@ -1,6 +1,7 @@
 """The private working directory of a share with `--output`, and the saving of its matches."""
 
 import glob
+import importlib
 import os
 import shutil
 import threading
@@ -12,6 +13,7 @@ from costage.worker.errors import ShareError
 
 _PARALLEL_SAVE_COUNT = 8
 """The save of a small output takes several round trips between sites."""
+_PRELOAD_DELAY = 3.0
 
 
 def import_arguments(
@@ -63,9 +65,15 @@ def find_outputs(directory: Path, output_globs: Sequence[str]) -> list[str]:
     return sorted(str(path.relative_to(directory)) for path in paths)
 
 
+def preload_client() -> None:
+    """Import the client once the workers have started, so that neither their start nor the job's end waits for it."""
+    timer = threading.Timer(_PRELOAD_DELAY, importlib.import_module, ["costage.client.output"])
+    timer.daemon = True
+    timer.start()
+
+
 def save_outputs(directory: Path, output_globs: Sequence[str], output_directory: str) -> None:
     """Save each match at two sites, replacing that of an earlier attempt."""
-    # Importing the client at start-up would delay every job's first byte.
     from costage.client.output import upload_file
     from costage.client.session import Session
 

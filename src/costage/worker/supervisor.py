@@ -22,7 +22,7 @@ from costage.worker.errors import ShareError
 from costage.worker.job_directory import JobDirectory, Launch, Share, ShareResult
 from costage.worker.log import BoundedLog
 from costage.worker.mount import Mount
-from costage.worker.outputs import import_arguments, save_outputs
+from costage.worker.outputs import import_arguments, preload_client, save_outputs
 from costage.worker.processes import DRAIN_TIMEOUT, ProcessSet
 
 _POLL_INTERVAL = 0.2
@@ -52,6 +52,8 @@ class Supervisor:
             try:
                 if needs_mount(self._launch.command):
                     self._start_mount(stack)
+                if self._launch.output_globs:
+                    preload_client()
                 self._run_threads(os.fstat(results.fileno()))
             except ShareError as error:
                 for share in self._shares:

@@ -11,7 +11,9 @@ from pathlib import Path
 import msgspec
 
 from costage.agent.compute.accounts import Account
+from costage.model.config import encode_snapshot
 from costage.model.durable import create_directory, write_file
+from costage.model.errors import UsageError
 from costage.protocol.user_api import Locations
 from costage.worker.job_directory import JobDirectory, Launch, ShareResult
 
@@ -33,6 +35,13 @@ def create_job_directory(
     _write_private_file(directory, directory.launch_path, msgspec.json.encode(launch))
     _write_private_file(directory, directory.locations_path, msgspec.msgpack.encode(locations))
     write_token(directory, token)
+
+
+def write_config_snapshot(directory: JobDirectory, config_path: Path) -> None:
+    # The agent keeps launching jobs while an operator's edit is invalid.
+    with contextlib.suppress(UsageError, FileNotFoundError):
+        snapshot = encode_snapshot(config_path, config_path.read_bytes())
+        _write_private_file(directory, directory.config_snapshot_path, snapshot)
 
 
 def write_token(directory: JobDirectory, token: str) -> None:

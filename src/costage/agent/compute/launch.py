@@ -4,6 +4,7 @@ from pathlib import Path
 
 from costage.agent.compute.backend import Allocation
 from costage.agent.compute.tracker import Attempt, count_processes
+from costage.model.config import SNAPSHOT_FILE_VARIABLE
 from costage.model.errors import PathNotFoundError
 from costage.model.jobs import Job
 from costage.model.paths import OUTPUT_ROOT
@@ -46,6 +47,7 @@ def build_launch(
     variables = {
         "BEARER_TOKEN_FILE": str(directory.token_path),
         "COSTAGE_LOCATION_FILE": str(directory.locations_path),
+        SNAPSHOT_FILE_VARIABLE: str(directory.config_snapshot_path),
         "COSTAGE_JOB_ID": str(job.job_id),
         "COSTAGE_WORKER_COUNT": str(count_processes(job)),
         "COSTAGE_SUBMIT_DIRECTORY": job.spec.working_directory,

@@ -193,6 +193,7 @@ class JobRunner:
         await asyncio.to_thread(
             directories.create_job_directory, directory, launch, locations, self.issue_job_token(job), account
         )
+        await asyncio.to_thread(directories.write_config_snapshot, directory, self._config_path)
         await self._backend.start_supervisors(directory, account, build_allocation(job, shares))
         _logger.info("started attempt %d in %s", attempt.attempt, directory.path, extra={"job_id": job.job_id})
 
