@@ -98,7 +98,8 @@ async def commit_history(config: ClusterConfig, fraction: float, day_count: int,
     history.skip_jobs(round(DAILY_JOB_COUNT * fraction * skipped_day_count), started_at)
     job_count = round(DAILY_JOB_COUNT * fraction * day_count)
     async with connect_etcd(config, "") as etcd:
-        writer = await initial_state.write_state(etcd, history.logged)
+        page_directory = Path(config.brokers[0].data_directory, "pages")
+        writer = await initial_state.write_state(etcd, history.logged, page_directory)
         for number in range(1, job_count + 1):
             history.add_job(now := started_at + number / job_count * day_count * 86400)
             if number % JOBS_PER_DELTA == 0 or number == job_count:
@@ -109,7 +110,8 @@ async def commit_history(config: ClusterConfig, fraction: float, day_count: int,
                     await writer.write_checkpoint(*writer.prepare_checkpoint())
             if number % (job_count // 10) == 0 or number == job_count:
                 size = max(Path(member.data_directory, "member/snap/db").stat().st_size for member in config.etcd)
-                sizes = size, history.segment_size, get_peak_memory(os.getpid())
+                page_size = sum(path.stat().st_size for path in page_directory.iterdir())
+                sizes = size, history.segment_size + page_size, get_peak_memory(os.getpid())
                 text = "etcd {}, segments {}, memory {}".format(*map(format_size, sizes))
                 total = history.logged.state.next_job_id - 1
                 print(f"{total:,} jobs, {total * WORKERS_PER_JOB:,} outputs: {text}", flush=True)

@@ -89,7 +89,7 @@ def test_state_from_a_peer_cannot_extend_an_older_checkpoint():
         return LogWriter(None, log.load_image(image), log.LogStatus(head=peer.position), "b", 1).prepare_checkpoint()
 
     assert list(prepare_checkpoint(log.Image(log.Checkpoint(), {}, [entry]))[1].encode_pages(0, 9, 2**30)[0]) == [
-        "File/0"
+        "File/000000000000"
     ]
     with pytest.raises(IntegrityError, match="before delta 1"):
         prepare_checkpoint(log.Image(checkpoint, snapshot.encode_pages(0, 9, 2**30)[0], []))

@@ -6,10 +6,12 @@ import contextlib
 import pickle
 import tempfile
 import time
+from collections import Counter
 from pathlib import Path
 
 import numpy as np
 import psutil
+from msgspec.structs import replace
 
 from benchmarks.control.catalog_import import get_peak_memory
 from benchmarks.control.failover import find_leader_site
@@ -32,7 +34,7 @@ def seed_etcd(config: ClusterConfig, scale: Scale, catalog: Path, output_count: 
 
     async def write_and_resign() -> None:
         async with connect_etcd(config, SITES[0]) as etcd:
-            await (await write_state(etcd, logged)).resign(None)
+            await (await write_state(etcd, logged, catalog / "segments")).resign(None)
 
     asyncio.run(write_and_resign())
 
@@ -61,6 +63,22 @@ class ScaleRun:
 
     def _find_leader_site(self) -> str:
         return self._testbed.run_function(SITES[0], find_leader_site, self._config)
+
+    def _read_cpu_times(self) -> Counter[str]:
+        times = Counter()
+        for role, pid in [(each.role, each.pid) for each in self._testbed.list_processes() if each.pid]:
+            times[role] += sum(psutil.Process(pid).cpu_times()[:2])
+        for call in self._background_calls:
+            times["emulators"] += sum(psutil.Process(call.process.pid).cpu_times()[:2])
+        times["idle"] = psutil.cpu_times().idle
+        return times
+
+    @contextlib.contextmanager
+    def print_cpu_use(self):
+        started_at, times = time.monotonic(), self._read_cpu_times()
+        yield
+        duration, times = time.monotonic() - started_at, self._read_cpu_times() - times
+        print("  cores:", ", ".join(f"{role} {used / duration:.1f}" for role, used in times.items()), flush=True)
 
     def load_state(self, catalog: Path, output_count: int) -> None:
         testbed = self._testbed
@@ -147,10 +165,12 @@ def main() -> None:
     parser.add_argument("--catalog", type=Path, help="reuse the catalog in this directory, or leave it there")
     parser.add_argument("--outputs", type=int, default=0, help="the number of saved outputs")
     parser.add_argument("--duration", type=float, default=20.0, help="of each steady phase, in seconds")
+    parser.add_argument("--submissions", type=int, help="in the burst; by default 1,000 times the fraction")
     parser.add_argument("--failovers", type=int, default=3)
     parser.add_argument("--no-restart", action="store_true", help="skip the second cold start")
     arguments = parser.parse_args()
     scale = compute_scale(arguments.fraction)
+    scale = replace(scale, queued_job_count=arguments.submissions or scale.queued_job_count)
     topology = Topology(
         sites=tuple(Site(name, servers=(Server(),) * (index < 2)) for index, name in enumerate(SITES)),
         default_link=LinkConditions(rate=4e9),
@@ -169,9 +189,12 @@ def main() -> None:
         if not arguments.no_restart:
             time.sleep(arguments.duration)
             run.measure_cold_start("of etcd, brokers and agents", [member.name for member in testbed.config.etcd])
-        run.start_workers()
-        durations = run.submit_burst()
-        run.measure_steady_state(arguments.duration)
+        with run.print_cpu_use():
+            run.start_workers()
+        with run.print_cpu_use():
+            durations = run.submit_burst()
+        with run.print_cpu_use():
+            run.measure_steady_state(arguments.duration)
         run.measure_admissions("behind the full queue")
         for _ in range(arguments.failovers):
             run.measure_failover()

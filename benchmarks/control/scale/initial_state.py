@@ -20,7 +20,8 @@ from costage.store.codec import encode_value
 from costage.store.etcd import EtcdClient
 from costage.store.log import LoggedState, read_log_status
 from costage.store.log_writer import LogWriter
-from costage.store.segment_store import compute_segment_id
+from costage.store.peers import PeerClient
+from costage.store.segment_store import SegmentStore, compute_segment_id
 
 SITES = tuple(f"site{index}" for index in range(8))
 WORKERS_PER_JOB = 40
@@ -135,9 +136,16 @@ def build_state(config: ClusterConfig, scale: Scale, catalog_directory: Path, ou
     return logged
 
 
-async def write_state(etcd: EtcdClient, logged: LoggedState) -> LogWriter:
+class LocalSegmentStore(SegmentStore):
+    async def save_segment(self, segment: Segment) -> str:
+        """Omit the copy at a second site, since no agent or broker runs."""
+        return self.write_segment(encode_value(segment))
+
+
+async def write_state(etcd: EtcdClient, logged: LoggedState, segment_directory: Path) -> LogWriter:
     """Replace the content of etcd, while no broker runs."""
-    writer = LogWriter(etcd, logged, await read_log_status(etcd, timeout=30), "benchmark", 0)
+    segments = LocalSegmentStore(segment_directory, "", PeerClient(None, []))
+    writer = LogWriter(etcd, logged, await read_log_status(etcd, timeout=30), "benchmark", 0, segments)
     await writer.claim_leadership()
     await writer.rewrite_state()
     logged.state.apply(removal := Removal("Recovery", writer.epoch))

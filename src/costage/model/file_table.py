@@ -4,7 +4,7 @@ A page has as many layers as its most replicated file has replicas, and each row
 come from all sites, so a layer for each site would be mostly empty.
 """
 
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from typing import Any
 
 import msgspec
@@ -182,7 +182,7 @@ class FileTable:
     def list_page_indexes(self) -> list[int]:
         return sorted(self._replica_pages.keys() | self._recall_time_pages.keys())
 
-    def take_snapshot(self, page_indexes: list[int]) -> "FileTable":
+    def take_snapshot(self, page_indexes: Collection[int]) -> "FileTable":
         """Return a copy-on-write copy of some pages, which another thread may read."""
         snapshot = FileTable()
         snapshot._sites = list(self._sites)
@@ -195,11 +195,10 @@ class FileTable:
                 copy[page_index].setflags(write=False)
         return snapshot
 
-    def dump_page(self, page_index: int) -> FilePage | None:
-        """Return None for an empty page."""
+    def dump_page(self, page_index: int) -> FilePage:
         rows = _shuffle_bytes(self._replica_pages.get(page_index, _EMPTY_PAGE))
         recall_times = _shuffle_bytes(self._recall_time_pages.get(page_index, np.zeros(0)))
-        return FilePage(self._sites, rows, recall_times) if rows or recall_times else None
+        return FilePage(self._sites, rows, recall_times)
 
     def load_page(self, page_index: int, page: FilePage) -> None:
         if page.rows:

@@ -52,6 +52,8 @@ class Segment(msgspec.Struct, frozen=True, omit_defaults=True):
     outputs: tuple[Output, ...] = ()
     removed_output_paths: tuple[str, ...] = ()
     jobs: tuple[tuple[Job, JobStatus], ...] = ()
+    pages: dict[str, bytes] = msgspec.field(default_factory=dict)
+    """Checkpoint pages. A checkpoint names such a segment, and no `CatalogSegment` does."""
     nonce: bytes = b""
     """Gives two segments with the same content different ids."""
 

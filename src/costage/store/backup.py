@@ -1,6 +1,7 @@
 """Backups of the control state and the catalog: ZIP files with the members `state` and `segments/ID`."""
 
 import asyncio
+import functools
 import zipfile
 from pathlib import Path
 
@@ -39,15 +40,12 @@ def _summarize_state(state: ClusterState) -> BackupSummary:
     return BackupSummary(state.time, sum(segment.file_count for segment in state.segments.values()), job_count)
 
 
-async def _read_state(etcd: EtcdClient) -> tuple[log.Image, ClusterState]:
-    image = await log.read_image(etcd, await log.read_log_status(etcd, DEFAULT_TIMEOUT))
-    return image, log.load_image(image).state
-
-
 async def create_backup(config: ClusterConfig, path: Path, report_progress: ProgressCallback) -> BackupSummary:
     """Save everything that was committed before the call. `path` is replaced only by a complete backup."""
     async with connect_etcd(config, "") as etcd, connect_peers(config) as peers:
-        image, state = await _read_state(etcd)
+        status = await log.read_log_status(etcd, DEFAULT_TIMEOUT)
+        image = await log.read_image(etcd, status, functools.partial(fetch_segment, peers))
+        state = log.load_image(image).state
         if not state.sequence:
             raise UnavailableError("etcd holds no control state: no broker has run yet")
         with open_atomically(path) as file, zipfile.ZipFile(file, "w") as archive:
@@ -124,7 +122,7 @@ async def restore_backup(
     summary = _summarize_state(logged.state)
     fail_unfinished_jobs(logged.state)
     async with connect_etcd(config, "") as etcd, connect_peers(config) as peers:
-        _, current = await _read_state(etcd)
+        current = log.load_image(await log.read_image(etcd, await log.read_log_status(etcd, DEFAULT_TIMEOUT))).state
         positions = [status.position for status in (await peers.collect_statuses()).values()]
         is_used = current.segments or current.jobs if current.sequence else any(each.sequence for each in positions)
         if is_used and not may_replace:

@@ -203,12 +203,12 @@ class EtcdClient:
     async def get(self, key: bytes, timeout: float = DEFAULT_TIMEOUT) -> RangeReply:
         return await self.call("kv/range", {"key": key}, RangeReply, timeout)
 
-    async def scan(self, start: bytes, end: bytes, revision: int) -> list[KeyValue]:
-        """Return the entries from `start` up to `end` as of `revision`, in key order."""
+    async def scan(self, start: bytes, end: bytes, revision: int = 0, *, keys_only: bool = False) -> list[KeyValue]:
+        """Return the entries from `start` up to `end` as of `revision`, by default the latest, in key order."""
         fragments: list[KeyValue] = []
         limit = _MAX_SCAN_COUNT
         while True:
-            request = {"key": start, "range_end": end, "revision": revision, "limit": limit}
+            request = {"key": start, "range_end": end, "revision": revision, "limit": limit, "keys_only": keys_only}
             try:
                 reply = await self.call("kv/range", request, RangeReply, timeout=30, hedge_delay=_SCAN_HEDGE_DELAY)
             except _ReplyTooLargeError:

@@ -201,10 +201,11 @@ class StateFollower:
                     await asyncio.sleep(0)
         if status.head != self.logged.position and not status.head.precedes(self.logged.position):
             _logger.info("loading the control state at delta %d from etcd", status.head.sequence)
-            await self._replace_state(await log.read_image(self._etcd, status))
+            await self._replace_state(await log.read_image(self._etcd, status, self.segments.ensure_segment))
         if (status.leader, status.heartbeat_revision) != (self.status.leader, self.status.heartbeat_revision):
             self.leader_seen_at = read_at
         self.status, self._confirmed_at = status, read_at
+        self.segments.retain_page_segments(status.checkpoint.page_segments.values())
         if not self.is_etcd_behind:
             self.has_caught_up.set()
 
@@ -239,8 +240,10 @@ class StateFollower:
             self._apply_entry(put.value)
         elif put.key in (log.LEADER_KEY, log.HEARTBEAT_KEY):
             self.leader_seen_at = time.monotonic()
-        elif put.key == log.CHECKPOINT_KEY and not self._disk:
-            self.logged.finish_checkpoint(self.status.checkpoint)
+        elif put.key == log.CHECKPOINT_KEY:
+            self.segments.retain_page_segments(self.status.checkpoint.page_segments.values())
+            if not self._disk:
+                self.logged.finish_checkpoint(self.status.checkpoint)
 
     async def _get_position(self, request: web.Request) -> web.Response:
         return web.json_response({"epoch": self.logged.position.epoch, "sequence": self.logged.position.sequence})

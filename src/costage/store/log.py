@@ -1,12 +1,14 @@
 """The format of the delta log in etcd, and the state that results from replaying it."""
 
 import os
+from collections.abc import Awaitable, Callable
 from typing import Any
 
 import msgspec
 import xxhash
 
 from costage.model.errors import IntegrityError, UnavailableError
+from costage.model.segments import Segment
 from costage.model.state import COUNTER_NAMES, ClusterState, Delta
 from costage.protocol.store_api import Position
 from costage.store.codec import decode_value
@@ -52,6 +54,8 @@ class Checkpoint(msgspec.Struct, frozen=True):
     counters: dict[str, int | float] = msgspec.field(default_factory=dict)
     page_generation: int = 0
     """Changes when the whole state is rewritten, so that the old pages stay valid until the new ones are complete."""
+    page_segments: dict[int, str] = msgspec.field(default_factory=dict)
+    """By group of file pages, the id of the segment that has those of its pages that etcd does not."""
 
 
 class Image(msgspec.Struct, frozen=True):
@@ -142,13 +146,13 @@ class LoggedState:
             or self._log_size >= CHECKPOINT_LOG_SIZE
         )
 
-    def take_snapshot(self, *, is_full: bool, page_generation: int = 0) -> tuple[Checkpoint, Snapshot]:
+    def take_snapshot(self, *, is_full: bool) -> tuple[Checkpoint, Snapshot]:
         """Copy all pages, or those changed since the latest `finish_checkpoint`."""
         if not is_full:
             self._delta_count = self._change_count = self._log_size = 0
         counters: dict[str, Any] = {name: getattr(self.state, name) for name in COUNTER_NAMES}
         snapshot = Snapshot(self.state, None if is_full else self._page_sequences)
-        return Checkpoint(self.position, counters, page_generation), snapshot
+        return Checkpoint(self.position, counters), snapshot
 
     def finish_checkpoint(self, checkpoint: Checkpoint) -> None:
         self.base_sequence = max(self.base_sequence, checkpoint.position.sequence)
@@ -193,8 +197,16 @@ async def read_entries(etcd: EtcdClient, status: LogStatus, after_sequence: int)
     return [entry.value for entry in entries]
 
 
-async def read_image(etcd: EtcdClient, status: LogStatus) -> Image:
+async def read_image(
+    etcd: EtcdClient, status: LogStatus, fetch_segment: Callable[[str], Awaitable[bytes]] | None = None
+) -> Image:
+    """Without `fetch_segment`, the image has every table but that of the files, of which it may lack pages."""
     prefix = get_page_prefix(status.checkpoint.page_generation)
     entries = await etcd.scan(prefix, get_prefix_end(prefix), status.revision)
     pages = {entry.key.removeprefix(prefix).decode(): entry.value for entry in entries}
-    return Image(status.checkpoint, pages, await read_entries(etcd, status, status.checkpoint.position.sequence))
+    image = Image(status.checkpoint, pages, await read_entries(etcd, status, status.checkpoint.position.sequence))
+    if fetch_segment:
+        for segment_id in status.checkpoint.page_segments.values():
+            for name, data in decode_value(await fetch_segment(segment_id), Segment).pages.items():
+                pages.setdefault(name, data)
+    return image

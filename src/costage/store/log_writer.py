@@ -10,6 +10,7 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from costage.model.errors import IntegrityError, NotLeaderError, ProtocolError, UnavailableError
+from costage.model.segments import Segment
 from costage.model.state import Change, Delta
 from costage.protocol.store_api import Position
 from costage.store import log
@@ -26,10 +27,12 @@ from costage.store.etcd import (
     build_put,
     compare_revision,
     compare_value,
+    get_prefix_end,
 )
 from costage.store.log import Checkpoint, Leader, LoggedState, LogStatus
-from costage.store.pages import Snapshot
+from costage.store.pages import FILE_PAGE_PREFIX, Snapshot, get_group_range, select_excess_groups
 from costage.store.recovery import begin_recovery
+from costage.store.segment_store import SegmentStore
 
 LEASE_DURATION = 2.2
 """How long after sending a successful heartbeat the leader may answer from memory."""
@@ -40,6 +43,7 @@ MAX_DELTA_SIZE = MAX_REQUEST_SIZE - 2**16
 
 _MAX_PAGE_COUNT = 128 - MAX_FRAGMENT_COUNT  # etcd allows 128 operations in a transaction.
 _MAX_PAGE_BATCH_SIZE = 512 * 2**10
+_MAX_DELETED_GROUP_COUNT = 100
 
 _logger = logging.getLogger(__name__)
 
@@ -47,7 +51,17 @@ _logger = logging.getLogger(__name__)
 class LogWriter:
     """One term of leadership. Every method raises NotLeaderError once the term has ended, and waits out an outage."""
 
-    def __init__(self, etcd: EtcdClient, logged: LoggedState, status: LogStatus, broker: str, min_epoch: int) -> None:
+    def __init__(
+        self,
+        etcd: EtcdClient,
+        logged: LoggedState,
+        status: LogStatus,
+        broker: str,
+        min_epoch: int,
+        segments: SegmentStore | None = None,
+    ) -> None:
+        """Without `segments`, all pages go to etcd, and a later leader's checkpoints move the excess."""
+        self._segments = segments
         self._etcd = etcd
         self._logged = logged
         # The clock keeps epochs increasing even if etcd and every reachable peer have lost the latest one.
@@ -150,7 +164,8 @@ class LogWriter:
     def prepare_checkpoint(self) -> tuple[Checkpoint, Snapshot]:
         if not self.can_extend_checkpoint():
             raise IntegrityError(f"the pages that changed before delta {self._logged.base_sequence} are unknown")
-        return self._logged.take_snapshot(is_full=False, page_generation=self._checkpoint.page_generation)
+        checkpoint, snapshot = self._logged.take_snapshot(is_full=False)
+        return replace(self._checkpoint, position=checkpoint.position, counters=checkpoint.counters), snapshot
 
     async def write_checkpoint(self, checkpoint: Checkpoint, snapshot: Snapshot) -> None:
         """Store a snapshot whose changes are all committed, then trim the log and compact etcd.
@@ -174,16 +189,48 @@ class LogWriter:
         begin_recovery(state, self.epoch, time.time())
         state.epoch, state.sequence = self.epoch, max(state.sequence, self.head.sequence) + 1
         position = Position(state.epoch, state.sequence, os.urandom(16))
-        checkpoint, snapshot = self._logged.take_snapshot(is_full=True, page_generation=self.epoch)
+        checkpoint, snapshot = self._logged.take_snapshot(is_full=True)
         operations = [
             build_delete(log.DELTA_PREFIX, log.get_delta_key(position.sequence)),
             build_delete(log.PAGE_PREFIX, log.get_page_prefix(self.epoch)),
             build_put(log.HEAD_KEY, encode_value(position)),
         ]
-        await self._write_pages(replace(checkpoint, position=position), snapshot, operations)
+        await self._write_pages(
+            replace(checkpoint, position=position, page_generation=self.epoch), snapshot, operations
+        )
         self.head = self._logged.position = position
 
+    async def _move_pages_to_segments(
+        self, segments: SegmentStore, checkpoint: Checkpoint, snapshot: Snapshot
+    ) -> tuple[Checkpoint, list[Operation]]:
+        """Return a checkpoint that names the new segments, and the deletions that must commit together with it."""
+        prefix = log.get_page_prefix(checkpoint.page_generation)
+        file_prefix = prefix + FILE_PAGE_PREFIX.encode()
+        segment_ids, deletions = dict(checkpoint.page_segments), list[Operation]()
+        try:
+            entries = await self._etcd.scan(file_prefix, get_prefix_end(file_prefix), keys_only=True)
+            stored_indexes = {int(entry.key.removeprefix(file_prefix)) for entry in entries}
+            for group in select_excess_groups(stored_indexes | snapshot.file_page_indexes):
+                start, end = (prefix + name.encode() for name in get_group_range(group))
+                pages = {}
+                if group in segment_ids:
+                    pages = decode_value(await segments.ensure_segment(segment_ids[group]), Segment).pages
+                entries = await self._etcd.scan(start, end) if stored_indexes else []
+                pages |= {entry.key.removeprefix(prefix).decode(): entry.value for entry in entries}
+                pages |= await asyncio.to_thread(snapshot.encode_group, group)
+                segment_ids[group] = await segments.save_segment(Segment(pages=pages))
+                snapshot.discard_group(group)
+                deletions += [build_delete(start, end)] if entries else []
+                if len(deletions) == _MAX_DELETED_GROUP_COUNT:
+                    break
+        except (UnavailableError, IntegrityError) as error:
+            _logger.warning("leaving file pages in etcd until the next checkpoint: %s", error)
+        return replace(checkpoint, page_segments=segment_ids), deletions
+
     async def _write_pages(self, checkpoint: Checkpoint, snapshot: Snapshot, operations: Sequence[Operation]) -> None:
+        if self._segments:
+            checkpoint, deletions = await self._move_pages_to_segments(self._segments, checkpoint, snapshot)
+            operations = [*operations, *deletions]
         # The second condition stops a delayed duplicate from overwriting a page of a later checkpoint.
         conditions = [self._fence, compare_revision(log.CHECKPOINT_KEY, self._checkpoint_revision)]
         prefix = log.get_page_prefix(checkpoint.page_generation)
@@ -200,3 +247,5 @@ class LogWriter:
         )
         self._checkpoint = checkpoint
         self._logged.finish_checkpoint(checkpoint)
+        if self._segments:
+            self._segments.retain_page_segments(checkpoint.page_segments.values())

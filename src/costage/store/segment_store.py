@@ -8,7 +8,7 @@ import os
 import re
 import sqlite3
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -50,6 +50,7 @@ class SegmentStore:
         self._remote_peers = PeerClient(peers.client, [peer for peer in peers.peers if peer.site != site])
         self._is_changed = asyncio.Event()
         self._scrubbed_id = ""
+        self._page_segment_ids: set[str] = set()
         create_directory(directory)
 
     def write_segment(self, data: bytes) -> str:
@@ -77,7 +78,7 @@ class SegmentStore:
         await self._remote_peers.call_any(WriteSegment(data), _REPLICATION_TIMEOUT)
         return await asyncio.to_thread(self.write_segment, data)
 
-    async def _ensure_segment(self, segment_id: str) -> bytes:
+    async def ensure_segment(self, segment_id: str) -> bytes:
         with contextlib.suppress(UnavailableError):
             return await asyncio.to_thread(self.read_segment, segment_id)
         data = await fetch_segment(self._peers, segment_id)
@@ -87,6 +88,12 @@ class SegmentStore:
     def request_update(self) -> None:
         self._is_changed.set()
 
+    def retain_page_segments(self, segment_ids: Collection[str]) -> None:
+        """Keep a copy of the segments of the latest checkpoint."""
+        if self._page_segment_ids != set(segment_ids):
+            self._page_segment_ids = set(segment_ids)
+            self.request_update()
+
     async def maintain_catalog(self, catalog: Catalog, state: ClusterState, notify: Callable[[], None]) -> None:
         """Load each committed segment, and call `notify` when the catalog matches the state."""
         while True:
@@ -94,7 +101,7 @@ class SegmentStore:
             try:
                 await self._update_catalog(catalog, state)
                 notify()
-                await self._check_files(set(state.segments))
+                await self._check_files(state.segments.keys() | self._page_segment_ids)
             except (UnavailableError, IntegrityError, OSError, sqlite3.OperationalError) as error:
                 _logger.warning("cannot update the catalog: %s", error)
                 await asyncio.sleep(_RETRY_INTERVAL)
@@ -115,7 +122,7 @@ class SegmentStore:
             await asyncio.to_thread(catalog.unload_segments, obsolete_records)
         for record in records:
             if record.segment_id not in catalog.segments:
-                segment = await asyncio.to_thread(decode_value, await self._ensure_segment(record.segment_id), Segment)
+                segment = await asyncio.to_thread(decode_value, await self.ensure_segment(record.segment_id), Segment)
                 await asyncio.to_thread(catalog.load_segment, record, segment)
 
     async def _check_files(self, segment_ids: set[str]) -> None:
@@ -126,7 +133,7 @@ class SegmentStore:
             default=min(segment_ids, default=""),
         )
         for segment_id in segment_ids - (paths.keys() - {self._scrubbed_id}):
-            await self._ensure_segment(segment_id)
+            await self.ensure_segment(segment_id)
         for name in paths.keys() - segment_ids:
             with contextlib.suppress(FileNotFoundError):
                 if time.time() - paths[name].stat().st_mtime > UNREFERENCED_FILE_RETENTION:
