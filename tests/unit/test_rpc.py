@@ -1,8 +1,8 @@
 import asyncio
 import contextlib
+import functools
 import socket
 import sys
-import time
 
 import pytest
 
@@ -16,7 +16,7 @@ from costage.model.errors import (
 )
 from costage.model.identity import Identity
 from costage.protocol.pki import create_security_directory
-from costage.protocol.rpc_async import MAX_FORWARDED_COUNT, RETRY_INTERVAL, AsyncRpcClient, BrokerClient
+from costage.protocol.rpc_async import AsyncRpcClient, BrokerClient
 from costage.protocol.rpc_base import MAX_USER_REQUEST_SIZE, BrokerRequest, Request, list_request_types
 from costage.protocol.rpc_server import RpcServer
 from costage.protocol.rpc_sync import RpcClient
@@ -65,7 +65,8 @@ async def start_server(tmp_path, token):
 
 @pytest.fixture
 async def async_client(tmp_path, token):
-    client = AsyncRpcClient(tmp_path, lambda: token)
+    service_token = TokenIssuer(tmp_path).get_service_token("alice")
+    client = AsyncRpcClient(tmp_path, lambda: service_token)
     yield client
     await client.close()
 
@@ -73,7 +74,7 @@ async def async_client(tmp_path, token):
 @pytest.fixture(params=["sync", "async"])
 def call(request, tmp_path, token, async_client):
     if request.param == "async":
-        yield async_client.call
+        yield functools.partial(async_client.call, token=token)
         return
     with contextlib.closing(RpcClient(tmp_path)) as client:
         yield lambda *arguments, **options: asyncio.to_thread(client.call, *arguments, **{"token": token} | options)
@@ -132,22 +133,29 @@ async def test_broker_client_reports_every_broker(start_server, async_client, mu
         await BrokerClient(async_client, [mute_address, standby_address]).call(Discard(), timeout=1)
 
 
-async def test_forwarded_requests_neither_search_nor_connect_all_at_once(start_server, async_client, token):
-    is_elected, counts = asyncio.Event(), {"refused": 0, "active": 0, "peak": 0}
+async def test_concurrent_forwarded_requests_share_one_connection_through_an_election(
+    start_server, async_client, token
+):
+    request_count, refused_texts = 300, set()
+    barrier = asyncio.Barrier(request_count)
 
     async def handle_request(identity, request):
-        if not is_elected.is_set():
-            counts["refused"] += 1
-            if counts["refused"] == 5:
-                is_elected.set()
+        if request.text not in refused_texts:
+            refused_texts.add(request.text)
             raise NotLeaderError("standby")
-        counts["active"] += 1
-        counts["peak"] = max(counts["peak"], counts["active"])
-        await asyncio.sleep(0.02)
-        counts["active"] -= 1
+        await barrier.wait()
+        return identity.user, request.text
 
-    brokers = BrokerClient(async_client, [(await start_server(handle_request))[1]])
-    started_at = time.monotonic()
-    await asyncio.gather(*(brokers.call(Discard(), token=token, timeout=60) for _ in range(300)))
-    assert time.monotonic() - started_at >= 4 * RETRY_INTERVAL
-    assert counts["peak"] <= MAX_FORWARDED_COUNT
+    server, address = await start_server(handle_request)
+    brokers, texts = BrokerClient(async_client, [address]), list(map(str, range(request_count)))
+    replies = await asyncio.gather(*(brokers.call(Echo(text), token=token, timeout=60) for text in texts))
+    assert replies == [("alice", text) for text in texts]
+    assert server._context.session_stats()["accept"] == 1
+
+
+async def test_channel_refuses_a_user_token(start_server, tmp_path, token):
+    _, address = await start_server(handle_as_leader)
+    client = AsyncRpcClient(tmp_path, lambda: token)
+    with pytest.raises(AuthenticationError, match="service token"):
+        await client.call(address, Discard())
+    await client.close()

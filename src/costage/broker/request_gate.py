@@ -8,6 +8,8 @@ from collections import deque
 from costage.model.errors import UnavailableError
 
 MAX_WAITING_COUNT = 2000
+MAX_WAIT_TIME = 3.0
+"""Below the time after which an agent gives up, so that no work is spent on a reply that nobody receives."""
 BUSY_RATE = 20
 """Requests a second."""
 
@@ -27,8 +29,11 @@ class RequestGate:
         if self.waiting_count >= MAX_WAITING_COUNT:
             raise UnavailableError(f"the broker is overloaded: {self.waiting_count} requests are waiting")
         self.waiting_count += 1
+        deadline = time.monotonic() + MAX_WAIT_TIME
         try:
             async with self._lock:
+                if time.monotonic() > deadline:
+                    raise UnavailableError(f"the broker is overloaded: the request waited {MAX_WAIT_TIME:g} s")
                 await asyncio.sleep(0)
                 self._pass_times.append(time.monotonic())
         finally:

@@ -82,7 +82,9 @@ class BrokerService:
     async def _run_term(self) -> None:
         follower = self._follower
         min_epoch = self._election.get_highest_epoch() + 1
-        writer = LogWriter(self._etcd, follower.logged, follower.status, self._broker.name, min_epoch, follower.segments)
+        writer = LogWriter(
+            self._etcd, follower.logged, follower.status, self._broker.name, min_epoch, follower.segments
+        )
         term = self._term = Term(self._indexes, follower, self._election, writer)
         await follower.stop_following()
         delay = 0.0

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import copy
 import itertools
 import math
 import time
@@ -9,51 +10,122 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 
 import aiohttp
+import msgspec
 
-from costage.model.errors import NotLeaderError, UnavailableError
+from costage.model.errors import AuthenticationError, CostageError, NotLeaderError, ProtocolError, UnavailableError
 from costage.protocol import rpc_base
-from costage.protocol.rpc_base import ReplyT, Request
+from costage.protocol.rpc_base import CONNECT_TIMEOUT, BrokerRequest, ChannelReply, ChannelRequest, ReplyT, Request
 from costage.protocol.tls import create_client_context
 
 DEFAULT_TIMEOUT = 10.0
-CONNECT_TIMEOUT = 3.0
 HEDGE_DELAY = 0.5
 """How long the last known leader may stay silent before the other brokers get the request too."""
 LEADER_SILENCE = 1.0
-MAX_FORWARDED_COUNT = 16
-"""Users' requests, other than long polls, that one agent has in flight to one broker."""
 RETRY_INTERVAL = 0.2
 MAX_RETRY_INTERVAL = 1.0
+
+
+class _Channel:
+    """One WebSocket that carries any number of concurrent requests."""
+
+    def __init__(self, session: aiohttp.ClientSession, address: str, token: str) -> None:
+        self.is_connected = False
+        self._socket: aiohttp.ClientWebSocketResponse | None = None
+        self._is_settled = asyncio.Event()
+        self._failure: CostageError = UnavailableError("the server closed the connection")
+        self._call_ids = itertools.count()
+        self._replies: dict[int, asyncio.Future[ChannelReply | None]] = {}
+        self.task = asyncio.create_task(self._receive_replies(session, address, token))
+
+    async def _receive_replies(self, session: aiohttp.ClientSession, address: str, token: str) -> None:
+        try:
+            async with asyncio.timeout(CONNECT_TIMEOUT):
+                socket = await session.ws_connect(
+                    f"wss://{address}{rpc_base.CHANNEL_PATH}",
+                    headers=rpc_base.build_headers(token),
+                    heartbeat=2 * CONNECT_TIMEOUT,
+                    max_msg_size=rpc_base.MAX_MESSAGE_SIZE,
+                    timeout=aiohttp.ClientWSTimeout(ws_close=0.01),
+                )
+            self._socket, self.is_connected = socket, True
+            rpc_base.set_acknowledgement_timeout(socket.get_extra_info("socket"))
+            self._is_settled.set()
+            while (frame := await socket.receive()).type is aiohttp.WSMsgType.BINARY:
+                reply: ChannelReply = rpc_base.decode_message(frame.data, ChannelReply)
+                if (future := self._replies.get(reply.call_id)) and not future.done():
+                    future.set_result(reply)
+        except (aiohttp.ClientError, OSError, ProtocolError) as error:
+            is_refused = isinstance(error, aiohttp.WSServerHandshakeError) and error.status in (401, 403)
+            cause = str(error) or f"no connection in {CONNECT_TIMEOUT:g} s"
+            self._failure = (
+                AuthenticationError("the service token is invalid") if is_refused else UnavailableError(cause)
+            )
+        finally:
+            self._socket = None
+            self._is_settled.set()
+            for future in self._replies.values():
+                if not future.done():
+                    future.set_result(None)
+            if self.is_connected:
+                await socket.close()
+
+    @property
+    def is_closed(self) -> bool:
+        return self._is_settled.is_set() and self._socket is None
+
+    async def send_request(self, name: str, token: str, body: bytes) -> ChannelReply:
+        await self._is_settled.wait()
+        if self._socket:
+            call_id = next(self._call_ids)
+            message = ChannelRequest(call_id, rpc_base.PATH_PREFIX + name, token, rpc_base.choose_request_id(), body)
+            self._replies[call_id] = asyncio.get_running_loop().create_future()
+            try:
+                with contextlib.suppress(OSError):
+                    await self._socket.send_bytes(msgspec.msgpack.encode(message))
+                if reply := await self._replies[call_id]:
+                    return reply
+            finally:
+                del self._replies[call_id]
+        raise copy.copy(self._failure)
 
 
 class AsyncRpcClient:
     """Keeps warm connections to any number of servers. Create it inside the event loop."""
 
     def __init__(self, security_directory: str | Path, get_token: Callable[[], str]) -> None:
+        """`get_token` returns a token of a service or an administrator."""
         self._get_token = get_token
-        connector = aiohttp.TCPConnector(ssl=create_client_context(security_directory), limit=0, keepalive_timeout=100)
-        self._session = aiohttp.ClientSession(connector=connector, auto_decompress=False)
+        connector = aiohttp.TCPConnector(ssl=create_client_context(security_directory), limit=0)
+        self._session = aiohttp.ClientSession(connector=connector)
+        self._channels: dict[tuple[str, bool, bool], _Channel] = {}
 
     async def call(
         self, address: str, request: Request[ReplyT], *, token: str | None = None, timeout: float = DEFAULT_TIMEOUT
     ) -> ReplyT:
-        """Send `request` once. A transport failure, or silence for `timeout` seconds, raises UnavailableError."""
-        name = type(request).__name__
+        """Send `request`. A transport failure, or silence for `timeout` seconds, raises UnavailableError."""
+        name, body = type(request).__name__, rpc_base.encode_request(request)
+        # Reports to the broker must not wait behind a segment, or behind a user's long listing.
+        key = address, isinstance(request, BrokerRequest), token is None
         try:
-            async with self._session.post(
-                f"https://{address}{rpc_base.PATH_PREFIX}{name}",
-                data=rpc_base.encode_request(request),
-                headers=rpc_base.build_headers(token or self._get_token()),
-                timeout=aiohttp.ClientTimeout(total=timeout + request.get_poll_timeout(), connect=CONNECT_TIMEOUT),
-                allow_redirects=False,
-            ) as response:
-                rpc_base.check_message_size(response.content_length, rpc_base.MAX_MESSAGE_SIZE)
-                body = await response.read()
-        except (aiohttp.ClientError, OSError) as error:
-            raise UnavailableError(f"{name} to {address}: {str(error) or f'no reply in {timeout:g} s'}") from None
-        return rpc_base.decode_reply(request, response.status, body)
+            async with asyncio.timeout(timeout + request.get_poll_timeout()):
+                while True:
+                    if key not in self._channels or self._channels[key].is_closed:
+                        self._channels[key] = _Channel(self._session, address, self._get_token())
+                    is_reused = self._channels[key].is_connected
+                    try:
+                        reply = await self._channels[key].send_request(name, token or self._get_token(), body)
+                        break
+                    except CostageError as error:
+                        # The server may have restarted since a reused connection was opened.
+                        if not is_reused:
+                            raise type(error)(f"{name} to {address}: {error}") from None
+        except TimeoutError:
+            raise UnavailableError(f"{name} to {address}: no reply in {timeout:g} s") from None
+        return rpc_base.decode_reply(request, reply.status, reply.body)
 
     async def close(self) -> None:
+        tasks = [channel.task for channel in self._channels.values() if channel.task.cancel()]
+        await asyncio.gather(*tasks, return_exceptions=True)
         await self._session.close()
 
 
@@ -66,29 +138,14 @@ class BrokerClient:
         self._election_events = {address: asyncio.Event() for address in addresses}
         self.leader_address: str | None = None
         self._answered_at = -math.inf
-        self._next_search_times = dict.fromkeys(addresses, -math.inf)
-        self._forwarding_slots = {address: asyncio.Semaphore(MAX_FORWARDED_COUNT) for address in addresses}
 
     def _has_live_leader(self) -> bool:
         return time.monotonic() - self._answered_at < LEADER_SILENCE
 
-    def _admit_attempt(self, address: str, is_forwarded: bool) -> bool:
+    async def _wait_for_attempt(self, address: str, delay: float) -> None:
+        """Wait for `delay`, or until any call finds that `address` is the leader."""
         # A leader that answers other calls is only busy, so the standbys are not asked.
-        if self._has_live_leader():
-            return address == self.leader_address
-        if is_forwarded:
-            if time.monotonic() < self._next_search_times[address]:
-                return False
-            self._next_search_times[address] = time.monotonic() + RETRY_INTERVAL
-        return True
-
-    async def _wait_for_attempt(self, address: str, delay: float, is_forwarded: bool) -> None:
-        """Wait for `delay`, or until any call finds that `address` is the leader.
-
-        Each concurrent attempt needs its own TLS connection. If a thousand forwarded requests all searched for the
-        leader, their handshakes would keep every broker from sending heartbeats, and so from remaining the leader.
-        """
-        while delay or not self._admit_attempt(address, is_forwarded):
+        while delay or (self._has_live_leader() and address != self.leader_address):
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(delay or RETRY_INTERVAL):
                     await self._election_events[address].wait()
@@ -102,22 +159,14 @@ class BrokerClient:
         A slow leader's attempt stays open while the others are tried, so load causes no duplicate work.
         """
         failures: dict[str, UnavailableError] = {}
-        is_limited = token is not None and not request.get_poll_timeout()
 
         async def call_until_answered(address: str, delay: float) -> ReplyT:
             for attempt_count in itertools.count():
-                await self._wait_for_attempt(address, delay, is_forwarded=token is not None)
-                queued_at = time.monotonic()
-                async with self._forwarding_slots[address] if is_limited else contextlib.nullcontext():
-                    # A request that times out in flight wastes the broker's work and closes its connection.
-                    if time.monotonic() - queued_at > timeout / 3 and self._has_live_leader():
-                        raise UnavailableError(
-                            f"the broker is overloaded: {MAX_FORWARDED_COUNT} requests are in flight"
-                        )
-                    try:
-                        return await self._client.call(address, request, token=token, timeout=timeout)
-                    except UnavailableError as error:
-                        failures[address] = error
+                await self._wait_for_attempt(address, delay)
+                try:
+                    return await self._client.call(address, request, token=token, timeout=timeout)
+                except UnavailableError as error:
+                    failures[address] = error
                 delay = min(RETRY_INTERVAL * (attempt_count + 1), MAX_RETRY_INTERVAL)
             raise AssertionError("unreachable")
 

@@ -1,10 +1,12 @@
 """The control API's encoding: `POST /v1/<request class name>` with msgpack bodies.
 
+Services send the same requests over one WebSocket instead, so that concurrent requests need no further connections.
 Clients resend a request after a lost reply, so every request must be idempotent.
 """
 
 import functools
 import os
+import socket
 import typing
 from contextvars import ContextVar
 from types import ModuleType
@@ -17,6 +19,8 @@ from costage.model.errors import CostageError, ProtocolError
 from costage.model.identity import Identity
 
 PATH_PREFIX = "/v1/"
+CHANNEL_PATH = f"{PATH_PREFIX}channel"
+CONNECT_TIMEOUT = 3.0
 CONTENT_TYPE = "application/msgpack"
 REQUEST_ID_HEADER = "X-Request-Id"
 MAX_POLL_TIMEOUT = 60.0
@@ -47,6 +51,20 @@ class GetIdentity(Request[Identity], frozen=True):
     """Every server answers this itself."""
 
 
+class ChannelRequest(msgspec.Struct, array_like=True, gc=False):
+    call_id: int
+    path: str
+    token: str
+    request_id: str
+    body: bytes
+
+
+class ChannelReply(msgspec.Struct, array_like=True, gc=False):
+    call_id: int
+    status: int
+    body: bytes
+
+
 class _ErrorReply(msgspec.Struct):
     error: str
     message: str
@@ -72,9 +90,19 @@ def list_request_types(*modules: ModuleType) -> list[type[Request[Any]]]:
     ]
 
 
+def set_acknowledgement_timeout(connection: socket.socket | None) -> None:
+    """Detect a partition from the missing TCP acknowledgement, long before a slow request's timeout."""
+    if connection is None:
+        raise ConnectionResetError("the connection is closed")
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(CONNECT_TIMEOUT * 1000))
+
+
+def choose_request_id() -> str:
+    return current_request_id.get() or os.urandom(8).hex()
+
+
 def build_headers(token: str) -> dict[str, str]:
-    request_id = current_request_id.get() or os.urandom(8).hex()
-    return {"Authorization": f"Bearer {token}", "Content-Type": CONTENT_TYPE, REQUEST_ID_HEADER: request_id}
+    return {"Authorization": f"Bearer {token}", "Content-Type": CONTENT_TYPE, REQUEST_ID_HEADER: choose_request_id()}
 
 
 def check_message_size(size: int | None, limit: int) -> None:

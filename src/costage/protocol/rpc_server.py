@@ -1,8 +1,9 @@
 """The server side of the control API."""
 
 import asyncio
+import contextlib
 import logging
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from contextvars import ContextVar
 from pathlib import Path
 from typing import Any
@@ -46,11 +47,6 @@ def get_http_status(error: errors.CostageError, default_status: int = 400) -> in
     return next((status for kind, status in _HTTP_STATUSES.items() if isinstance(error, kind)), default_status)
 
 
-def _build_error_response(error: errors.CostageError, default_status: int) -> web.Response:
-    status = get_http_status(error, default_status)
-    return web.Response(status=status, body=rpc_base.encode_error(error), content_type=rpc_base.CONTENT_TYPE)
-
-
 class RpcServer:
     """Authenticates, decodes and passes each request to `await handle_request(identity, request)`.
 
@@ -66,11 +62,13 @@ class RpcServer:
     ) -> None:
         self.verifier = TokenVerifier(security_directory)
         self.application = web.Application(client_max_size=rpc_base.MAX_MESSAGE_SIZE + 1)
+        self.application.router.add_get(rpc_base.CHANNEL_PATH, self._serve_channel)
         self.application.router.add_post(r"/{version:v\d+}/{name}", self._handle_http_request)
         self._context = create_server_context(security_directory)
         request_types = [rpc_base.GetIdentity, *request_types]
         self._request_types = {rpc_base.PATH_PREFIX + kind.__name__: kind for kind in request_types}
         self._handle_request = handle_request
+        self._channel_tasks: set[asyncio.Task[None]] = set()
         self._runner = web.AppRunner(
             self.application,
             access_log=None,
@@ -86,37 +84,85 @@ class RpcServer:
         return int(self._runner.addresses[0][1])
 
     async def close(self) -> None:
+        for task in self._channel_tasks:
+            task.cancel()
         await self._runner.cleanup()
 
     async def _handle_http_request(self, http_request: web.Request) -> web.Response:
-        request_id = http_request.headers.get(rpc_base.REQUEST_ID_HEADER, "")[:32]
-        rpc_base.current_request_id.set(request_id if request_id.isascii() and request_id.isalnum() else None)
-        try:
-            token = parse_bearer_header(http_request.headers.get("Authorization"))
-            identity = self.verifier.verify_token(token)
-            current_token.set(token)
-            request = await self._read_request(http_request, identity)
-            is_builtin = isinstance(request, rpc_base.GetIdentity)
-            reply = identity if is_builtin else await self._handle_request(identity, request)
-            return web.Response(body=msgspec.msgpack.encode(reply), content_type=rpc_base.CONTENT_TYPE)
-        except errors.CostageError as error:
-            return _build_error_response(error, 400)
-        except Exception:
-            _logger.exception("unhandled error in %s", http_request.path)
-            message = f"internal error in {http_request.path}: see request id {request_id} in the server's log"
-            return _build_error_response(errors.CostageError(message), 500)
+        async def read_body() -> bytes:
+            try:
+                async with asyncio.timeout(BODY_TIMEOUT):
+                    return await http_request.read()
+            except OSError:
+                raise errors.UnavailableError(f"the request body was incomplete after {BODY_TIMEOUT:g} s") from None
 
-    async def _read_request(self, http_request: web.Request, identity: Identity) -> Any:
-        request_type = self._request_types.get(http_request.path)
-        if request_type is None:
+        async def handle_request() -> Any:
+            token = parse_bearer_header(http_request.headers.get("Authorization"))
+            identity, request_type = self._admit_request(http_request.path, token, http_request.content_length)
+            return await self._dispatch_request(identity, rpc_base.decode_message(await read_body(), request_type))
+
+        request_id = http_request.headers.get(rpc_base.REQUEST_ID_HEADER, "")
+        status, body = await _encode_outcome(http_request.path, request_id, handle_request())
+        return web.Response(status=status, body=body, content_type=rpc_base.CONTENT_TYPE)
+
+    async def _serve_channel(self, http_request: web.Request) -> web.StreamResponse:
+        try:
+            self.verifier.verify_header(http_request.headers.get("Authorization")).require_admin()
+        except errors.CostageError as error:
+            return web.Response(status=get_http_status(error), text=str(error))
+        channel = web.WebSocketResponse(compress=False, max_msg_size=rpc_base.MAX_MESSAGE_SIZE)
+
+        async def answer_request(message: rpc_base.ChannelRequest) -> None:
+            async def handle_request() -> Any:
+                identity, request_type = self._admit_request(message.path, message.token, len(message.body))
+                return await self._dispatch_request(identity, rpc_base.decode_message(message.body, request_type))
+
+            outcome = await _encode_outcome(message.path, message.request_id, handle_request())
+            with contextlib.suppress(OSError):
+                await channel.send_bytes(msgspec.msgpack.encode(rpc_base.ChannelReply(message.call_id, *outcome)))
+
+        async def read_requests() -> None:
+            with contextlib.suppress(errors.ProtocolError, OSError):
+                while (frame := await channel.receive()).type is web.WSMsgType.BINARY:
+                    self._start_task(answer_request(rpc_base.decode_message(frame.data, rpc_base.ChannelRequest)))
+
+        try:
+            await channel.prepare(http_request)
+            rpc_base.set_acknowledgement_timeout(channel.get_extra_info("socket"))
+        except OSError:
+            return web.Response(status=503)
+        await self._start_task(read_requests())
+        return channel
+
+    def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+        self._channel_tasks.add(task := asyncio.create_task(coroutine))
+        task.add_done_callback(self._channel_tasks.remove)
+        return task
+
+    def _admit_request(self, path: str, token: str, size: int | None) -> tuple[Identity, type]:
+        identity = self.verifier.verify_token(token)
+        current_token.set(token)
+        if path not in self._request_types:
             raise errors.ProtocolError(
-                f"unknown request {http_request.path!r}: this server speaks version {rpc_base.PATH_PREFIX.strip('/')}"
+                f"unknown request {path!r}: this server speaks version {rpc_base.PATH_PREFIX.strip('/')}"
             )
         size_limit = rpc_base.MAX_MESSAGE_SIZE if identity.is_privileged else rpc_base.MAX_USER_REQUEST_SIZE
-        rpc_base.check_message_size(http_request.content_length, size_limit)
-        try:
-            async with asyncio.timeout(BODY_TIMEOUT):
-                body = await http_request.read()
-        except OSError:
-            raise errors.UnavailableError(f"the request body was incomplete after {BODY_TIMEOUT:g} s") from None
-        return rpc_base.decode_message(body, request_type)
+        rpc_base.check_message_size(size, size_limit)
+        return identity, self._request_types[path]
+
+    async def _dispatch_request(self, identity: Identity, request: Any) -> Any:
+        return identity if isinstance(request, rpc_base.GetIdentity) else await self._handle_request(identity, request)
+
+
+async def _encode_outcome(path: str, request_id: str, handling: Awaitable[Any]) -> tuple[int, bytes]:
+    """Return the HTTP status and the body for the reply or the error of `handling`."""
+    request_id = request_id[:32]
+    rpc_base.current_request_id.set(request_id if request_id.isascii() and request_id.isalnum() else None)
+    try:
+        return 200, msgspec.msgpack.encode(await handling)
+    except errors.CostageError as error:
+        return get_http_status(error), rpc_base.encode_error(error)
+    except Exception:
+        _logger.exception("unhandled error in %s", path)
+        message = f"internal error in {path}: see request id {request_id} in the server's log"
+        return 500, rpc_base.encode_error(errors.CostageError(message))

@@ -4,18 +4,16 @@ import collections
 import contextlib
 import http.client
 import os
-import socket
 import time
 from pathlib import Path
 
 from costage.model.config import split_address
 from costage.model.errors import UnavailableError
 from costage.protocol import rpc_base
-from costage.protocol.rpc_base import ReplyT, Request
+from costage.protocol.rpc_base import CONNECT_TIMEOUT, ReplyT, Request
 from costage.protocol.tls import create_client_context
 
 DEFAULT_TIMEOUT = 15.0
-CONNECT_TIMEOUT = 3.0
 MAX_IDLE_CONNECTION_COUNT = 16
 MAX_IDLE_TIME = 100.0
 
@@ -77,5 +75,4 @@ class RpcClient:
 def _open_connection(connection: http.client.HTTPSConnection, timeout: float) -> None:
     connection.timeout = timeout
     connection.connect()
-    # Detects a partition from the missing TCP acknowledgement, long before a slow request's timeout.
-    connection.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(CONNECT_TIMEOUT * 1000))
+    rpc_base.set_acknowledgement_timeout(connection.sock)
