@@ -84,6 +84,8 @@ class MemberLauncher:
             "quota-backend-bytes": 8 * 2**30,
             # etcd holds up to this many entries in memory, plus 5,000 for slow followers, and a delta can be large.
             "snapshot-count": 1000,
+            # The write-ahead log makes entries durable. Each commit of the backend costs two more fsyncs.
+            "backend-batch-interval": "1s",
             "logger": "zap",
             "log-level": "warn",
             # Behind NAT, a peer's source address is not one that its certificate names.
@@ -318,6 +320,8 @@ async def run_service(config_path: Path, name: str) -> None:
     if member is None:
         raise UsageError(f"{config_path} has no etcd member named {name!r}")
     executable = await asyncio.to_thread(find_etcd)
+    # One writer and a dozen watchers need no parallelism, and Go's idle threads spin: see journal/control-plane-cpu.md.
+    os.environ.setdefault("GOMAXPROCS", "1")
     endpoints = [other.address for other in config.etcd if other != member]
     async with EtcdClient(endpoints, config.security_directory) as others:
         launcher = MemberLauncher(config, member, others, executable)
