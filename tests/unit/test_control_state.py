@@ -9,6 +9,7 @@ from costage.broker import archiver
 from costage.broker.output_recovery import find_layout, parse_manifest
 from costage.broker.storage.space import SpaceLedger
 from costage.model.errors import IntegrityError, ProtocolError, UnavailableError
+from costage.model.identity import Identity
 from costage.model.layout import BLOCK_SIZE, build_layout
 from costage.model.placement import derive_request_key
 from costage.model.records import (
@@ -23,7 +24,7 @@ from costage.model.records import (
     UploadState,
     compute_provisional_generation,
 )
-from costage.model.segments import CatalogSegment, SegmentKind
+from costage.model.segments import ArchiveFile, CatalogSegment, Segment, SegmentKind
 from costage.model.state import COUNTER_NAMES, ClusterState, Delta
 from costage.protocol.block import PieceKey
 from costage.protocol.block_admin import PieceInfo
@@ -32,6 +33,7 @@ from costage.store import log
 from costage.store.catalog import Catalog, find_obsolete_segments
 from costage.store.codec import decode_value, encode_value
 from costage.store.disk_log import DiskLog
+from costage.store.file_columns import build_columns
 from costage.store.log_writer import LogWriter
 from costage.store.namespace import Namespace
 from costage.store.recovery import begin_recovery
@@ -187,6 +189,29 @@ def test_output_names_are_unchanged_by_archival_and_their_segments_stay_bounded(
         assert {entry.path: entry.size for entry in entries} == {path: each.size for path, each in expected.items()}
         assert namespace.get_output_size("u") == sum(output.size for output in expected.values())
     assert len(segments) > 60 and len(state.segments) <= 13
+
+
+def list_rows(columns):
+    return [(*row[:-1], columns.cartridges[row[-1]]) for row in columns.rows.tolist()]
+
+
+def test_columns_equal_the_resolved_files_after_an_update_and_around_gaps_in_the_ids():
+    state, catalog = ClusterState(), Catalog()
+    namespace = Namespace(catalog, state)
+    files = [ArchiveFile(f"/data/{index % 2}/{index}", index, "adler32:00000001", None, index) for index in range(3000)]
+    moved_files = tuple(replace(file, cartridge="B", position=7) for file in files[500:1200])
+    for index, (first_id, part, updates) in enumerate([(0, files[:1500], ()), (1501, files[1500:], moved_files)]):
+        state.apply(record := CatalogSegment(str(index), first_id, len(part), index))
+        catalog.load_segment(record, Segment(tuple(part), tuple(2**62 + file.size for file in part), updates))
+    state.apply(Output("/outputs/u/a", 1500, 5, 7, "adler32:00000001", "u", 0.0))
+    for dataset in (["/data/1"], ["/"], ["/data/*/1*"], [file.path for file in files[::-3]], ["/data/0/2", "/data/1"]):
+        expected = build_columns(namespace.resolve_dataset(dataset, Identity("u")))
+        for columns in (
+            namespace.resolve_columns(dataset, Identity("u")),
+            namespace.get_columns(expected.rows["file_id"].tolist()),
+        ):
+            assert list_rows(columns) == list_rows(expected)
+    assert catalog.find_columns(range(1500)) and not catalog.find_columns(range(1501))
 
 
 def test_segments_of_another_history_are_all_reloaded():

@@ -12,7 +12,7 @@ from benchmarks.control.catalog_import import FILES_PER_CARTRIDGE, FILES_PER_DAT
 from costage.model.config import ClusterConfig, split_address
 from costage.model.layout import MAX_SERVER_COUNT, build_layout
 from costage.model.placement import ServerIndex
-from costage.model.records import Removal, Replica, ReplicaState, Server
+from costage.model.records import FileInfo, Removal, Replica, ReplicaState, Server
 from costage.model.segments import CatalogSegment, Segment
 from costage.model.state import ClusterState
 from costage.store.catalog import open_catalog
@@ -101,20 +101,15 @@ def create_catalog(directory: Path, file_count: int) -> None:
     (directory / "segments").mkdir(parents=True)
     data, generator = encode_value(Segment()), random.Random(0)
     (directory / "segments" / compute_segment_id(data)).write_bytes(data)
-    open_catalog(directory).load_segment(CatalogSegment(compute_segment_id(data), 0, file_count), Segment())
-    database = sqlite3.connect(next(directory.glob("catalog-*.sqlite")))
-    database.execute("PRAGMA synchronous=OFF")
+    catalog = open_catalog(directory)
+    catalog.load_segment(CatalogSegment(compute_segment_id(data), 0, file_count), Segment())
     for start in range(0, file_count, FILES_PER_CARTRIDGE):
-        cartridge, indexes = (
-            f"T{start // FILES_PER_CARTRIDGE:05}",
-            range(start, min(start + FILES_PER_CARTRIDGE, file_count)),
+        cartridge = f"T{start // FILES_PER_CARTRIDGE:05}"
+        catalog.add_files(
+            FileInfo(index, path, size, generator.getrandbits(63), f"adler32:{adler32}", cartridge, index - start)
+            for index in range(start, min(start + FILES_PER_CARTRIDGE, file_count))
+            for path, size, adler32 in [describe_file(index)]
         )
-        rows = [
-            (index, path, size, generator.getrandbits(63), f"adler32:{adler32}", cartridge, index - start)
-            for index, (path, size, adler32) in zip(indexes, map(describe_file, indexes), strict=True)
-        ]
-        with database:
-            database.executemany("INSERT INTO files VALUES (?,?,?,?,?,?,?)", rows)
 
 
 def build_state(config: ClusterConfig, scale: Scale, catalog_directory: Path, output_count: int) -> LoggedState:

@@ -59,7 +59,7 @@ def _resize_page(page: npt.NDArray[Any], layer_count: int) -> npt.NDArray[Any]:
     return rows.view(_REPLICA_ROW)
 
 
-def _group_by_page(file_ids: npt.NDArray[np.int64]) -> Iterator[tuple[int, npt.NDArray[np.intp]]]:
+def group_by_page(file_ids: npt.NDArray[np.int64]) -> Iterator[tuple[int, npt.NDArray[np.intp]]]:
     """Yield each page index with the positions in `file_ids` of its files."""
     order = np.argsort(file_ids, kind="stable")
     page_indexes, starts = np.unique(file_ids[order] // FILES_PER_PAGE, return_index=True)
@@ -119,7 +119,7 @@ class FileTable:
     def get_rows(self, file_ids: npt.NDArray[np.int64], site: str) -> npt.NDArray[Any]:
         """Return the row of each of `file_ids`, which must have a replica at `site`."""
         rows, site_number = np.zeros(len(file_ids), _OPAQUE_ROW), self._get_site_number(site)
-        for page_index, selection in _group_by_page(file_ids):
+        for page_index, selection in group_by_page(file_ids):
             page, row_indexes = self._replica_pages[page_index], file_ids[selection] % FILES_PER_PAGE
             layers = np.argmax(page["site_number"][:, row_indexes] == site_number, axis=0)
             rows[selection] = page.view(_OPAQUE_ROW)[layers, row_indexes]
@@ -128,7 +128,7 @@ class FileTable:
     def get_recall_times(self, file_ids: npt.NDArray[np.int64]) -> npt.NDArray[np.float64]:
         """Return when each file's latest recall completed, or 0."""
         recall_times = np.zeros(len(file_ids))
-        for page_index, selection in _group_by_page(file_ids):
+        for page_index, selection in group_by_page(file_ids):
             if (page := self._recall_time_pages.get(page_index)) is not None:
                 recall_times[selection] = page[file_ids[selection] % FILES_PER_PAGE]
         return recall_times

@@ -9,12 +9,15 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+import numpy as np
 
 from costage.model.errors import IntegrityError
+from costage.model.file_table import FILES_PER_PAGE
 from costage.model.jobs import Job, JobState, JobStatus
 from costage.model.records import FileInfo, Output
 from costage.model.segments import CatalogSegment, Segment, SegmentKind
 from costage.store.codec import decode_value, encode_value
+from costage.store.file_columns import FileColumns, encode_column_page, read_columns
 
 SCHEMA_VERSION = 1
 _SCHEMA = """
@@ -22,6 +25,7 @@ CREATE TABLE IF NOT EXISTS segments (segment_id TEXT PRIMARY KEY, record BLOB);
 CREATE TABLE IF NOT EXISTS files (
     file_id INTEGER PRIMARY KEY, path TEXT UNIQUE, size INT, content_id INT, checksum TEXT, cartridge TEXT, position INT
 );
+CREATE TABLE IF NOT EXISTS column_pages (page_index INTEGER PRIMARY KEY, data BLOB);
 CREATE TABLE IF NOT EXISTS outputs (
     path TEXT PRIMARY KEY, file_id INT, owner TEXT, size INT, segment_index INT, record BLOB
 );
@@ -68,6 +72,14 @@ def _encode_list(values: Iterable[int | str]) -> str:
     return msgspec.json.encode(list(values)).decode()
 
 
+def _update_column_pages(connection: sqlite3.Connection, file_ids: Iterable[int]) -> None:
+    query = "SELECT * FROM files WHERE file_id >= ? AND file_id < ? ORDER BY file_id"
+    for index in {file_id // FILES_PER_PAGE for file_id in file_ids}:
+        rows = connection.execute(query, (index * FILES_PER_PAGE, (index + 1) * FILES_PER_PAGE))
+        data = encode_column_page(itertools.starmap(FileInfo, rows))
+        connection.execute("REPLACE INTO column_pages VALUES (?,?)", (index, data))
+
+
 class Catalog:
     """Each thread gets its own connection, so a `path` of None (in memory) serves only one thread."""
 
@@ -91,8 +103,10 @@ class Catalog:
 
     def add_files(self, files: Iterable[FileInfo]) -> None:
         """Add files that belong to no segment, as a simulation does."""
+        rows = list(map(msgspec.structs.astuple, files))
         with self._get_connection() as connection:
-            connection.executemany("INSERT INTO files VALUES (?,?,?,?,?,?,?)", map(msgspec.structs.astuple, files))
+            connection.executemany("INSERT INTO files VALUES (?,?,?,?,?,?,?)", rows)
+            _update_column_pages(connection, (row[0] for row in rows))
         self.segments = dict(self.segments)
 
     def load_segment(self, record: CatalogSegment, segment: Segment) -> None:
@@ -111,6 +125,9 @@ class Catalog:
                 "UPDATE files SET checksum = ?, cartridge = ?, position = ? WHERE path = ?",
                 ((file.checksum, file.cartridge, file.position, file.path) for file in segment.updated_files),
             )
+            new_ids = range(record.first_file_id, record.first_file_id + len(segment.files))
+            updated_ids = self.find_file_ids(file.path for file in segment.updated_files)
+            _update_column_pages(connection, [*new_ids, *updated_ids])
             replaced_paths = [*segment.removed_output_paths, *(output.path for output in segment.outputs)]
             connection.execute(f"DELETE FROM outputs WHERE path {_IN_LIST}", (_encode_list(replaced_paths),))
             connection.executemany(
@@ -139,6 +156,7 @@ class Catalog:
                     connection.execute(f"DELETE FROM {kind.value} WHERE segment_index {_IN_LIST}", (indexes,))
                 if any(record.kind is SegmentKind.FILES for record in records):
                     connection.execute("DELETE FROM files")
+                    connection.execute("DELETE FROM column_pages")
         except sqlite3.Error:
             self.segments = previous_segments
             raise
@@ -157,6 +175,25 @@ class Catalog:
 
     def scan_files(self, start: str, end: str, limit: int) -> list[FileInfo]:
         return self._select_files("path >= ? AND path < ? ORDER BY path LIMIT ?", start, end, limit)
+
+    def _select_file_ids(self, condition: str, *parameters: object) -> list[int]:
+        # One result row, from the index alone: SQLite gives up the GIL for each row, and may wait 5 ms to regain it.
+        query = f"SELECT json_group_array(file_id) FROM (SELECT file_id FROM files WHERE {condition})"
+        return msgspec.json.decode(self._run_query(query, *parameters)[0][0], type=list[int])
+
+    def find_file_ids(self, paths: Iterable[str]) -> list[int]:
+        """Return the ids of those of `paths` that are archive files, in path order."""
+        return self._select_file_ids(f"path {_IN_LIST} ORDER BY path LIMIT -1", _encode_list(paths))
+
+    def scan_file_ids(self, start: str, end: str, limit: int) -> list[int]:
+        return self._select_file_ids("path >= ? AND path < ? ORDER BY path LIMIT ?", start, end, limit)
+
+    def find_columns(self, file_ids: Sequence[int]) -> FileColumns | None:
+        def read_page(index: int) -> bytes | None:
+            rows = self._run_query("SELECT data FROM column_pages WHERE page_index = ?", index)
+            return rows[0][0] if rows else None
+
+        return read_columns(np.array(file_ids, np.int64), read_page)
 
     def find_directory(self, paths: Iterable[str]) -> str | None:
         """Return one of `paths` that has archive files below it."""

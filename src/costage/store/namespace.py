@@ -7,7 +7,7 @@ import itertools
 import posixpath
 import re
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from operator import attrgetter
 from typing import TypeVar
 
@@ -25,13 +25,12 @@ from costage.model.segments import CatalogSegment, OutputTombstone, SegmentKind
 from costage.model.state import Change, ClusterState
 from costage.protocol.user_api import MAX_LISTING_ENTRY_COUNT, Entry, ListDirectory, Listing
 from costage.store.catalog import Catalog
+from costage.store.file_columns import FileColumns, build_columns
 
 MAX_DATASET_FILE_COUNT = 100_000
 MAX_SCANNED_ENTRY_COUNT = 300_000
 """Bounds the time for which one dataset's resolution blocks the broker to about a second."""
 
-_RECENT_DIRECTORY_COUNT = 500
-_RECENT_FILE_COUNT = 500_000
 _WILDCARD = re.compile(r"[*?\[]")
 _MAX_CHARACTER = "\U0010ffff"
 _get_path = attrgetter("path")
@@ -80,7 +79,6 @@ class Namespace:
         self._compared_segments: object = None
         self._stale_kinds: set[SegmentKind] = set()
         self._has_foreign_files = False
-        self._recent_directories: dict[str, list[FileInfo]] = {}
         self._output_sizes: Counter[str] | None = None
         state.observers.append(self._observe_change)
 
@@ -121,7 +119,6 @@ class Namespace:
             self._stale_kinds = {segment.kind for segment in loaded ^ committed}
             self._has_foreign_files = any(segment.kind is SegmentKind.FILES for segment in loaded - committed)
             self._compared_segments, self._output_sizes = segments, None
-            self._recent_directories.clear()
         return self._stale_kinds
 
     def require_segments(self, kind: SegmentKind) -> None:
@@ -172,6 +169,11 @@ class Namespace:
             outputs = self.catalog.get_outputs(missing_ids)
             files.update((output.file_id, output) for output in outputs if not self._is_in_state(output.path))
         return {file_id: _convert_to_info(file) for file_id, file in files.items() if file is not None}
+
+    def get_columns(self, file_ids: Sequence[int]) -> FileColumns:
+        """Return the columns of `get_files`."""
+        columns = SegmentKind.FILES not in self.get_stale_kinds() and self.catalog.find_columns(file_ids)
+        return columns or build_columns(self.get_files(file_ids).values())
 
     def _scan_range(self, start: str, end: str) -> Iterator[File]:
         """Iterate over the files from `start` up to `end`, in path order."""
@@ -257,8 +259,6 @@ class Namespace:
         files: dict[str, File] = {}
         scanned_count = 0
         patterns = list(dict.fromkeys(self._expand_names(specifications)))
-        if len(patterns) == 1 and (directory_files := self._list_archive_directory(patterns[0])):
-            return directory_files
         for pattern in patterns:
             if identity and is_output_path(pattern):
                 identity.require_stat(posixpath.dirname(_WILDCARD.split(pattern + "/")[0]))
@@ -278,21 +278,16 @@ class Namespace:
             raise UsageError("the dataset is empty")
         return [_convert_to_info(files[path]) for path in sorted(files)]
 
-    def _list_archive_directory(self, path: str) -> list[FileInfo]:
-        """Resolve the commonest dataset in one query, which halves a submission's time. Any other gives no files."""
-        if path == "/" or is_output_path(path) or SegmentKind.FILES in self.get_stale_kinds():
-            return []
-        files = self._recent_directories.pop(path, None)
-        files = files or self.catalog.scan_files(*_get_range(path), MAX_DATASET_FILE_COUNT + 1)
-        if not 0 < len(files) <= MAX_DATASET_FILE_COUNT:
-            return []
-        self._recent_directories[path] = files
-        while (
-            len(self._recent_directories) > _RECENT_DIRECTORY_COUNT
-            or sum(map(len, self._recent_directories.values())) > _RECENT_FILE_COUNT
-        ):
-            del self._recent_directories[next(iter(self._recent_directories))]
-        return list(files)
+    def resolve_columns(self, specifications: Iterable[str], identity: Identity) -> FileColumns:
+        """Return the columns of `resolve_dataset`. An archive directory or a list of archive files takes one query."""
+        paths, file_ids = list(dict.fromkeys(self._expand_names(specifications))), []
+        if len(paths) <= MAX_DATASET_FILE_COUNT and paths != ["/"] and SegmentKind.FILES not in self.get_stale_kinds():
+            file_ids = self.catalog.find_file_ids(paths)
+            if len(paths) == 1 and not file_ids:
+                file_ids = self.catalog.scan_file_ids(*_get_range(paths[0]), MAX_DATASET_FILE_COUNT + 1)
+        if 0 < len(paths) <= len(file_ids) <= MAX_DATASET_FILE_COUNT:
+            return self.get_columns(file_ids)
+        return build_columns(self.resolve_dataset(paths, identity))
 
     def _expand_names(self, specifications: Iterable[str]) -> Iterator[str]:
         for specification in specifications:

@@ -13,6 +13,7 @@ from costage.model.jobs import Job, JobKind, JobStatus
 from costage.model.records import FileInfo
 from costage.model.shares import split_shares, split_workers
 from costage.model.state import Change
+from costage.store.file_columns import FileColumns
 
 _MAX_UNEVEN_FILE_COUNT = 10
 """With more files than this for each worker, shares count as equal."""
@@ -21,20 +22,23 @@ _MAX_UNEVEN_FILE_COUNT = 10
 class JobInput:
     """One attempt of a job. All arrays are in path order."""
 
-    def __init__(self, job: Job, files: Sequence[FileInfo], process_indexes: Sequence[int] | None = None) -> None:
+    def __init__(self, job: Job, files: FileColumns, process_indexes: Sequence[int] | None = None) -> None:
         self.job = job
         self.allows_prefetch = True
         self.local_deadline = float("inf")
         """Until when the job may wait for local space although it could start with remote reads."""
-        self.file_ids = np.array([file.file_id for file in files], np.int64)
-        self.sizes = np.array([file.size for file in files], np.int64)
-        self.content_ids = np.array([file.content_id for file in files], np.int64)
-        self.positions = np.array([file.position for file in files], np.int64)
-        cartridge_indexes: dict[str, int] = {}
-        self.cartridge_indexes = np.array(
-            [cartridge_indexes.setdefault(get_cartridge(file), len(cartridge_indexes)) for file in files], np.int32
-        )
-        self.cartridges = list(cartridge_indexes)
+        self.file_ids: Integers = files.rows["file_id"].copy()
+        self.sizes: Integers = files.rows["size"].copy()
+        self.content_ids: Integers = files.rows["content_id"].copy()
+        self.positions: Integers = files.rows["position"].copy()
+        self.cartridge_indexes: Integers = files.rows["cartridge"].copy()
+        self.cartridges = list(filter(None, files.cartridges))
+        if len(self.cartridges) < len(files.cartridges):
+            indexes: dict[str, int] = {}
+            for position, (file_id, index) in enumerate(files.rows[["file_id", "cartridge"]].tolist()):
+                name = get_cartridge(FileInfo(file_id, "", 0, 0, "", files.cartridges[index]))
+                self.cartridge_indexes[position] = indexes.setdefault(name, len(indexes))
+            self.cartridges = list(indexes)
         self._thread_counts = split_workers(job.worker_count, job.spec.process_count or job.worker_count)
         self._active_thread_counts = np.array(self._thread_counts)
         if process_indexes is not None:
@@ -122,7 +126,7 @@ class JobInputs:
         if job_id not in self._inputs:
             state = self._context.state
             job = state.jobs[job_id]
-            files = list(self._context.namespace.get_files(job.file_ids).values())
+            files = self._context.namespace.get_columns(job.file_ids)
             self._index.extend_columns(max(job.file_ids))
             self.add_input(JobInput(job, files, state.job_statuses[job_id].worker_indexes))
         return self._inputs[job_id]

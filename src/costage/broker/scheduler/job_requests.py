@@ -16,8 +16,8 @@ from costage.broker.scheduler.resources import Resources
 from costage.model.errors import AccessDeniedError, ConflictError, JobNotFoundError, QuotaExceededError, UsageError
 from costage.model.identity import Identity
 from costage.model.jobs import Job, JobKind, JobSpec, JobState, JobStatus
-from costage.model.paths import OUTPUT_ROOT
-from costage.model.records import FileFailure, FileInfo
+from costage.model.paths import is_output_path
+from costage.model.records import FileFailure
 from costage.model.segments import SegmentKind
 from costage.model.state import Change
 from costage.protocol.admin_api import SetJobPriority
@@ -89,17 +89,17 @@ class JobRequests:
                 )
         return found
 
-    def _check_access(self, identity: Identity, kind: JobKind, files: list[FileInfo]) -> None:
-        if not files:  # A retry whose inputs were all removed. The job then fails with that reason.
-            return
-        # A scope that covers the directory of all files covers each, unless some are outputs of different users.
-        directory = posixpath.commonpath([files[0].path, files[-1].path])
-        if directory not in ("/", OUTPUT_ROOT):
+    def _check_access(self, identity: Identity, job: Job) -> None:
+        namespace, kind, end_ids = self._context.namespace, job.spec.kind, {job.file_ids[0], job.file_ids[-1]}
+        # A scope that covers the directory of all files covers each. Outputs may have been renamed or removed.
+        end_paths = [file.path for file in namespace.get_files(end_ids).values()]
+        directory = posixpath.commonpath(end_paths) if len(end_paths) == len(end_ids) else "/"
+        if directory != "/" and not is_output_path(directory):
             with contextlib.suppress(AccessDeniedError):
                 identity.require_read(directory)
                 return identity.require_stage(directory)
         sealed = self._resources.index.sealed
-        for file in files:
+        for file in namespace.get_files(job.file_ids).values():
             if kind is not JobKind.STAGE:
                 identity.require_read(file.path)
             if kind is JobKind.STAGE or not sealed[file.file_id]:
@@ -128,10 +128,10 @@ class JobRequests:
         if found := self._find_earlier_submission(identity.user, request):
             return self._build_view(*found)
         self._check_queue_length(identity.user)
-        files = self._context.namespace.resolve_dataset(request.spec.dataset, identity)
+        files = self._context.namespace.resolve_columns(request.spec.dataset, identity)
         job = build_job(now, self._resources, identity, request, files)
         self._resources.index.extend_columns(max(job.file_ids))
-        self._check_access(identity, job.spec.kind, files)
+        self._check_access(identity, job)
         check_output_size(self._resources, job)
         job_input = JobInput(job, files)
         assessment = self._assess_submission(now, job_input, request.is_dry_run)
@@ -211,7 +211,7 @@ class JobRequests:
             raise ConflictError(f"the workers of job {job.job_id} are still stopping: retry it when they have exited")
         self._check_queue_length(job.user)
         self._resources.index.extend_columns(max(job.file_ids))
-        self._check_access(identity, job.spec.kind, list(self._context.namespace.get_files(job.file_ids).values()))
+        self._check_access(identity, job)
         if job.job_id not in self._state.jobs:
             self._context.apply(job)
             self._context.apply(status)

@@ -9,9 +9,9 @@ from costage.broker.scheduler.resources import Resources
 from costage.model.errors import JobRefusedError, UsageError
 from costage.model.identity import Identity
 from costage.model.jobs import ANY_SITE, Job, JobKind, JobSpec
-from costage.model.records import FileInfo
 from costage.model.units import format_size
 from costage.protocol.job_api import SubmitJob
+from costage.store.file_columns import FileColumns
 
 DEFAULT_WORKER_COUNT = 20
 DEFAULT_RATE = 50e6
@@ -69,7 +69,7 @@ def _get_default_total_rate(resources: Resources, site: str, total_size: int) ->
     return min(filter(None, rates.values()), default=math.inf)
 
 
-def build_job(now: float, resources: Resources, identity: Identity, request: SubmitJob, files: list[FileInfo]) -> Job:
+def build_job(now: float, resources: Resources, identity: Identity, request: SubmitJob, files: FileColumns) -> Job:
     config, spec = resources.context.config, request.spec
     site = _choose_site(resources, identity.user, request)
     sites = [item for item in config.sites if site in (item.name, ANY_SITE)]
@@ -77,10 +77,12 @@ def build_job(now: float, resources: Resources, identity: Identity, request: Sub
     slots_per_worker = max(
         (item.count_slots(spec.cpu_count, spec.memory_size) for item in sites if item.slots), default=1
     )
-    total_size = sum(file.size for file in files)
+    total_size = sum(files.rows["size"].tolist())
     total_rate = _get_default_total_rate(resources, largest_site.name, total_size)
     slot_count = largest_site.slots // slots_per_worker if spec.kind is JobKind.COMPUTE else math.inf
-    default_count = int(min(DEFAULT_WORKER_COUNT, len(files), slot_count, total_rate / (spec.rate or DEFAULT_RATE)))
+    default_count = int(
+        min(DEFAULT_WORKER_COUNT, len(files.rows), slot_count, total_rate / (spec.rate or DEFAULT_RATE))
+    )
     worker_count = spec.worker_count or max(default_count, spec.process_count or 1)
     rate = spec.rate or float(max(int(min(DEFAULT_RATE, total_rate / worker_count)), 1))
     return Job(
@@ -93,7 +95,7 @@ def build_job(now: float, resources: Resources, identity: Identity, request: Sub
         worker_count=worker_count,
         rate=rate,
         time_limit=spec.time_limit or max(MIN_DEFAULT_TIME_LIMIT, 4 * total_size / (worker_count * rate)),
-        file_ids=tuple(file.file_id for file in files),
+        file_ids=tuple(files.rows["file_id"].tolist()),
         total_size=total_size,
         submitted_at=now,
         slots_per_worker=slots_per_worker,

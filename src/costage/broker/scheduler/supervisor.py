@@ -113,7 +113,7 @@ class Supervisor:
         file_ids = booking.job_input.file_ids[is_stalled].tolist()
         if len(namespace.get_files(file_ids)) < len(file_ids):
             # The reads of a running job decide its state: it may have finished with the removed file.
-            reason = self._lifecycle.find_input_failure(JobInput(job, list(namespace.get_files(job.file_ids).values())))
+            reason = self._lifecycle.find_input_failure(JobInput(job, namespace.get_columns(job.file_ids)))
             if reason and booking.started_at is None:
                 self._lifecycle.end_job(now, job.job_id, JobState.FAILED, reason)
         elif self._planner.has_space(now, booking, math.inf) or not self._replan_job(now, booking):
