@@ -12,6 +12,7 @@ from operator import attrgetter
 from typing import TypeVar
 
 from costage.model.errors import (
+    ConflictError,
     PathIsDirectoryError,
     PathNotFoundError,
     QuotaExceededError,
@@ -258,7 +259,7 @@ class Namespace:
         """
         files: dict[str, File] = {}
         scanned_count = 0
-        patterns = list(dict.fromkeys(self._expand_names(specifications)))
+        patterns = dict.fromkeys(self._expand_names(specifications))
         for pattern in patterns:
             if identity and is_output_path(pattern):
                 identity.require_stat(posixpath.dirname(_WILDCARD.split(pattern + "/")[0]))
@@ -266,6 +267,8 @@ class Namespace:
             for file in self._match_pattern(pattern):
                 scanned_count += 1
                 if file and not (identity and is_output_path(file.path) and not identity.can_stat(file.path)):
+                    if isinstance(file, Output) and not file.is_complete and file.path not in patterns:
+                        raise ConflictError(f"{file.path} is incomplete: remove it, or name it in the dataset itself")
                     files[file.path], has_match = file, True
                 if len(files) > MAX_DATASET_FILE_COUNT:
                     raise QuotaExceededError(f"{pattern}: a dataset may have at most {MAX_DATASET_FILE_COUNT} files")
