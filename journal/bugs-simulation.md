@@ -24,3 +24,9 @@ combination of fault kinds (`test_cluster_scenarios.py`), and not a seed.
 | A first form of prefetching recalled the files of a job that could not fit beside the outputs. They were evicted to make it fit, and recalled again in every window. | `unfinished job`, about 1 of 120, before the change was committed | Such a job is refused. |
 | A full block server charged a repeated write for the blocks that it already held, and so refused every retry of a recall. | `unfinished recall`, about 1 of 500 | The piece's present size is not counted twice. |
 | After servers leave, a running job's own pinned inputs fill what remains of a site. Its output, or the new replica of a lost input, then finds no space, and the job waits beyond its time limit until it is cancelled. | `unfinished job`, 2 of 10,000 | An overrun is revoked when its pins keep an eviction for an output or a pending replica from succeeding. |
+| A drain at a site without a spare server removed the parity beside a corrupt block, which left an output at one site. | `unsafe deletion`, 2 of 10,000 | The output is restriped (`restriping.md`). |
+| A replica with two lost servers in a stripe was discarded although the draining server still held one of the blocks. | `false damage`, 1 of 10,000 | It is restriped from there. |
+| The old blocks of moved cells filled a server, so its repairs never finished. | `unrepaired piece`, 1 of 10,000 | Single blocks are deleted; `leaked block` checks it. |
+| A failed deletion of a surplus piece counted as a pending repair, so a server with a read-only disk could never be drained. | Reading the code | The next audit retries it. |
+| Once all cells of the draining servers had moved, a drain no longer waited for an upload that had written to the old cells. | `unsafe deletion`, 1 of about 1,500 | It waits for every transfer that began before the latest move. |
+| A small output, which has no record until its commit, could be written to draining servers and be acknowledged after they had stopped. | Reading the code | Such a commit is refused, and the client repeats it with a reservation. |

@@ -346,6 +346,33 @@ def test_drain_waits_for_a_replica_that_is_being_written(cluster):
     assert cluster.call(request, SERVICE) == []
 
 
+def test_drain_waits_for_a_writer_whose_cells_have_moved():
+    cluster = Cluster(servers_per_site=12)
+    commit, request = cluster.reserve_upload(), SetDraining(("east-0", "east-1"), True)
+    cluster.call(request, SERVICE)
+    cluster.advance_time(6)
+    assert set(request.servers).isdisjoint(cluster.state.layouts[commit.replicas[0].layout_id].servers)
+    assert cluster.call(request, SERVICE) == OUTPUT_HAZARDS
+    cluster.call(commit)
+    assert cluster.call(request, SERVICE) == ["the agent of east has not yet inspected the newest replicas"]
+    cluster.advance_time(6)
+    cluster.reserve_upload("later", f"{PATH}2")
+    assert cluster.call(request, SERVICE) == []
+
+
+def test_provisional_commit_is_refused_at_a_draining_site(cluster):
+    def commit_upload(upload_id):
+        cluster.call(CommitUpload(UploadSpec(upload_id, PATH, 1, True, "east"), CHECKSUM, True, replicas))
+
+    layouts = cluster.core.context.servers.list_output_layouts(cluster.config, "east", 0)[:2]
+    generation = PROVISIONAL_GENERATION_BASE + int(cluster.now) + 60
+    replicas = tuple(ReplicaLocation(layout.site, generation, layout.layout_id) for layout in layouts)
+    commit_upload("before")
+    cluster.call(SetDraining(("east-0",), True), SERVICE)
+    with pytest.raises(UploadExpiredError):
+        commit_upload("during")
+
+
 def test_lost_site_keeps_its_cache_while_its_servers_return_one_by_one(cluster):
     context = cluster.core.context
     (layout,) = context.servers.list_active_layouts("east")

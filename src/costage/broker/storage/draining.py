@@ -38,8 +38,8 @@ class DrainMonitor:
         self._restripes = restripes
         self._changed_at = context.started_at
         self._changed_sequence = context.state.sequence
-        self._seal_times: dict[str, float] = {}
-        """By site, when a replica on a draining server was last sealed, perhaps without the piece of a straggler."""
+        self._seals: dict[str, tuple[float, int]] = {}
+        """By site, the time and sequence of the latest seal of a replica that may have blocks on a draining server."""
         context.state.observers.append(self._observe_change)
 
     def _observe_change(self, old: Change | None, new: Change | None) -> None:
@@ -48,9 +48,14 @@ class DrainMonitor:
             context.servers.draining
             and isinstance(new, Replica)
             and new.state is ReplicaState.SEALED
-            and not context.servers.draining.isdisjoint(context.state.layouts[new.layout_id].servers)
+            and not (isinstance(old, Replica) and old.state is ReplicaState.SEALED)
+            and (
+                new.generation < self._layouts.moved_generations.get(new.site, 0)
+                or not context.servers.draining.isdisjoint(context.state.layouts[new.layout_id].servers)
+            )
         ):
-            self._seal_times[new.site] = max(context.agent_report_times.values(), default=context.started_at)
+            sealed_at = max(context.agent_report_times.values(), default=context.started_at)
+            self._seals[new.site] = sealed_at, context.state.sequence
 
     def set_draining(self, now: float, identity: Identity, request: SetDraining) -> list[str]:
         identity.require_admin()
@@ -72,7 +77,10 @@ class DrainMonitor:
         report = context.agent_reports[site]
         if now - self._changed_at < SILENCE_TIMEOUT or report.sequence <= self._changed_sequence:
             return [f"the agent of {site} has not yet reported on the new layouts"]
-        if now - self._seal_times.get(site, 0.0) < _INSPECTION_TIMEOUT:
+        sealed_at, sequence = self._seals.get(site, (0.0, -1))
+        if report.sequence <= sequence:
+            sealed_at, self._seals[site] = now, (now, sequence)
+        if now - sealed_at < _INSPECTION_TIMEOUT:
             return [f"the agent of {site} has not yet inspected the newest replicas"]
         if report.pending_repair_count:
             return [f"{report.pending_repair_count} replicas at {site} are being rebuilt"]
@@ -109,15 +117,17 @@ class DrainMonitor:
         layouts = context.state.layouts.values()
         layout_ids = [layout.layout_id for layout in layouts if not context.servers.draining.isdisjoint(layout.servers)]
         file_ids, rows = files.scan_rows(site)
+        is_filling = rows["state"] == ReplicaState.FILLING
         is_candidate = np.isin(rows["layout_id"], layout_ids) & (
             rows["is_durable"]
-            | (rows["state"] == ReplicaState.FILLING)
+            | is_filling
             | np.isin(file_ids, list(input_file_ids))
             | (files.get_recall_times(file_ids) + context.config.recall_window > now)
         )
+        # A writer that started before cells moved still writes to their former servers.
+        is_candidate |= is_filling & (rows["generation"] < self._layouts.moved_generations[site])
         for file_id in file_ids[is_candidate].tolist():
             replica = files.get_replica(file_id, site)
-            # A writer's layout may be stale, so an unsealed replica can come to depend on a former server of its rows.
             if replica and (
                 replica.state is ReplicaState.FILLING
                 or (replica.is_readable and context.servers.uses_draining_server(replica))

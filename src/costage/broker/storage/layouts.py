@@ -17,6 +17,8 @@ class LayoutManager:
         """The sites where a draining server may have cells left to move."""
         self._moved_sequences = {site.name: context.state.sequence for site in context.config.sites}
         """By site, the latest delta that may have moved cells."""
+        self.moved_generations = dict.fromkeys(self._moved_sequences, context.state.next_generation)
+        """By site, the first generation that was created after that move. Earlier ones may be written to old cells."""
         context.state.observers.append(self._observe_change)
         for site in sorted(self._changed_sites):
             self._create_layouts(site)
@@ -97,4 +99,5 @@ class LayoutManager:
                 if rows != layout.rows:
                     context.apply(replace(layout, rows=rows))
                     has_moved, self._moved_sequences[source.site] = True, context.state.sequence + 1
+                    self.moved_generations[source.site] = context.state.next_generation
         return has_moved

@@ -163,6 +163,7 @@ class UploadManager:
             and now < location.generation - PROVISIONAL_GENERATION_BASE < PROVISIONAL_GENERATION_BASE
             and layout is not None
             and layout.site == location.site
+            and not self._is_site_draining(layout.site)
             and choose_output_layouts(context, upload, [layout], 1)
         ):
             replica = Replica(
@@ -185,6 +186,11 @@ class UploadManager:
             self._abort_upload(now, upload)
             raise UploadExpiredError(f"{upload.path}: the replica at {location.site} is no longer valid")
         return replace(replica, state=ReplicaState.SEALED)
+
+    def _is_site_draining(self, site: str) -> bool:
+        """A drain cannot wait for provisional replicas, which have no record, so their servers may have stopped."""
+        servers = self._context.servers
+        return any(self._context.state.servers[name].site == site for name in servers.draining - servers.lost)
 
     def _commit_upload(self, now: float, identity: Identity, request: CommitUpload) -> Output:
         context = self._context
