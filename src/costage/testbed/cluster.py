@@ -94,8 +94,8 @@ class Testbed:
         arguments = [str(self.directory), "shaped" if shaped else "unshaped", str(0 if detached else os.getpid())]
         client_variables = {"BEARER_TOKEN", "BEARER_TOKEN_FILE", "COSTAGE_SITE", cleanup.MEMBER_VARIABLE}
         environment = {name: value for name, value in os.environ.items() if name not in client_variables}
-        # etcd and NumPy would each start a spinning thread for every core, as if they had the machine to themselves.
-        environment |= {"GOMAXPROCS": "1", "OPENBLAS_NUM_THREADS": "1"}
+        # NumPy would start a spinning thread for every core.
+        environment["OPENBLAS_NUM_THREADS"] = "1"
         with self._layout.get_log_path("supervisor").open("ab") as log:
             return subprocess.Popen(
                 [sys.executable, "-P", "-m", "costage.testbed.supervisor_main", *arguments],
