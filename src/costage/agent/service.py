@@ -24,6 +24,7 @@ from costage.model.jobs import JobState
 from costage.protocol import admin_api, job_api, stage_api, upload_api, user_api
 from costage.protocol.capabilities import RequestClass, load_authority
 from costage.protocol.monitoring_api import GetSiteTelemetry
+from costage.protocol.mover_api import AllocateSendRates
 from costage.protocol.rpc_async import BrokerClient
 from costage.protocol.rpc_base import BrokerRequest, ReplyT, Request, list_request_types
 from costage.protocol.rpc_server import RequestHandler, RpcServer, current_token
@@ -82,6 +83,7 @@ class AgentService:
             **follower.handlers,
             **JobRequests(self._jobs, follower).handlers,
             job_api.ReleaseReservation: self._release_reservation,
+            AllocateSendRates: self._storage.allocate_send_rates,
             GetSiteTelemetry: self._monitor.get_telemetry,
             user_api.StatPath: lookups.stat_path,
             user_api.ListDirectory: lookups.list_directory,

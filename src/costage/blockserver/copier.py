@@ -16,6 +16,7 @@ from costage.protocol.capabilities import CapabilityAuthority, RequestClass
 from costage.transfer.admin import ServerAdmin
 from costage.transfer.pool import ConnectionPool
 from costage.transfer.reader import BlockReader
+from costage.transfer.send_pacer import SendPacer
 from costage.transfer.sources import SourceFile
 from costage.transfer.writer import ReplicaWriter, StragglerSet, cancel_tasks
 
@@ -25,12 +26,12 @@ _MEMORY_PER_COPY = 48 * BLOCK_SIZE
 # How long a fill waits for the last servers, before it leaves them to the background.
 _STRAGGLER_TIMEOUT = 0.1
 # Blocks that arrive faster than this server's rate queue in front of its read requests. So a copy requests what the
-# server receives in `_WINDOW_DURATION`, and the starts of copies are paced at a fraction of that rate.
+# server receives in `_WINDOW_DURATION`, and the starts and writes of copies are paced at a fraction of that rate.
 _WINDOW_DURATION = 0.1
-_MIN_WINDOW, _MAX_WINDOW = 2, 16
+_MAX_WINDOW_SIZE = 16 * BLOCK_SIZE
 _START_RATE_FRACTION = 0.6
 # A fill queues behind itself on a link. If its blocks were due at once, the reader would hedge them over that link.
-_BLOCK_SLACK = 1.0
+_BLOCK_SLACK = 3.0
 # Up to this size, a fill writes all blocks instead of asking every server which ones an earlier attempt stored.
 _MAX_BLIND_FILL_SIZE = 32 * BLOCK_SIZE
 
@@ -69,8 +70,9 @@ class Copier:
             for request_class in RequestClass
         }
         self._stragglers = StragglerSet()
-        self._window = min(max(round(server.rate * _WINDOW_DURATION / BLOCK_SIZE), _MIN_WINDOW), _MAX_WINDOW)
+        self._window_size = min(int(server.rate * _WINDOW_DURATION), _MAX_WINDOW_SIZE)
         self._start_rate = _START_RATE_FRACTION * server.rate
+        self._pacer = SendPacer(self._start_rate)
         self._next_start_time = 0.0
         self._free_memory = MEMORY_BUDGET
         self._admission_lock = asyncio.Lock()
@@ -94,9 +96,18 @@ class Copier:
                 )
             }
             file = SourceFile(request.content_id, request.size, b"", request.sources, servers)
-            source = _BlockSource(reader, file, sorted(source_numbers), self._window)
+            source = _BlockSource(reader, file, sorted(source_numbers), max(self._window_size // file.block_size, 2))
             writer = ReplicaWriter(
-                reader.pool, layout, servers, key, request.size, source.read_block, b"", record, numbers
+                reader.pool,
+                layout,
+                servers,
+                key,
+                request.size,
+                source.read_block,
+                b"",
+                record,
+                numbers,
+                pacer=self._pacer,
             )
             try:
                 if request.destination in request.sources:
@@ -126,7 +137,7 @@ class Copier:
                 self._memory_released.clear()
                 await self._memory_released.wait()
             await asyncio.sleep(self._next_start_time - time.monotonic())
-            self._next_start_time = time.monotonic() + min(size, self._window * BLOCK_SIZE) / self._start_rate
+            self._next_start_time = time.monotonic() + min(size, self._window_size) / self._start_rate
             self._free_memory -= size
         try:
             yield

@@ -17,6 +17,7 @@ from costage.mover import messages
 from costage.mover.drive_runner import DriveRunner
 from costage.mover.ledger import Ledger
 from costage.mover.scheduler import DriveScheduler
+from costage.mover.send_rates import SendRates
 from costage.mover.spool import Spool, SpoolDamagedError
 from costage.protocol.block import PieceKey
 from costage.protocol.capabilities import load_authority
@@ -51,10 +52,12 @@ class Mover:
         mover: MoverConfig,
         pool: ConnectionPool,
         send_report: Callable[[MoverReport], Awaitable[MoverOrders]],
+        send_rates: SendRates,
     ) -> None:
         self._config = config
         self._pool = pool
         self._send_report = send_report
+        self._send_rates = send_rates
         drive = open_drive(config.tape, mover.drive)
         self._spool = Spool(Path(mover.data_directory, "spool"), mover.spool_capacity)
         self._ledger = Ledger(Path(mover.data_directory, "ledger.sqlite"))
@@ -80,6 +83,7 @@ class Mover:
         try:
             async with self._tasks:
                 self._tasks.create_task(self._exchange_reports())
+                self._tasks.create_task(self._send_rates.run_forever())
                 self._tasks.create_task(self._handle_drive_events())
                 self._tasks.create_task(self._maintain_ledger())
                 self._tasks.create_task(_sync_periodically(self._ledger.flush, LEDGER_SYNC_INTERVAL))
@@ -151,7 +155,8 @@ class Mover:
     async def _send_file(self, file: FileInfo, destination: ReplicaLocation) -> None:
         event: messages.Event = messages.SendSucceeded(file)
         try:
-            await self._write_replica(file, destination)
+            with self._send_rates.track_send(destination.site, file.size):
+                await self._write_replica(file, destination)
         except (CostageError, OSError) as error:
             _logger.warning("cannot send %s to %s: %s", file.path, destination.site, error)
             event = messages.SendFailed(file, isinstance(error, SpoolDamagedError))
@@ -161,6 +166,8 @@ class Mover:
     async def _write_replica(self, file: FileInfo, destination: ReplicaLocation) -> None:
         cluster_map = self._scheduler.cluster_map
         readers = [self._spool.open_file(file)]
+        pacer = self._send_rates.pacers[destination.site]
+        pacer.server_rates = {name: server.rate for name, server in cluster_map.servers.items()}
         writer = ReplicaWriter(
             self._pool,
             cluster_map.layouts[destination.layout_id],
@@ -169,6 +176,7 @@ class Mover:
             file.size,
             lambda number: readers[0].read_block(number),
             send_slots=self._send_slots[destination.site],
+            pacer=pacer,
         )
         await writer.seal(self._stragglers, on_finished=readers.clear)
 
@@ -202,7 +210,8 @@ async def run_service(config_path: Path, name: str) -> None:
     client = AsyncRpcClient(config.security_directory, lambda: issuer.get_service_token(name))
     broker = BrokerClient(client, [broker.address for broker in config.brokers])
     try:
-        await Mover(config, mover, pool, lambda report: broker.call(report, timeout=REPORT_TIMEOUT)).run()
+        send_rates = SendRates(config, mover, client)
+        await Mover(config, mover, pool, lambda report: broker.call(report, timeout=REPORT_TIMEOUT), send_rates).run()
     finally:
         pool.close()
         await client.close()

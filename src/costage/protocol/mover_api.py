@@ -1,9 +1,9 @@
-"""The one exchange between a mover and the active broker: a report, answered with all of the mover's orders."""
+"""A mover's requests: a report, which the broker answers with all of its orders, and one for its shares of links."""
 
 import msgspec
 
 from costage.model.records import ClusterMap, FileInfo, RecallCause, ReplicaLocation
-from costage.protocol.rpc_base import BrokerRequest
+from costage.protocol.rpc_base import BrokerRequest, Request
 
 
 class RecallOrder(msgspec.Struct, frozen=True):
@@ -51,3 +51,11 @@ class MoverReport(BrokerRequest[MoverOrders], frozen=True):
     """The mover has just loaded its ledger, which lacks reads for its orders if the disk is empty or old."""
     queue_depth: int = 0
     """If positive, the mover takes further cartridges until it has this many unread orders."""
+
+
+class AllocateSendRates(Request[dict[str, float]], frozen=True):
+    """The agent of the mover's site answers with the mover's rate limit towards each linked site."""
+
+    mover: str
+    demands: dict[str, float]
+    """By destination site, the rate that the mover could use."""

@@ -5,6 +5,7 @@ import functools
 import itertools
 import socket
 import ssl
+import struct
 import time
 from collections.abc import Callable, Sequence
 from typing import Any, Protocol, cast
@@ -41,6 +42,7 @@ from costage.transfer.pacing import RequestPacer
 SILENCE_TIMEOUT = 6.0
 """A connection with pending requests fails after this long without a byte. A live server sends keepalives."""
 
+_SO_MAX_PACING_RATE = 47
 _HEADER_BUFFER_SIZE = 16384
 _LOW_WATER_MARGIN = 1 << 15
 """Covers the incomplete TLS record that has left the socket, but is not decrypted yet."""
@@ -212,6 +214,12 @@ class BlockConnection(asyncio.BufferedProtocol):
         self._capability = capability
         if self._challenge is not None:
             self._send_parts(encode_authentication(self._capability, self.server.name, self._challenge))
+
+    def set_pacing_rate(self, rate: float) -> None:
+        """Make the kernel send at most `rate` bytes a second. This has no effect until the connection is open."""
+        if self._transport is not None and not self._transport.is_closing():
+            value = struct.pack("Q", int(min(rate, 2**63)))
+            self._transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, _SO_MAX_PACING_RATE, value)
 
     def abort(self, reason: str = "closed by the client") -> None:
         """Close the connection, and fail its pending requests with a `ConnectionFailedError` that names `reason`."""

@@ -18,6 +18,7 @@ from costage.model.tags import TaggedBlock, compute_parity
 from costage.protocol.block import PieceKey
 from costage.transfer.connection import BlockConnection, PieceWrite, ServerEndpoint
 from costage.transfer.pool import ConnectionPool
+from costage.transfer.send_pacer import SendPacer
 
 PREFETCH_BLOCK_COUNT = 16
 """A writer requests this many blocks from its source ahead of the stripe that it is sending."""
@@ -52,6 +53,7 @@ class ReplicaWriter:
         record: bytes = b"",
         block_numbers: Iterable[int] | None = None,
         send_slots: asyncio.Semaphore | None = None,
+        pacer: SendPacer | None = None,
     ) -> None:
         self.key = key
         self.errors: dict[str, CostageError] = {}
@@ -64,6 +66,7 @@ class ReplicaWriter:
         self._grant = grant
         self._record = record
         self._send_slots = send_slots
+        self._pacer = pacer
         if block_numbers is None:
             self._stripes = [layout.list_stripe_blocks(size, index) for index in range(layout.count_stripes(size))]
         else:
@@ -185,11 +188,18 @@ class ReplicaWriter:
 
         async def send_first_stripe() -> None:
             numbers, reads = loads[0]
-            blocks = [await read for read in reads]
+            blocks: list[TaggedBlock] = []
+            sent_count = 0
+            for read in reads:
+                if not read.done():
+                    # A fill writes the blocks that it has while the others cross the link.
+                    await self._send_blocks(blocks[sent_count:], numbers, may_skip)
+                    sent_count = len(blocks)
+                blocks.append(await read)
             if min(numbers) < 0:
                 blocks.append(compute_parity(self.key.content_id, self._layout.get_stripe_index(numbers[0]), blocks))
             loads.popleft()
-            await self._send_blocks([block for block in blocks if block.number in numbers], may_skip)
+            await self._send_blocks(blocks[sent_count:], numbers, may_skip)
 
         try:
             for stripe in stripes:
@@ -205,30 +215,36 @@ class ReplicaWriter:
         finally:
             await cancel_tasks([read for _, reads in loads for read in reads])
 
-    async def _send_blocks(self, blocks: list[TaggedBlock], may_skip: bool) -> None:
-        unsent = {self._get_server(block.number): block for block in blocks}
+    async def _send_blocks(self, blocks: list[TaggedBlock], numbers: list[int], may_skip: bool) -> None:
+        unsent = {self._get_server(block.number): block for block in blocks if block.number in numbers}
         while True:
             self._raise_if_unsealable()
+            unsent_count = len(unsent)
             for server in list(unsent):
                 if server not in self._writes:
                     del unsent[server]
                 elif len(self._get_connection_window(server)) < CONNECTION_WINDOW:
                     if len(self._window) < WRITER_WINDOW:
-                        self._send_block(server, unsent.pop(server))
+                        await self._send_block(server, unsent.pop(server))
                 elif may_skip and self._is_skippable(server):
                     self._skipped_blocks.setdefault(server, []).append(unsent.pop(server).number)
             if not unsent:
                 return
             # An acknowledgement on any connection can show that a full one belongs to a straggler.
-            awaited = self._window.union(*map(self._get_connection_window, self._writes))
-            await asyncio.wait(awaited, return_when=asyncio.FIRST_COMPLETED)
+            if len(unsent) == unsent_count:
+                awaited = self._window.union(*map(self._get_connection_window, self._writes))
+                await asyncio.wait(awaited, return_when=asyncio.FIRST_COMPLETED)
 
     def _is_skippable(self, server: str) -> bool:
         """Return whether the replica can be sealed without `server` and without all others that have a backlog."""
         backlogged = {name for name in self._writes if len(self._get_connection_window(name)) > CONNECTION_WINDOW // 2}
         return self._is_readable_without({server, *backlogged, *self._skipped_blocks, *self.errors})
 
-    def _send_block(self, server: str, block: TaggedBlock) -> None:
+    async def _send_block(self, server: str, block: TaggedBlock) -> None:
+        if self._pacer:
+            await self._pacer.acquire_bytes(self._writes[server].connection, len(block.data))
+            if server not in self._writes:
+                return
         connection_window = self._get_connection_window(server)
 
         def handle_reply(future: asyncio.Future[bytes]) -> None:

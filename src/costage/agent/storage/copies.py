@@ -8,6 +8,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from costage.agent.storage.calls import CallTable
+from costage.agent.storage.links import LinkController
 from costage.agent.storage.replica_index import ReplicaIndex
 from costage.agent.storage.servers import ServerPoller, SiteServer
 from costage.model.config import ClusterConfig
@@ -22,6 +23,11 @@ MAX_COPIES_PER_COORDINATOR = 4
 FILLS_PER_SERVER = 2.0
 REPAIRS_PER_SERVER = 0.5
 """With `FILLS_PER_SERVER`, the concurrency of one queue, in proportion to the site's size."""
+LINK_BACKLOG_TIME = 1.0
+"""A queue starts no further copy once its copies have requested what their link carries in this time."""
+MAX_REQUESTED_SIZE = 4 * 2**20
+"""What one copy counts as having requested, however large its file is."""
+START_BURST_TIME = 0.05
 HEDGE_DELAY = 2.0
 HEDGE_SLOWDOWN = 3.0
 """A copy is repeated on a second coordinator once it takes `HEDGE_DELAY` plus this many times as long as its peers."""
@@ -46,6 +52,10 @@ class _Queue:
     is_durable: bool
     waiting: OrderedDict[int, None] = field(default_factory=OrderedDict)
     active_count: int = 0
+    requested_size: int = 0
+    credit: float = math.inf
+    """A token bucket of bytes that paces the starts at the link's unreserved rate."""
+    credited_at: float = 0.0
     hedge_count: int = 0
     last_rate: float = 0.0
     """The rate of the latest successful copy."""
@@ -73,6 +83,7 @@ class CopyScheduler:
         calls: CallTable,
         poller: ServerPoller,
         servers: ServerIndex,
+        links: LinkController,
         handle_end: Callable[[float, Replica, bool], None],
     ) -> None:
         """`handle_end` receives the time, the replica and whether its copy succeeded."""
@@ -82,6 +93,7 @@ class CopyScheduler:
         self._calls = calls
         self._poller = poller
         self._servers = servers
+        self._links = links
         self._handle_end = handle_end
         self._source_layouts: dict[int, Layout | None] = {}
         """Has an entry for each requested copy: where the replica's own blocks are, if they can restore the others."""
@@ -109,6 +121,7 @@ class CopyScheduler:
         self._without_source.pop(file_id, None)
         if copy := self._copies.pop(file_id, None):
             copy.queue.active_count -= 1
+            copy.queue.requested_size -= min(copy.replica.size, MAX_REQUESTED_SIZE)
             copy.queue.hedge_count -= copy.is_hedged
             for name, call_id in copy.call_ids.items():
                 self._loads[name] -= 1
@@ -177,7 +190,15 @@ class CopyScheduler:
 
     def _drain_queue(self, now: float, queue: _Queue) -> None:
         per_server = REPAIRS_PER_SERVER if queue.request_class is RequestClass.REPAIR else FILLS_PER_SERVER
-        while queue.waiting and queue.active_count < per_server * len(self._poller.servers):
+        rate = self._links.compute_fill_rate(now, queue.source_site)
+        queue.credit = min(queue.credit + rate * max(now - queue.credited_at, 1e-9), rate * START_BURST_TIME)
+        queue.credited_at = now
+        while (
+            queue.waiting
+            and queue.active_count < per_server * len(self._poller.servers)
+            and queue.requested_size < rate * LINK_BACKLOG_TIME
+            and queue.credit > 0
+        ):
             file_id = next(iter(queue.waiting))
             replica = self._index.get_replica(file_id)
             if replica is not None and file_id in self._source_layouts and file_id not in self._copies:
@@ -186,6 +207,8 @@ class CopyScheduler:
                 if sources := self._list_sources(replica):
                     sources.sort(key=lambda source: source.site != queue.source_site)
                     queue.active_count += 1
+                    queue.requested_size += (size := min(replica.size, MAX_REQUESTED_SIZE))
+                    queue.credit -= size
                     self._copies[file_id] = _Copy(replica, sources, queue, now, self._received_sizes)
                     self._start_call(self._copies[file_id], coordinator)
                 else:

@@ -13,6 +13,7 @@ from costage.model.errors import CostageError
 from costage.model.identity import Identity
 from costage.protocol import block_admin
 from costage.protocol.block import PieceKey
+from costage.protocol.mover_api import AllocateSendRates
 from costage.protocol.user_api import ReportCorruption
 from costage.transfer.admin import ServerAdmin
 from costage.transfer.pool import ConnectionPool
@@ -79,3 +80,7 @@ class StorageDriver:
     async def report_corruption(self, identity: Identity, request: ReportCorruption) -> None:
         self._reconciler.handle_corruption_report(request.server, PieceKey(request.content_id, request.generation))
         self.has_work.set()
+
+    async def allocate_send_rates(self, identity: Identity, request: AllocateSendRates) -> dict[str, float]:
+        identity.require_service()
+        return self._reconciler.links.allocate_mover_rates(time.monotonic(), request.mover, request.demands)

@@ -41,10 +41,10 @@ class StorageReconciler:
         self._deleter = Deleter(calls, poller)
         self._inspector = Inspector(index, calls, poller, self._servers, self._handle_verdict)
         self._auditor = Auditor(index, calls, self._inspector, self._deleter, config.upload_timeout)
-        self._copies = CopyScheduler(config, index, calls, poller, self._servers, self._handle_copy_end)
+        self.links = LinkController(config, site, state, calls, poller)
+        self._copies = CopyScheduler(config, index, calls, poller, self._servers, self.links, self._handle_copy_end)
         self._surplus = self._inspector.surplus
         self._restriper = Restriper(index, calls, poller, self._inspector)
-        self._links = LinkController(config, site, state, calls, poller)
         self._changed_ids: dict[int, None] = {}
         self._copy_counts: dict[int, int] = {}
         """By file id, the copies that have ended without making the replica whole."""
@@ -106,9 +106,9 @@ class StorageReconciler:
         self._mark_reconciled_servers()
         self._deleter.start_deletions(now)
         self._inspector.start_inspections(now)
+        self.links.update_rates(now)
         self._copies.start_copies(now)
         self._restriper.start_calls(now)
-        self._links.update_rates(now)
         return self._calls.take_commands()
 
     def get_sent_sizes(self) -> dict[str, dict[str, int]]:
@@ -141,7 +141,7 @@ class StorageReconciler:
             damaged=damaged,
             displaced=displaced,
             deleted=deleted,
-            link_rates=self._links.observed_rates,
+            link_rates=self.links.observed_rates,
             pending_repair_count=len(self._degraded_ids) + suspect_count,
         )
 
@@ -227,7 +227,7 @@ class StorageReconciler:
             return
         server.is_reconciled &= self._has_known_inventory(server)
         self._auditor.handle_status(now, server)
-        self._links.handle_status(now, name, server.status)
+        self.links.handle_status(now, name, server.status)
         for key in server.status.damaged_pieces:
             if replica := self._index.find_replica(key):
                 self._inspector.request_inspection(replica.file_id)
