@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import gc
 import logging
 import math
 import time
@@ -33,6 +34,7 @@ STALENESS_TIMEOUT = 3.0
 _WATCH_IDLE_TIMEOUT = 3 * log.HEARTBEAT_INTERVAL
 _ETCD_TIMEOUT = 2.0
 _POLL_INTERVAL = 0.1
+_COLLECTION_THRESHOLD = 20_000
 
 _logger = logging.getLogger(__name__)
 
@@ -80,6 +82,8 @@ class StateFollower:
                 self._disk = stack.enter_context(contextlib.closing(DiskLog(directory / "state-v1.sqlite")))
             self.logged = await self._disk.load() if self._disk else LoggedState()
             await self._load_initial_state()
+            # With the default threshold, a burst of new records triggers full collections that each scan the state.
+            gc.set_threshold(_COLLECTION_THRESHOLD)
             self.state = self.logged.state
             self.namespace = Namespace(self.catalog, self.state)
             self._tasks = await stack.enter_async_context(asyncio.TaskGroup())
