@@ -115,11 +115,16 @@ class ScaleRun:
 
     def start_workers(self) -> None:
         paths, started_at = [self._testbed.directory / f"{site}.lookups" for site in SITES], time.monotonic()
+        observer = self._start_client(SITES[-1], clients.time_lookups, self._scale, SITES[-1], paths[-1])
         for site, path in zip(SITES, paths, strict=True):
             self._background_calls.append(self._start_client(site, clients.run_workers, self._scale, site, path))
         wait_until(lambda: self._check_emulators() and all(map(Path.exists, paths)), timeout=900)
         print(f"start of {len(SITES) * self._scale.site_job_count} jobs: {time.monotonic() - started_at:.1f} s")
-        print_durations("lookup of a share", [each for path in paths for each in pickle.loads(path.read_bytes())])
+        print_durations("lookup of a share by another process meanwhile", observer.wait_for_result(60))
+        print_durations(
+            "connection and lookup by an emulated worker",
+            [each for path in paths for each in pickle.loads(path.read_bytes())],
+        )
 
     def submit_burst(self) -> list[float]:
         durations = self._run_client(SITES[-1], clients.submit_burst, self._scale)

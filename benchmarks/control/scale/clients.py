@@ -86,18 +86,45 @@ async def time_admissions(client: AgentClient, scale: Scale, site: str, count: i
     return intervals
 
 
+def list_share(dataset_index: int, worker_index: int) -> list[tuple[str, int, str]]:
+    first_id = dataset_index * FILES_PER_DATASET
+    return list(map(describe_file, range(first_id + worker_index, first_id + FILES_PER_DATASET, WORKERS_PER_JOB)))
+
+
+def build_lookup(site: str, dataset_index: int, worker_index: int) -> user_api.LocateFiles:
+    return user_api.LocateFiles([path for path, _, _ in list_share(dataset_index, worker_index)], site)
+
+
+def check_locations(files: list[user_api.LocatedFile], site: str, dataset_index: int, worker_index: int) -> None:
+    share = [(file.path, file.location.size, file.checksum.removeprefix("adler32:")) for file in files]
+    assert share == list_share(dataset_index, worker_index)
+    assert all(file.location.replicas[0].site == site for file in files)
+
+
+async def time_lookups(client: AgentClient, scale: Scale, site: str, stop_path: Path) -> list[float]:
+    """Look up shares from an otherwise idle process, so that no emulated worker's CPU time counts."""
+    token, durations = client.issue_token("observer"), []
+    await client.call(site, rpc_base.GetIdentity(), token)
+    while not (durations and stop_path.exists()):
+        share = site, random.choice(list_cached_datasets(scale, site)), random.randrange(WORKERS_PER_JOB)
+        request, started_at = build_lookup(*share), time.monotonic()
+        located = (await client.call(site, request, token)).files
+        durations.append(time.monotonic() - started_at)
+        check_locations(located, *share)
+        await asyncio.sleep(0.05)
+    return durations
+
+
 async def run_workers(client: AgentClient, scale: Scale, site: str, result_path: Path) -> None:
     """Fill the site with jobs, save the duration of each worker's lookup, and keep watching the reservations."""
     durations = []
 
     async def run_worker(token: str, dataset_index: int, worker_index: int) -> None:
-        first_id = dataset_index * FILES_PER_DATASET
-        share = list(map(describe_file, range(first_id + worker_index, first_id + FILES_PER_DATASET, WORKERS_PER_JOB)))
-        request, started_at = user_api.LocateFiles([path for path, _, _ in share], site), time.monotonic()
+        request, started_at = build_lookup(site, dataset_index, worker_index), time.monotonic()
         located = (await client.call(site, request, token)).files
         durations.append(time.monotonic() - started_at)
-        assert [(file.path, file.location.size, file.checksum.removeprefix("adler32:")) for file in located] == share
-        assert all(file.is_reserved and file.location.replicas[0].site == site for file in located)
+        check_locations(located, site, dataset_index, worker_index)
+        assert all(file.is_reserved for file in located)
         if len(durations) == scale.site_job_count * WORKERS_PER_JOB:
             result_path.with_suffix(".new").write_bytes(pickle.dumps(durations))
             result_path.with_suffix(".new").rename(result_path)

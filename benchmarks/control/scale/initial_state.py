@@ -1,21 +1,26 @@
 """The control state of a cluster whose caches are full."""
 
+import contextlib
+import multiprocessing
 import pickle
 import random
 import sqlite3
 import time
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import msgspec
 
 from benchmarks.control.catalog_import import FILES_PER_CARTRIDGE, FILES_PER_DATASET, MEAN_FILE_SIZE, describe_file
 from costage.model.config import ClusterConfig, split_address
+from costage.model.file_table import FILES_PER_PAGE
 from costage.model.layout import MAX_SERVER_COUNT, build_layout
 from costage.model.placement import ServerIndex
 from costage.model.records import FileInfo, Removal, Replica, ReplicaState, Server
 from costage.model.segments import CatalogSegment, Segment
 from costage.model.state import ClusterState
-from costage.store.catalog import open_catalog
+from costage.store.catalog import Catalog, open_catalog, remove_database
 from costage.store.codec import encode_value
 from costage.store.etcd import EtcdClient
 from costage.store.log import LoggedState, read_log_status
@@ -27,6 +32,7 @@ SITES = tuple(f"site{index}" for index in range(8))
 WORKERS_PER_JOB = 40
 WORKER_RATE = 50e6
 _FIRST_PORT = 2000
+_FILES_PER_SHARD = 256 * FILES_PER_PAGE
 
 
 class Scale(msgspec.Struct, frozen=True):
@@ -96,20 +102,36 @@ class ReplicaSeeder:
             self._state.next_file_id += 1
 
 
+def _create_shard(directory: Path, file_ids: range) -> Path:
+    generator = random.Random(file_ids.start)
+    Catalog(path := directory / f"shard-{file_ids.start}").add_files(
+        FileInfo(index, name, size, generator.getrandbits(63), f"adler32:{adler32}", f"T{cartridge:05}", position)
+        for index, (name, size, adler32) in zip(file_ids, map(describe_file, file_ids), strict=True)
+        for cartridge, position in [divmod(index, FILES_PER_CARTRIDGE)]
+    )
+    return path
+
+
 def create_catalog(directory: Path, file_count: int) -> None:
-    """Write the index that an import would give, in a tenth of the time. One empty segment stands for all."""
+    """Write the index that an import would give, in a fraction of the time. One empty segment stands for all."""
     (directory / "segments").mkdir(parents=True)
-    data, generator = encode_value(Segment()), random.Random(0)
+    data = encode_value(Segment())
     (directory / "segments" / compute_segment_id(data)).write_bytes(data)
-    catalog = open_catalog(directory)
-    catalog.load_segment(CatalogSegment(compute_segment_id(data), 0, file_count), Segment())
-    for start in range(0, file_count, FILES_PER_CARTRIDGE):
-        cartridge = f"T{start // FILES_PER_CARTRIDGE:05}"
-        catalog.add_files(
-            FileInfo(index, path, size, generator.getrandbits(63), f"adler32:{adler32}", cartridge, index - start)
-            for index in range(start, min(start + FILES_PER_CARTRIDGE, file_count))
-            for path, size, adler32 in [describe_file(index)]
-        )
+    open_catalog(directory).load_segment(CatalogSegment(compute_segment_id(data), 0, file_count), Segment())
+    shards = [range(file_count)[start : start + _FILES_PER_SHARD] for start in range(0, file_count, _FILES_PER_SHARD)]
+    with (
+        ProcessPoolExecutor(mp_context=multiprocessing.get_context("spawn")) as executor,
+        contextlib.closing(sqlite3.connect(next(directory.glob("catalog-*.sqlite")))) as database,
+    ):
+        database.execute("PRAGMA synchronous=OFF")
+        for path in executor.map(partial(_create_shard, directory), shards):
+            database.execute("ATTACH ? AS shard", (str(path),))
+            database.executescript(
+                "INSERT INTO files SELECT * FROM shard.files;"
+                "INSERT INTO column_pages SELECT * FROM shard.column_pages; DETACH shard"
+            )
+            remove_database(path)
+        database.execute("PRAGMA wal_checkpoint(TRUNCATE)")
 
 
 def build_state(config: ClusterConfig, scale: Scale, catalog_directory: Path, output_count: int) -> LoggedState:
