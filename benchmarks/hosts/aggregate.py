@@ -69,7 +69,9 @@ def run_worker(options: dict[str, str], start_time: float, duration: float, rate
         print(*paths, sep="\n", file=file_list, flush=True)
         os.environ["COSTAGE_FILE_LIST"] = file_list.name
         client.open(paths[0]).close()  # Imports the read path before the clock starts, and requests no data.
-        time.sleep(start_time - time.time())
+        if (delay := start_time - time.time()) < 0:
+            raise click.ClickException(f"--start-time passed {-delay:.1f} s before the worker was ready")
+        time.sleep(delay)
         psutil.cpu_times_percent()  # The next call reports the interval since this one.
         for length in _read_endlessly(client, paths):
             waits.append(max(time.time() - busy_until, 0))

@@ -35,7 +35,7 @@ def main():
     history = run_on_testbed(
         directory,
         lambda scenario: build_schedule(scenario, options.fault_interval, options.faults),
-        ["checkpoints", "segments", "direct-reads"] if options.low_thresholds else [],
+        ["checkpoints", "segments", "file-pages", "direct-reads"] if options.low_thresholds else [],
         seed=options.seed,
         duration=options.duration,
         interfaces=sorted({"python", *options.interfaces}),

@@ -49,6 +49,11 @@ def archive_often(archiver):
     archiver.JOBS_PER_SEGMENT, archiver.OUTPUTS_PER_SEGMENT, archiver.JOB_ARCHIVAL_DELAY = 5, 40, 60.0
 
 
+def move_file_pages_to_segments(pages):
+    assert pages.MAX_ETCD_FILE_PAGE_COUNT
+    pages.MAX_ETCD_FILE_PAGE_COUNT = 0
+
+
 def read_directly_at_any_rate(direct):
     assert direct.MIN_RATE and direct.MEASUREMENT_TIME
     direct.MIN_RATE, direct.MEASUREMENT_TIME = 1.0, 0.001
@@ -58,6 +63,7 @@ PATCHES = {
     "direct-reads": ("costage.client.direct", read_directly_at_any_rate),
     "checkpoints": ("costage.store.log", checkpoint_often),
     "segments": ("costage.broker.archiver", archive_often),
+    "file-pages": ("costage.store.pages", move_file_pages_to_segments),
     "integrity": ("costage.model.tags", skip_verification),
     "durability": ("costage.client.upload", skip_second_site),
     "reservations": ("costage.client.starvation", ignore_starvation),
