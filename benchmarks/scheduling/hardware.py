@@ -1,8 +1,9 @@
 """Models of the links, drives and sites around the broker. They follow the protocols, but move no bytes."""
 
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
+from functools import partial
 from typing import Any
 
 from costage.broker.storage.space import compute_parity_sizes
@@ -36,6 +37,13 @@ class NetworkModel:
         self.saturated_links: set[LinkKey] = set()
         self.read_fractions: dict[LinkKey, float] = {}
         """For an overloaded link, the fraction of their rate that remote reads get."""
+        self.latency = 0.0
+        """From the last byte of a transfer, or from a tombstone, until its result is ready to be reported."""
+        self._time = 0.0
+        self._callbacks: deque[tuple[float, Callable[[], None]]] = deque()
+
+    def call_later(self, callback: Callable[[], None]) -> None:
+        self._callbacks.append((self._time + self.latency, callback))
 
     def get_rate(self, link: LinkKey) -> float:
         return self.rates[link] * self.congestion.get(link, 1.0)
@@ -57,7 +65,10 @@ class NetworkModel:
                 self.transfers.append(transfer)
                 self.saturated_links.add(link)
             else:
-                transfer.on_completion()
+                self.call_later(transfer.on_completion)
+        self._time += duration
+        while self._callbacks and self._callbacks[0][0] <= self._time:
+            self._callbacks.popleft()[1]()
 
 
 class DriveModel:
@@ -159,11 +170,14 @@ class SiteModel:
         if isinstance(new, Replica) and new.site == self.name:
             self._unfilled.pop(new.file_id, None)
             if new.state is ReplicaState.DELETING:
-                self._deleted.append(ReplicaKey(new.file_id, new.generation))
+                self._network.call_later(partial(self._confirm_deletion, ReplicaKey(new.file_id, new.generation)))
             elif new.state is not ReplicaState.SEALED:
                 self._unfilled[new.file_id] = new
         elif isinstance(old, JobPlan) and new is None:
             self.runs.pop((old.job_id, old.attempt), None)
+
+    def _confirm_deletion(self, key: ReplicaKey) -> None:
+        self._deleted.append(key)
 
     def restart_servers(self) -> None:
         """The disks are intact, so the replicas that counted as damaged are whole again."""

@@ -1,5 +1,6 @@
 """Runs the main benchmark's workload on the cluster model."""
 
+import random
 from collections import deque
 from typing import Any
 
@@ -11,8 +12,9 @@ from costage.broker.scheduler.policy import Policy
 from costage.model.jobs import JobSpec, JobState
 from costage.protocol.job_api import GetJob
 
-JOB_OVERHEAD = 1.5
-"""The time for which a job holds its slots beyond its processing: launch, interpreter start-up and saving outputs."""
+JOB_OVERHEADS = (1.2, 2.6)
+"""The range of the time for which a job holds its slots beyond its processing: launch, start-up and saving outputs."""
+STORAGE_LATENCY = 0.7
 FAILOVER_TIME = 3.0
 TIMEOUT_FACTOR = 30
 """A run that takes this many nominal durations is stuck."""
@@ -44,7 +46,8 @@ def _submit_job(model: ClusterModel, workload: Workload, job: Job, start_time: f
         time_limit=job.time_limit,
         process_count=job.process_count,
     )
-    view = model.submit_job(spec, workload.compute_run_time(job) + JOB_OVERHEAD, job.user)
+    overhead = random.Random(job.name).uniform(*JOB_OVERHEADS)
+    view = model.submit_job(spec, workload.compute_run_time(job) + overhead, job.user)
     submit_time = start_time + job.arrival_time
     return JobResult(job.name, submit_time, 0.0, view.state, job_id=view.id, first_estimated_start=view.estimated_start)
 
@@ -71,6 +74,7 @@ def _update_result(model: ClusterModel, result: JobResult) -> None:
 
 def simulate_workload(workload: Workload, policy: Policy | None = None, **config_values: Any) -> RunRecord:
     model = ClusterModel(build_model_config(workload.topology, **config_values), workload.files, policy)
+    model.network.latency = STORAGE_LATENCY
     start_time, arrivals = model.now, deque(workload.jobs)
     events = [
         (time, time == fault.start_time, fault)

@@ -23,6 +23,7 @@ _MODEL_INTERVAL = 2.0
 _ARRIVAL_MODEL_INTERVAL = 0.5
 """The time between two models of the cluster while jobs arrive."""
 _DELIVERY_TIME = 1.0
+_LOAD_EXPONENT = 3
 _SLICE_WORK = 30_000
 """The moves of one slice, times the jobs and reads that each move simulates."""
 _FAILED_MOVES_PER_ITEM = 6
@@ -228,9 +229,9 @@ class Backlog:
         works = [job.slot_count * job.runtime / max(config.get_site(job.site).slots, 1) for job in jobs]
         for job, work in zip(jobs, works, strict=True):
             loads[job.site] += work
-        scale = self._resources.policy.load_weight / max(*loads.values(), 1e-3) ** 4
+        scale = self._resources.policy.load_weight / max(*loads.values(), 1e-3) ** (_LOAD_EXPONENT + 1)
         return [
-            job._replace(weight=job.weight + scale * work * loads[job.site] ** 3)
+            job._replace(weight=job.weight + scale * work * loads[job.site] ** _LOAD_EXPONENT)
             for job, work in zip(jobs, works, strict=True)
         ]
 

@@ -19,11 +19,11 @@ class Policy:
     replans_admitted_jobs: bool = True
     has_look_ahead: bool = True
     """Benchmarks turn these two off to measure each mechanism. Without look-ahead, eviction is LRU."""
-    fill_space_slots: float = 0.5
+    fill_space_slots: float = 1.0
     """Recalls leave a site the space for the fills of its next jobs, up to this multiple of its slots."""
     cold_penalty: float = 1.0
     """A job without cached data ranks as if it had arrived this many of its own time limits later."""
-    link_price: float = 0.25
+    link_price: float = 0.8
     """Remote reads must beat a fill by this fraction of the run time, because they leave no replica for later jobs."""
     shared_price: float = 1.0
     """The further price of remote reads of files that another waiting job needs at the same site."""

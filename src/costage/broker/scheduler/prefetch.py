@@ -23,6 +23,7 @@ _MAX_CACHE_FRACTION = 0.6
 _MAX_TICK_WORK = 20.0
 _CHUNK_LEAD_COUNT = 0.6
 """The read time of one request, as a fraction of `Resources.tape_lead`."""
+_HOLD_LEAD_COUNT = 3
 _MOUNT_CHUNK_COUNT = 3
 """A cartridge is mounted only if this many chunks have space."""
 
@@ -42,10 +43,16 @@ class Prefetcher:
         self._backlog = backlog
         self._next_feed_time = 0.0
         self._stalled_since = math.inf
-        self._pending_chunks: list[FileGroup] = []
-        """Requested files that wait for evictions, and so are not in the tape queue yet."""
+        self._recent_chunks: list[FileGroup] = []
+        """Requested files that no mover has on order yet. They may still wait for evictions."""
+        self._hold_times: dict[str, float] = {}
+        """By cartridge, until when its drive waits for cache space instead of mounting another."""
 
     def handle_tick(self, now: float, claims: SpaceClaims) -> None:
+        tape = self._resources.tape
+        self._recent_chunks = list(filter(self._is_unassigned, self._recent_chunks))
+        cartridges = {chunk.cartridge for chunk in self._recent_chunks}
+        tape.planned_cartridges = {mover: name for mover, name in tape.planned_cartridges.items() if name in cartridges}
         if now < self._next_feed_time or not self._backlog.read_order:
             return
         self._next_feed_time = now + _FEED_INTERVAL
@@ -57,21 +64,33 @@ class Prefetcher:
                     now, self._resources.inputs.get_input(job_id), str(assessment.site), start_time, claims
                 )
 
+    def _is_unassigned(self, chunk: FileGroup) -> bool:
+        recalls = filter(None, map(self._resources.context.state.recalls.get, chunk.file_ids.tolist()))
+        return bool(self._index.pending[chunk.file_ids].any()) or any(not recall.mover for recall in recalls)
+
     def _feed_drives(self, now: float, claims: SpaceClaims) -> None:
         """Request the next planned files of each drive that is about to be idle. Later choices stay open."""
-        tape, horizon = self._resources.tape.build_estimate(now), now + self._resources.tape_lead
-        self._pending_chunks = [chunk for chunk in self._pending_chunks if self._index.pending[chunk.file_ids].any()]
-        for chunk in self._pending_chunks:
-            _add_load(tape, chunk)
+        resources = self._resources
+        tape, horizon = resources.tape.build_estimate(now), now + resources.tape_lead
+        self._hold_times = {name: time for name, time in self._hold_times.items() if time > now}
+        for chunk in self._recent_chunks:
+            _add_load(tape, chunk.select_files(np.flatnonzero(self._index.pending[chunk.file_ids])))
         for group in sorted(self._backlog.read_order, key=self._get_priority, reverse=True):
             if tape.next_free_time > horizon:
                 break
-            if tape.end_times.get(group.cartridge, now) <= horizon:
-                group = group.select_files(np.flatnonzero(self._index.find_cold_files(group.file_ids)))
-                if len(group.file_ids) and self._recall_chunk(now, group, claims, group.cartridge in tape.cartridges):
-                    _add_load(tape, group)
-                    if self._resources.space.work >= _MAX_TICK_WORK:
-                        break
+            cartridge, is_mounted = group.cartridge, group.cartridge in tape.cartridges
+            # Further orders for a cartridge that its drive is about to leave would delay that drive's next one.
+            if cartridge in tape.end_times and (tape.end_times[cartridge] > horizon or not is_mounted):
+                continue
+            group = group.select_files(np.flatnonzero(self._index.find_cold_files(group.file_ids)))
+            if len(group.file_ids) and self._recall_chunk(now, group, claims, is_mounted):
+                _add_load(tape, group)
+                resources.tape.planned_cartridges[tape.movers[tape.drive_indexes[cartridge]]] = cartridge
+                self._hold_times[cartridge] = now + _HOLD_LEAD_COUNT * resources.tape_lead
+                if resources.space.work >= _MAX_TICK_WORK:
+                    break
+            elif is_mounted and cartridge in self._hold_times:
+                _add_load(tape, group)
         self._backlog.is_stalled = max(tape.free_times) <= now
 
     def _recall_chunk(self, now: float, group: FileGroup, claims: SpaceClaims, is_mounted: bool) -> bool:
@@ -188,6 +207,6 @@ class Prefetcher:
         for site in self._rank_sites(now, budgets, readers):
             if self._request_replicas(now, site, chunk.file_ids, claims):
                 resources.quotas.charge_recall(now, job.user, size)
-                self._pending_chunks.append(chunk)
+                self._recent_chunks.append(chunk)
                 return True
         return False

@@ -120,7 +120,8 @@ class RecallDispatcher:
         mover, config = report.mover, self._context.config.tape
         queues = self._resources.tape.list_queues()
         drives = self._resources.tape.get_drives(now)
-        owners = {cartridge: name for name, cartridge in drives.items()}
+        planned = self._resources.tape.planned_cartridges
+        owners = {cartridge: name for name, cartridge in [*planned.items(), *drives.items()] if name in drives}
         owners |= {queue.name: name for queue in queues for name in queue.list_movers() if name in drives}
         free_queues = [queue for queue in queues if queue.name not in owners and queue.file_counts[None]]
         latest_cartridge, assigned_at = self._assignments.setdefault(mover, (report.mounted_cartridge or "", now))

@@ -44,7 +44,12 @@ class TapeEstimate:
     """List scheduling of cartridges on drives, in the order of dispatch."""
 
     def __init__(
-        self, now: float, config: TapeConfig, drives: Mapping[str, str | None], queues: Iterable[CartridgeQueue]
+        self,
+        now: float,
+        config: TapeConfig,
+        drives: Mapping[str, str | None],
+        queues: Iterable[CartridgeQueue],
+        planned_cartridges: Mapping[str, str],
     ) -> None:
         """`drives` has the mounted cartridge of each working mover."""
         self._config = config
@@ -55,13 +60,17 @@ class TapeEstimate:
         """By cartridge, its index into `free_times`."""
         self.cartridges = list(drives.values()) or [None]
         """The cartridge that each drive has at its free time."""
+        self.movers = list(drives)
+        planned_movers = {cartridge: mover for mover, cartridge in planned_cartridges.items() if mover in drives}
         unassigned = {}
         for queue in sorted(queues, key=lambda queue: queue.name not in self._mounted):
             load = CartridgeLoad(len(queue.files), queue.size - sum(queue.spooled_sizes.values()))
             if not load.size and queue.name not in self._mounted:
                 continue
-            if mover := next((mover for mover in queue.list_movers() if mover in drives), None):
-                index = self.drive_indexes[queue.name] = list(drives).index(mover)
+            if mover := next(
+                (mover for mover in queue.list_movers() if mover in drives), planned_movers.get(queue.name)
+            ):
+                index = self.drive_indexes[queue.name] = self.movers.index(mover)
                 if self.free_times[index] == now and queue.name not in self._mounted:
                     queue.mount_started_at = min(queue.mount_started_at, now)
                     self.free_times[index] -= min(now - queue.mount_started_at, config.mount_time)
@@ -70,6 +79,11 @@ class TapeEstimate:
                 self.end_times[queue.name] = self.free_times[index]
             else:
                 unassigned[queue.name] = load
+        for cartridge, mover in planned_movers.items():
+            if cartridge not in self.end_times and cartridge not in self._mounted:
+                index = self.drive_indexes[cartridge] = self.movers.index(mover)
+                self.free_times[index] += self._estimate_duration(cartridge, CartridgeLoad(0, 0))
+                self.cartridges[index], self.end_times[cartridge] = cartridge, self.free_times[index]
         self.add_loads(unassigned)
 
     @property
@@ -118,6 +132,8 @@ class TapeQueue:
         self._new_recalls = dict(context.state.recalls)
         self.mounted_cartridges: dict[str, str | None] = {}
         """By mover, for the movers whose latest report showed a working drive."""
+        self.planned_cartridges: dict[str, str] = {}
+        """By mover, the cartridge that it mounts next, until it has its orders. No other mover takes them."""
         self.queue_depth = 0
         """The file count that a mover must have on order, so that an external tape system can sort the requests."""
         context.state.observers.append(self._observe_change)
@@ -165,4 +181,6 @@ class TapeQueue:
         }
 
     def build_estimate(self, now: float) -> TapeEstimate:
-        return TapeEstimate(now, self._context.config.tape, self.get_drives(now), self.list_queues())
+        return TapeEstimate(
+            now, self._context.config.tape, self.get_drives(now), self.list_queues(), self.planned_cartridges
+        )
