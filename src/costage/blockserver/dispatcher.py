@@ -19,7 +19,7 @@ _MAX_SEND_SIZE = 2 * BLOCK_SIZE
 _SENDS_PER_ITERATION = 4
 _POLL_INTERVALS = (0.001, 0.02)
 _MIN_BUSY_QUEUE_SIZE = 1 << 12
-_RATE_SAMPLE_TIME = 0.07
+_RATE_SAMPLE_TIME = 0.04
 _RATE_SAMPLE_COUNT = 3
 _RATE_LIFETIME = 5.0
 """Clients avoid a slow server, so it is seldom busy enough for a new measurement."""
@@ -43,6 +43,7 @@ class Dispatcher:
         """The requested bytes of unfinished replies, by request class."""
         self.queued_extent_count = 0
         self._configured_rate = self._measured_rate = rate
+        self._slow_rate = SLOW_RATE_FRACTION * rate
         self._loop = asyncio.get_running_loop()
         self._is_scheduled = False
         self._timer: asyncio.TimerHandle | None = None
@@ -84,7 +85,7 @@ class Dispatcher:
         return self._measured_rate if is_current else self._configured_rate
 
     def is_slow(self) -> bool:
-        return self.get_service_rate() < SLOW_RATE_FRACTION * self._configured_rate
+        return self.get_service_rate() < self._slow_rate
 
     def estimate_load(self, request_class: RequestClass, excluded_bytes: int = 0) -> tuple[float, float]:
         """Return the queue delay of a new request, and the service rate."""
@@ -141,7 +142,9 @@ class Dispatcher:
         else:
             limit = _MAX_SEND_SIZE
         window = max(2 * MIN_SEND_SIZE, int(self.get_service_rate() * _WINDOW_TIME))
-        if flow.priority <= Priority.MARGIN or not self.scheduler.has_reserved_traffic(now):
+        # What the kernel holds cannot be cancelled, and delays the keepalives that report a slowdown.
+        seems_slow = self._rate_samples[-1] < self._slow_rate and now - self._rate_time < _RATE_LIFETIME
+        if not seems_slow and (flow.priority <= Priority.MARGIN or not self.scheduler.has_reserved_traffic(now)):
             return max(window, _MIN_FULL_WINDOW), limit
         return window, min(limit, window // 2)
 

@@ -13,9 +13,9 @@ from costage.client.read_ahead import ReadAhead
 from costage.client.read_context import ReadCall, ReadContext
 from costage.client.reservation_monitor import get_worker_thread_count
 from costage.model.layout import count_blocks, get_block_extent
+from costage.transfer.estimates import BACKGROUND_SLACK
 from costage.transfer.page_store import PageStore
 from costage.transfer.parts import WHOLE_BLOCK, Part, PartKey, Read, get_part_length
-from costage.transfer.planner import BACKGROUND_SLACK
 
 RATE_FACTOR = 1.5
 """The most bytes fetched for each requested one. Servers give a job priority up to 1.6 times its rate."""

@@ -30,6 +30,9 @@ _SITE_PROBE_INTERVALS = (2.0, 20.0)
 _SITE_PROBE_DURATION = 0.5
 _MAX_SITE_PROBE_SIZE = 8 << 20
 _MIN_HELD_DELAY = 0.15
+BACKGROUND_SLACK = 2.5
+"""A request with a later deadline than this, and so than sequential read-ahead, uses only spare capacity."""
+_MIN_BACKGROUND_SIZE = 4 << 20
 STALE_TIME = 0.25
 """After this long without a reply from a site, its delays may have ended."""
 
@@ -53,6 +56,8 @@ class SiteEstimate:
     probe_at: float = 0.0
     probe_end: float = math.inf
     pending_bytes: int = 0
+    background_bytes: int = 0
+    """The part of `pending_bytes` that is prefetched."""
     read_ahead_limit: float = 0.0
     """The `pending_bytes` up to which the site gets requests that are not due yet."""
     samples: dict["ServerEstimate", float] = field(default_factory=dict)
@@ -79,6 +84,9 @@ class SiteEstimate:
         return bool(self.round_trip) or self.network_delay > _MAX_LOCAL_DELAY / 2
 
     def accepts_read_ahead(self, now: float, needed_at: float, byte_count: int) -> bool:
+        # Inside a site a general delay is often a lack of CPU time, which a prefetch saves by replacing many requests.
+        if needed_at - now > BACKGROUND_SLACK and not self.round_trip and self.background_bytes < _MIN_BACKGROUND_SIZE:
+            return True
         if self.is_network_bound:
             lead_time = _LINK_LEAD_TIME + self.round_trip + 4 * byte_count / self.server_rate
             lead_time += min(_LEAD_TIME_GROWTH * max(now - self.first_request_at, 0.0), _MAX_ADDED_LEAD_TIME)

@@ -147,7 +147,9 @@ class Fetch:
 
     def add_pending_bytes(self, byte_count: int) -> None:
         self.estimate.site.pending_bytes += byte_count
-        if not self.is_background:
+        if self.is_background:
+            self.estimate.site.background_bytes += byte_count
+        else:
             self.estimate.pending_bytes += byte_count
 
     def compute_delay(self, now: float) -> float:

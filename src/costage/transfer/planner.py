@@ -14,7 +14,7 @@ from costage.model.layout import PAGE_SIZE, get_block_extent
 from costage.model.tags import TAG_SIZE, Buffer, count_pages
 from costage.protocol.block import MAX_EXTENT_COUNT, MAX_READ_SIZE, BlockMissingError, DiskError
 from costage.transfer.connection import ServerEndpoint
-from costage.transfer.estimates import STALE_TIME
+from costage.transfer.estimates import BACKGROUND_SLACK, STALE_TIME
 from costage.transfer.parts import Fetch, PageRuns, Part, PartKey, Read, get_part_length
 from costage.transfer.routes import STEERING_MARGIN, Route, RouteFinder, Step, is_mirrored, list_extra_steps
 from costage.transfer.sources import BlockFailure, SourceFile
@@ -25,8 +25,6 @@ HEDGE_CREDIT_PER_PART = 0.04
 """Bounds the extra parts that hedges read, as a fraction of the requested parts."""
 _HEDGE_LEAD_TIME = 0.6
 """Read-ahead is hedged no earlier than this before it is needed, since servers postpone it on purpose."""
-BACKGROUND_SLACK = 2.5
-"""A request with a later deadline than this, and so than sequential read-ahead, uses only spare capacity."""
 _FAILOVER_DELAY = 0.5
 _FAILOVER_FACTOR = 8
 """A route with this much time left, and this many times another's, counts as failed: replacing it needs no credit."""
