@@ -14,6 +14,7 @@ from typing import NamedTuple
 from benchmarks.reading.cluster import FaultPlan, run_load, stage_dataset, start_cluster
 from benchmarks.reading.worker import PATTERNS, Load
 from benchmarks.reading.xrootd_cluster import start_xrootd
+from costage.model.units import parse_size
 from costage.testbed import Server, Site, Testbed, Topology
 from costage.transfer.planner import ReadPolicy
 
@@ -67,6 +68,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--stragglers", nargs="+", choices=["0", "1", "3", "moving"], default=["1", "moving"])
     parser.add_argument("--data-count", type=int, help="data blocks in a stripe; 1 stores two copies")
     parser.add_argument("--second-site", action="store_true", help="also cache the dataset 30 ms away")
+    parser.add_argument("--each-byte-once", action="store_true", help="random and sparse requests never overlap")
+    parser.add_argument("--file-size", type=parse_size, help="files above half a worker's budget are not prefetched")
     parser.add_argument("--duration", type=float, default=60.0)
     parser.add_argument("--repeats", type=int, default=1)
     return parser.parse_args()
@@ -82,7 +85,7 @@ def main() -> None:
     with start_cluster(Topology(sites)) as testbed, ExitStack() as stack:
         cache_sites = ["east", "west"] if arguments.second_site else ["east"]
         file_count = max(2 * len(SERVER_NAMES), scale.worker_count * ("sequential" in arguments.patterns))
-        sizes = stage_dataset(testbed, cache_sites, file_count, scale.file_size)
+        sizes = stage_dataset(testbed, cache_sites, file_count, arguments.file_size or scale.file_size)
         if set(arguments.policies) & set(XROOTD_COPY_COUNTS):
             run_xrootd_load = stack.enter_context(start_xrootd(testbed, "east", sizes))
         print("pattern    load stragglers policy   slowest  median  first read  sent/requested   CPU")
@@ -90,6 +93,7 @@ def main() -> None:
             rate = fraction * len(SERVER_NAMES) * scale.server_rate / scale.worker_count / AMPLIFICATIONS[pattern]
             load = Load(sizes, scale.worker_count, rate, arguments.duration, pattern, scale.request_size)
             load = replace(load, policy=POLICIES.get(policy, ReadPolicy()), thread_count=scale.thread_count)
+            load = replace(load, reads_bytes_once=arguments.each_byte_once)
             faults = plan_faults(testbed, stragglers, load.duration)
             if policy in XROOTD_COPY_COUNTS:
                 outcome = run_xrootd_load(XROOTD_COPY_COUNTS[policy], load, faults)

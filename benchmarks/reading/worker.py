@@ -15,6 +15,7 @@ from dataclasses import dataclass, field
 from functools import partial
 
 import costage
+from benchmarks.goodput import worker as goodput_worker
 from benchmarks.goodput.worker import SPARSE_EXTENT_SIZES, InputFile, Pattern, Ranges
 from costage.testbed.tape_content import matches_content
 from costage.transfer.planner import ReadPlanner, ReadPolicy
@@ -37,6 +38,8 @@ class Load:
     """Whether the workers process data with Python bytecode, instead of sleeping."""
     thread_count: int = 1
     """The workers in each process."""
+    reads_bytes_once: bool = False
+    """Whether random and sparse workers read each byte once, instead of drawing their requests independently."""
 
 
 @dataclass
@@ -56,6 +59,9 @@ class Trace:
 
 
 def iterate_requests(load: Load, size: int, generator: random.Random) -> Iterator[Ranges]:
+    if load.reads_bytes_once:
+        yield from goodput_worker.iterate_requests(load.pattern, str(generator.random()), size, load.request_size)
+        return
     for offset in range(0, size, load.request_size):
         if load.pattern == "sequential":
             yield [(offset, min(load.request_size, size - offset))]

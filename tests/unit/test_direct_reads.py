@@ -7,6 +7,7 @@ from contextlib import nullcontext
 
 import pytest
 
+from costage.client.direct import MIN_READ_COUNT
 from costage.client.reading import open_input
 from costage.model.config import split_address
 from costage.model.layout import BLOCK_SIZE
@@ -69,6 +70,15 @@ def test_vector_reads_need_no_planner_and_their_results_outlive_the_buffer(sessi
     with open_input(session, "/data/large", timeout=20) as file:
         results = list(map(file.read_ranges, vectors))
     assert results == [[CONTENT[offset : offset + length] for offset, length in ranges] for ranges in vectors]
+
+
+def test_frequent_small_reads_are_direct_at_any_rate(session, monkeypatch, tolerate_delays):
+    monkeypatch.setattr("costage.client.direct.MEASUREMENT_TIME", 600)
+    with open_input(session, "/data/large", timeout=20) as file:
+        for index, offset in enumerate(range(len(CONTENT) - 50, 0, -500_000)):
+            assert file.pread(offset, 100) == CONTENT[offset : offset + 100]
+            if index == MIN_READ_COUNT:
+                monkeypatch.delattr("costage.client.ranges._fetch_parts")
 
 
 def test_threads_that_seek_in_shared_and_separate_files_get_exact_bytes(session, tolerate_delays):

@@ -1,4 +1,4 @@
-"""Reads that the calling thread receives itself, for a process that reads as fast as it can from its own site.
+"""Reads that the calling thread receives itself, for a process that reads fast or often from its own site.
 
 Read-ahead has no idle time to use in such a process, and passing each block between two threads nearly doubles its
 cost; see `journal/read-efficiency.md`. This path handles no fault: after any error or delay, the planner takes over.
@@ -12,20 +12,22 @@ from collections.abc import Callable
 from functools import cached_property
 from typing import TypeVar, TypeVarTuple
 
-from costage.client.fragments import Fragment, group_fragments, plan_parts
+from costage.client.fragments import Fragment, plan_parts
 from costage.client.reservation_monitor import ReservationMonitor, get_worker_thread_count
 from costage.model.errors import IntegrityError
 from costage.model.layout import count_blocks, get_block_extent
 from costage.model.tags import TAG_SIZE, TAGS_SIZE, PageBuffer, TaggedBlock, compute_page_seeds, verify_block
 from costage.protocol.block import MAX_READ_SIZE, Operation, PieceKey, encode_extents
 from costage.transfer.blocking import BlockingConnection, iterate_readable_connections
-from costage.transfer.parts import PartKey, get_part_length
+from costage.transfer.parts import WHOLE_BLOCK, PartKey, get_part_length
 from costage.transfer.reader import BlockReader
 from costage.transfer.routes import STEERING_MARGIN
 from costage.transfer.sources import ReplicaDescription, SourceFile
 
 MIN_RATE = 200e6
 MEASUREMENT_TIME = 0.2
+MIN_READ_COUNT = 20
+"""With this many reads in one measurement, each worker's unbuffered reads are direct at any rate."""
 MAX_PENDING_BLOCKS = 24
 """They wait in the sockets' buffers."""
 RETRY_DELAYS = (0.5, 30.0)
@@ -38,26 +40,14 @@ _Arguments = TypeVarTuple("_Arguments")
 _Result = TypeVar("_Result")
 
 
-class _PageReply:
-    """The constructor does all work that needs no data, so that it overlaps with the servers' latency."""
+class _PageRequest:
+    __slots__ = ("keys", "length", "positions")
 
-    def __init__(
-        self, buffer: PageBuffer, content_id: int, keys: list[PartKey], slices: dict[int, list[slice]]
-    ) -> None:
-        self._buffer = buffer
-        self._seeds, self._length = compute_page_seeds(content_id, keys)
-        self._fragment_views: dict[int, list[memoryview]] = {}
-        view = buffer.view
-        for number, runs in keys:
-            self._fragment_views[number] = [view[fragment_slice] for fragment_slice in slices[number]]
-            view = view[get_part_length(runs, 0) :]
-
-    def receive_chunks(self, connection: BlockingConnection) -> dict[int, list[bytes]]:
-        """Return a verified copy of each fragment, by block number."""
-        tags = connection.receive_reply_into(len(self._seeds) * TAG_SIZE, self._buffer.view[: self._length])
-        if not self._buffer.verify_pages(self._seeds, self._length, tags):
-            raise IntegrityError("pages do not match their checksums")
-        return {number: list(map(memoryview.tobytes, views)) for number, views in self._fragment_views.items()}
+    def __init__(self) -> None:
+        self.keys: list[PartKey] = []
+        self.positions: list[int] = []
+        """The offset of each part in the reply."""
+        self.length = 0
 
 
 class DirectReader:
@@ -69,8 +59,9 @@ class DirectReader:
         self._connections: dict[str, BlockingConnection] = {}
         self.serves_streams = True
         """The mount clears it, because its replies to the kernel overlap with the I/O thread's receiving."""
-        self._is_enabled = False
-        self._measured_size, self._measured_at = 0, time.monotonic()
+        self._has_high_rate = self._is_enabled = False
+        self._measured_size, self._read_count, self._measured_at = 0, 0, time.monotonic()
+        self._thread_count = get_worker_thread_count()
         self._retry_at, self._retry_delay = -math.inf, 0.0
         self._owner: object = None
         self._used_at = 0.0
@@ -81,20 +72,20 @@ class DirectReader:
 
     def record_read(self, now: float, length: int) -> None:
         if (duration := now - self._measured_at) >= MEASUREMENT_TIME:
-            reserved_size = self._monitor.rate * get_worker_thread_count() * (duration + _LEAD_TIME)
-            self._is_enabled = (
-                self._measured_size >= max(MIN_RATE * duration, reserved_size)
-                and now >= self._retry_at
-                and not any(estimate.is_slow for estimate in list(self._estimates.values()))
-            )
-            self._measured_size, self._measured_at = 0, now
+            reserved_size = self._monitor.rate * self._thread_count * (duration + _LEAD_TIME)
+            self._has_high_rate = self._measured_size >= max(MIN_RATE * duration, reserved_size)
+            self._update_state(now)
+            self._measured_size, self._read_count, self._measured_at = 0, 0, now
+        elif self._read_count == MIN_READ_COUNT * self._thread_count:
+            self._update_state(now)
         self._measured_size += length
+        self._read_count += 1
 
     def select_replica(self, owner: object, file: SourceFile) -> ReplicaDescription | None:
         """Return the replica that new requests of `owner` go to, or None if they go to the planner."""
         if not self._is_enabled or not (replicas := file.replicas) or file.relayed_layout:
             return None
-        if owner is not None and not self.serves_streams:
+        if owner is not None and not (self.serves_streams and self._has_high_rate):
             return None
         if self._pending and owner is not self._owner and time.monotonic() - self._used_at < _IDLE_TIME:
             return None
@@ -109,9 +100,9 @@ class DirectReader:
 
     def read_fragments(self, file: SourceFile, fragments: list[Fragment]) -> list[bytes] | None:
         """Return the verified bytes of each fragment, or None if the planner must read them."""
-        if self.select_replica(None, file) is None:
+        if (replica := self.select_replica(None, file)) is None:
             return None
-        return self._run_locked(False, self._read_fragments, file, fragments)
+        return self._run_locked(False, self._read_fragments, file, replica, fragments)
 
     def release_blocks(self, owner: object) -> None:
         if owner is self._owner:
@@ -121,6 +112,13 @@ class DirectReader:
         self._pending.clear()
         while self._connections:
             self._connections.popitem()[1].close()
+
+    def _update_state(self, now: float) -> None:
+        self._is_enabled = (
+            (self._has_high_rate or self._read_count >= MIN_READ_COUNT * self._thread_count)
+            and now >= self._retry_at
+            and not any(estimate.is_slow for estimate in list(self._estimates.values()))
+        )
 
     def _run_locked(
         self, may_wait: bool, function: Callable[[*_Arguments], _Result], *arguments: *_Arguments
@@ -194,48 +192,55 @@ class DirectReader:
     def _page_buffer(self) -> PageBuffer:
         return PageBuffer(MAX_READ_SIZE)
 
-    def _read_fragments(self, file: SourceFile, fragments: list[Fragment]) -> list[bytes] | None:
-        groups, lengths = group_fragments(fragments, file.block_size)
+    def _read_fragments(
+        self, file: SourceFile, replica: ReplicaDescription, fragments: list[Fragment]
+    ) -> list[bytes] | None:
+        keys, slices = plan_parts(fragments, file.size)
         # The planner verifies a whole block with one hash, which outweighs its overhead from the second block on.
-        if (replica := self.select_replica(None, file)) is None or list(lengths.values()).count(file.block_size) > 1:
+        if [runs for _, runs in keys].count(WHOLE_BLOCK) > 1:
             return None
         self._set_owner(None, 0)
-        block_numbers: dict[BlockingConnection, list[int]] = {}
-        for number in groups:
-            block_numbers.setdefault(self._get_connection(file, replica, number), []).append(number)
-        # Each request is sent before the next is planned, so its server works meanwhile.
-        requests = []
-        for connection, numbers in block_numbers.items():
-            batch: list[Fragment] = []
-            batch_length = 0
-            for number in numbers:
-                if batch_length + lengths[number] > MAX_READ_SIZE:
-                    requests.append((connection, self._request_pages(connection, file, replica, batch)))
-                    batch, batch_length = [], 0
-                batch += groups[number]
-                batch_length += lengths[number]
-            requests.append((connection, self._request_pages(connection, file, replica, batch)))
-        replies: dict[BlockingConnection, list[_PageReply]] = {}
-        for connection, (keys, slices) in requests:
-            replies.setdefault(connection, []).append(_PageReply(self._page_buffer, file.content_id, keys, slices))
-        chunks: dict[int, list[bytes]] = {}
-        for connection in iterate_readable_connections(replies):
-            for reply in replies[connection]:
-                chunks |= reply.receive_chunks(connection)
+        requests = self._request_pages(file, replica, keys)
+        # This overlaps with the servers' latency.
+        seeds = {
+            each: compute_page_seeds(file.content_id, each.keys)[0] for group in requests.values() for each in group
+        }
+        buffer, chunks = self._page_buffer, {}
+        for connection in iterate_readable_connections(requests):
+            for request in requests[connection]:
+                tags = connection.receive_reply_into(len(seeds[request]) * TAG_SIZE, buffer.view[: request.length])
                 self._check_queue_delay(connection)
-        return [chunk for number in groups for chunk in chunks[number]]
+                if not buffer.verify_pages(seeds[request], request.length, tags):
+                    raise IntegrityError("pages do not match their checksums")
+                for (number, _), position in zip(request.keys, request.positions, strict=True):
+                    chunks[number] = buffer.copy_slices(position, slices[number])
+        return [chunk for number in slices for chunk in chunks[number]]
 
     def _request_pages(
-        self, connection: BlockingConnection, file: SourceFile, replica: ReplicaDescription, fragments: list[Fragment]
-    ) -> tuple[list[PartKey], dict[int, list[slice]]]:
-        """Send one request, and return the result of `plan_parts` with whole blocks as page runs."""
-        keys, slices = plan_parts(fragments, file.size)
-        keys = [(number, runs or ((0, replica.layout.get_block_length(file.size, number)),)) for number, runs in keys]
-        body = encode_extents([(number, offset, length) for number, runs in keys for offset, length in runs])
+        self, file: SourceFile, replica: ReplicaDescription, keys: list[PartKey]
+    ) -> dict[BlockingConnection, list[_PageRequest]]:
+        requests: dict[BlockingConnection, list[_PageRequest]] = {}
+        for number, part_runs in keys:
+            runs = part_runs or ((0, replica.layout.get_block_length(file.size, number)),)
+            length, group = (
+                get_part_length(runs, 0),
+                requests.setdefault(self._get_connection(file, replica, number), []),
+            )
+            if not group or group[-1].length + length > MAX_READ_SIZE:
+                group.append(_PageRequest())
+            request = group[-1]
+            request.keys.append((number, runs))
+            request.positions.append(request.length)
+            request.length += length
         key = PieceKey(file.content_id, replica.generation)
-        connection.queue_request(Operation.READ_PAGES, key, file.grant, body=body)
-        connection.send_requests(self._pool.capability)
-        return keys, slices
+        for connection, group in requests.items():
+            for request in group:
+                body = encode_extents(
+                    [(number, offset, length) for number, runs in request.keys for offset, length in runs]
+                )
+                connection.queue_request(Operation.READ_PAGES, key, file.grant, body=body)
+            connection.send_requests(self._pool.capability)
+        return requests
 
     def _check_queue_delay(self, connection: BlockingConnection) -> None:
         if connection.queue_delay > 2 * STEERING_MARGIN:

@@ -7,20 +7,6 @@ Fragment = tuple[int, int, int]
 """`(offset, end, index of the range)`, within one block. Lists of fragments are ascending."""
 
 
-def group_fragments(fragments: list[Fragment], block_size: int) -> tuple[dict[int, list[Fragment]], dict[int, int]]:
-    """Return, by block number, the fragments and an upper bound of the length of their pages."""
-    groups: dict[int, list[Fragment]] = {}
-    lengths: dict[int, int] = {}
-    for fragment in fragments:
-        offset, end, _ = fragment
-        if (number := offset // block_size) not in groups:
-            groups[number], lengths[number] = [], 0
-        groups[number].append(fragment)
-        length = lengths[number] + offset % PAGE_SIZE + end - offset + -end % PAGE_SIZE
-        lengths[number] = length if length < block_size else block_size
-    return groups, lengths
-
-
 def plan_parts(fragments: list[Fragment], size: int) -> tuple[list[PartKey], dict[int, list[slice]]]:
     """Return one part for each block that `fragments` touch, and by block the slice of each fragment in its data."""
     block_size = get_block_size(size)
@@ -43,7 +29,7 @@ def plan_parts(fragments: list[Fragment], size: int) -> tuple[list[PartKey], dic
         else:
             runs.pop()
         if end > run_end:
-            run_end = min(end + -end % PAGE_SIZE, block_end)
+            run_end = page_end if (page_end := end + -end % PAGE_SIZE) < block_end else block_end
         runs.append((run_start - block_start, run_end - run_start))
         slices.append(slice(run_position + offset - run_start, run_position + end - run_start))
     keys = [

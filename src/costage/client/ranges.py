@@ -21,8 +21,10 @@ _MAX_SLACK = 2.0
 def iterate_batches(ranges: Sequence[Range], block_size: int) -> Iterator[list[Fragment]]:
     """Yield ascending `(offset, end, index in ranges)` fragments, none of which crosses a block boundary."""
     fragments = []
+    total_size = 0
     for index, (offset, length) in enumerate(ranges):
         end = offset + length
+        total_size += length
         while (boundary := offset - offset % block_size + block_size) < end:
             fragments.append((offset, boundary, index))
             offset = boundary
@@ -30,7 +32,9 @@ def iterate_batches(ranges: Sequence[Range], block_size: int) -> Iterator[list[F
             fragments.append((offset, end, index))
     fragments.sort()
     first_index = batch_size = 0
-    for index, (offset, end, _) in enumerate(fragments):
+    for index, (offset, end, _) in (
+        enumerate(fragments) if total_size + len(fragments) * PAGE_SIZE > MAX_BATCH_SIZE else ()
+    ):
         if batch_size >= MAX_BATCH_SIZE:
             yield fragments[first_index:index]
             first_index, batch_size = index, 0
@@ -66,8 +70,11 @@ def _compute_deadline(call: ReadCall, request_size: int) -> float:
 
 
 def _fetch_fragments(call: ReadCall, fragments: list[Fragment], needed_at: float) -> list[bytes]:
+    monitor, started_at = call.context.monitor, time.monotonic()
     if (direct_chunks := call.context.direct_reader.read_fragments(call.file.source, fragments)) is not None:
-        call.context.monitor.record_bytes(sum(map(len, direct_chunks)))
+        monitor.record_bytes(sum(map(len, direct_chunks)))
+        if call.file.is_reserved and (now := time.monotonic()) > started_at + monitor.round_trip:
+            monitor.record_wait(started_at + monitor.round_trip, now)
         return direct_chunks
     keys, slices = plan_parts(fragments, call.file.source.size)
     chunks: dict[int, list[bytes]] = {}

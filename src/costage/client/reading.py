@@ -153,8 +153,14 @@ class InputFile(io.BufferedIOBase):
 
     def read_ranges(self, ranges: Iterable[Range]) -> list[bytes]:
         """Return the bytes of each `(offset, length)`, in order. Ranges may be unsorted, overlapping or empty."""
-        call = self.start_call()
-        return self._buffer.read_ranges(call, [self._clip_range(offset, length) for offset, length in ranges])
+        call, size = self.start_call(), self.size
+        clipped_ranges = [
+            (offset, length)
+            if type(offset) is type(length) is int and 0 <= offset <= offset + length <= size
+            else self._clip_range(offset, length)
+            for offset, length in ranges
+        ]
+        return self._buffer.read_ranges(call, clipped_ranges)
 
     def close(self) -> None:
         if self._state is _process_state and not self.closed:

@@ -4,7 +4,7 @@ import itertools
 import select
 import socket
 import struct
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterator
 
 from costage.model.config import split_address
 from costage.model.records import Capability
@@ -14,22 +14,26 @@ from costage.protocol.capabilities import encode_authentication
 from costage.transfer.connection import ServerEndpoint
 
 TIMEOUT = 0.04
+STREAM_TIMEOUT_FACTOR = 5
+"""Sequential readers are ahead of their rate, and on a saturated machine a healthy server often takes `TIMEOUT`."""
+_RECEIVE_BUFFER_SIZE = 8 << 20
 
 
 class BlockingConnection:
     """Replies arrive in the order of the requests. After an `OSError`, which every failure raises, close it."""
 
     def __init__(self, server: ServerEndpoint) -> None:
-        self.queue_delay = 0.0
+        self.queue_delay = self._timeout = 0.0
         self._request_ids, self._reply_ids = itertools.count(1), itertools.count(CONNECTION_REQUEST_ID)
         self._socket = socket.create_connection(split_address(server.address), TIMEOUT)
         try:
             # Python's own timeout would poll before each call, and disable MSG_WAITALL.
             self._socket.settimeout(None)
-            timeout = struct.pack("ll", *divmod(int(TIMEOUT * 10**6), 10**6))
-            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, timeout)
-            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDTIMEO, timeout)
+            self._set_timeout(TIMEOUT)
             self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
+            # A receive buffer for all pending blocks, so that the server sends each in one call.
+            for low_water_mark in (_RECEIVE_BUFFER_SIZE, 1):
+                self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, low_water_mark)
             self._socket.sendall(block.HELLO.pack(block.MAGIC, block.VERSION, server.site.encode()))
             self._server_name, self._challenge = server.name, self.receive_reply(block.CHALLENGE_SIZE, 0)[0]
         except BaseException:
@@ -39,6 +43,7 @@ class BlockingConnection:
         self._unsent = bytearray()
 
     def queue_request(self, operation: int, key: PieceKey, grant: bytes, number: int = 0, body: bytes = b"") -> None:
+        self._set_timeout(TIMEOUT if body else TIMEOUT * STREAM_TIMEOUT_FACTOR)
         self._unsent += block.encode_request_header(operation, len(body), next(self._request_ids), key, number, grant)
         self._unsent += body
 
@@ -68,6 +73,12 @@ class BlockingConnection:
     def close(self) -> None:
         self._socket.close()
 
+    def _set_timeout(self, timeout: float) -> None:
+        if timeout != self._timeout:
+            self._timeout, value = timeout, struct.pack("ll", *divmod(int(timeout * 10**6), 10**6))
+            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, value)
+            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDTIMEO, value)
+
     def _receive_header(self, metadata_length: int, data_length: int) -> None:
         expected = block.STATUS_OK, metadata_length, next(self._reply_ids), data_length
         while (header := REPLY_HEADER.unpack(self._receive(REPLY_HEADER.size)))[:4] != expected:
@@ -86,8 +97,11 @@ class BlockingConnection:
         return data
 
 
-def iterate_readable_connections(connections: Iterable[BlockingConnection]) -> Iterator[BlockingConnection]:
-    """Yield each of `connections` once, as soon as it has data or an error."""
+def iterate_readable_connections(connections: Collection[BlockingConnection]) -> Iterator[BlockingConnection]:
+    """Yield each of `connections` once, as soon as it has data or an error. A single one is yielded at once."""
+    if len(connections) == 1:
+        yield from connections
+        return
     pending = {connection.fileno(): connection for connection in connections}
     poller = select.poll()
     for descriptor in pending:
