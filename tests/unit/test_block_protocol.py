@@ -186,6 +186,7 @@ MANAGEMENT_BODIES = st.fixed_dictionaries(
 BODIES = {
     Operation.READ_PAGES: st.lists(st.tuples(INTEGERS, LENGTHS, LENGTHS), min_size=1).map(block.encode_extents),
     Operation.WRITE_BLOCK: st.binary(min_size=1).map(lambda data: bytes(8) + BLOCK.tags + data),
+    Operation.WRITE_PIECE: st.binary(min_size=1).map(lambda data: bytes(8) + BLOCK.tags + data),
     Operation.COMMIT_WRITE: st.binary().map(lambda record: bytes(8) + record),
     Operation.ABORT_WRITE: st.just(bytes(8)),
     Operation.AUTHENTICATE: st.binary(min_size=33),

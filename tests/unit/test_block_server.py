@@ -215,6 +215,8 @@ async def test_blocks_that_a_recovered_disk_lists_are_served(cluster):
     connection, path = cluster.get_connection("a"), cluster.get_piece_path("a", KEY)
     content = path.read_bytes()
     os.truncate(path, 100)
+    with pytest.raises(IntegrityError, match="truncated"):  # The piece is still open from its commit.
+        await read_block(connection, KEY, 0)
     with pytest.raises(BlockMissingError):
         await read_block(connection, KEY, 0)
     path.write_bytes(content)

@@ -7,6 +7,7 @@ import socket
 import ssl
 import struct
 import sys
+import termios
 from collections.abc import Callable
 
 _TLS_HANDSHAKE_BYTE = b"\x16"
@@ -32,6 +33,7 @@ class Channel:
         self._buffered = memoryview(b"")
         self._read_waiter: asyncio.Future[None] | None = None
         self._is_polling = False
+        self._low_water_mark = 1
         self._consumer: Callable[[memoryview], int] | None = None
         client_socket.setblocking(False)
         client_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, True)
@@ -84,7 +86,10 @@ class Channel:
                 target[:count], self._buffered = self._buffered[:count], self._buffered[count:]
                 target = target[count:]
                 continue
+            # One wake-up for a block, not one for each packet. OpenSSL may already hold a part of a record.
+            self._set_low_water_mark(len(target) - (_RECEIVE_SIZE + 512) * self.is_encrypted)
             await self._wait_readable()
+            self._set_low_water_mark(1)
             # Each call has room for a whole TLS record, so OpenSSL retains no plaintext that polling would miss.
             with contextlib.suppress(*WOULD_BLOCK):
                 while len(target) >= _RECEIVE_SIZE and (count := self.socket.recv_into(target)):
@@ -92,6 +97,11 @@ class Channel:
                     target = target[count:]
                 if target:
                     self._fill_buffer()
+
+    def count_arrived_bytes(self) -> int:
+        """Return `received_bytes` plus the bytes that wait in the kernel."""
+        unread_size = fcntl.ioctl(self._descriptor, termios.FIONREAD, bytes(4)) if self.socket.fileno() >= 0 else b""
+        return self.received_bytes + int.from_bytes(unread_size, sys.byteorder)
 
     def wait_writable(self, callback: Callable[[], None]) -> None:
         def handle_writable() -> None:
@@ -115,6 +125,12 @@ class Channel:
         self._loop.remove_reader(self._descriptor)
         self._loop.remove_writer(self._descriptor)
         self.socket.close()
+
+    def _set_low_water_mark(self, byte_count: int) -> None:
+        byte_count = byte_count if byte_count >= _RECEIVE_SIZE else 1
+        if byte_count != self._low_water_mark:
+            self._low_water_mark = byte_count
+            self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, byte_count)
 
     def _fill_buffer(self) -> None:
         data = self.socket.recv(_RECEIVE_SIZE)

@@ -1,15 +1,15 @@
 """The threads that wait for the disk, and the buffers of blocks on their way to it."""
 
 import asyncio
-import contextlib
+import heapq
 import itertools
 import math
 import mmap
 import os
 import queue
+import threading
 import time
-from collections.abc import AsyncIterator, Callable
-from concurrent.futures import Future, ThreadPoolExecutor
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any, TypeVar, TypeVarTuple
 
@@ -37,63 +37,104 @@ def choose_read_ahead_size(directory: Path) -> int:
     return 0
 
 
+_Operation = tuple[int, int, asyncio.Future[Any], Callable[..., Any], tuple[Any, ...]]
+"""Priority, sequence number, future, function and arguments."""
+
+
+class _ThreadPool:
+    """Runs the lowest priority value first, for less CPU time than `ThreadPoolExecutor` (journal/staging-rate.md)."""
+
+    def __init__(self, max_thread_count: int, name: str) -> None:
+        self.start_times: dict[asyncio.Future[Any], float] = {}
+        """Of the unfinished operations, the oldest first."""
+        self._max_thread_count = max_thread_count
+        self._name = name
+        self._threads: list[threading.Thread] = []
+        self._operations: list[_Operation] = []
+        self._operation_lock = threading.Lock()
+        self._wakeups: queue.SimpleQueue[bool] = queue.SimpleQueue()
+        """True for each of `_operations`; False ends a thread."""
+        self._sequence_numbers = itertools.count()
+
+    def submit(self, priority: int, function: Callable[..., _Result], *arguments: Any) -> asyncio.Future[_Result]:
+        future: asyncio.Future[_Result] = asyncio.get_running_loop().create_future()
+        self.start_times[future] = time.monotonic()
+        if len(self._threads) < min(len(self.start_times), self._max_thread_count):
+            self._threads.append(threading.Thread(target=self._run_operations, name=self._name, daemon=True))
+            self._threads[-1].start()
+        with self._operation_lock:
+            heapq.heappush(self._operations, (priority, next(self._sequence_numbers), future, function, arguments))
+        self._wakeups.put(True)
+        return future
+
+    def close(self) -> None:
+        """Wait for the submitted operations."""
+        for _ in self._threads:
+            self._wakeups.put(False)
+        while self._threads:
+            self._threads.pop().join()
+
+    def _run_operations(self) -> None:
+        while self._wakeups.get():
+            self._run_next_operation()
+
+    def _run_next_operation(self) -> None:
+        with self._operation_lock:
+            _, _, future, function, arguments = heapq.heappop(self._operations)
+        result = failure = None
+        try:
+            result = function(*arguments)
+        except Exception as error:
+            failure = error
+        future.get_loop().call_soon_threadsafe(self._finish_operation, future, result, failure)
+
+    def _finish_operation(self, future: asyncio.Future[Any], result: Any, error: Exception | None) -> None:
+        del self.start_times[future]
+        if future.cancelled():
+            return
+        if error is None:
+            future.set_result(result)
+        else:
+            future.set_exception(error)
+
+
 class Disk:
     """Reads have threads of their own, so they never queue behind an fsync."""
 
     def __init__(self, store: PieceStore) -> None:
         self.store = store
         self._read_ahead_size = choose_read_ahead_size(store.directory)
-        self._read_executor = ThreadPoolExecutor(8, "disk-read")
-        self._write_executor = ThreadPoolExecutor(32, "disk-write")
-        self._loads: queue.PriorityQueue[tuple[int, int, ReadReply, Future[None]]] = queue.PriorityQueue()
-        self._load_numbers = itertools.count()
+        self._read_pool = _ThreadPool(8, "disk-read")
+        self._write_pool = _ThreadPool(32, "disk-write")
         self._buffer_semaphore = asyncio.Semaphore(WRITE_BUFFER_COUNT)
         self._free_buffers: list[memoryview] = []
-        self._start_times: dict[asyncio.Future[Any], float] = {}
 
     @property
     def is_out_of_buffers(self) -> bool:
         return self._buffer_semaphore.locked()
 
     def get_write_error(self) -> str | None:
-        duration = time.monotonic() - next(iter(self._start_times.values()), math.inf)
+        pools = self._read_pool, self._write_pool
+        duration = time.monotonic() - min(next(iter(pool.start_times.values()), math.inf) for pool in pools)
         if duration > HUNG_DISK_TIMEOUT:
             return f"a disk operation has not returned for {duration:.0f} s"
         return self.store.write_error
 
     def run(self, function: Callable[[*_Arguments], _Result], *arguments: *_Arguments) -> asyncio.Future[_Result]:
-        return self._track_operation(self._write_executor.submit(function, *arguments))
+        return self._write_pool.submit(0, function, *arguments)
 
     def load_reply(self, reply: ReadReply, priority: int) -> asyncio.Future[None]:
         """Read the reply's bytes into the page cache, before those of replies with a higher `priority` value."""
-        future: Future[None] = Future()
-        self._loads.put((priority, next(self._load_numbers), reply, future))
-        self._read_executor.submit(self._load_next)
-        return self._track_operation(future)
+        return self._read_pool.submit(priority, reply.load, self.store, self._read_ahead_size)
 
-    @contextlib.asynccontextmanager
-    async def acquire_buffer(self) -> AsyncIterator[memoryview]:
-        async with self._buffer_semaphore:
-            buffer = self._free_buffers.pop() if self._free_buffers else memoryview(mmap.mmap(-1, BLOCK_SIZE))
-            try:
-                yield buffer
-            finally:
-                self._free_buffers.append(buffer)
+    async def acquire_buffer(self) -> memoryview:
+        await self._buffer_semaphore.acquire()
+        return self._free_buffers.pop() if self._free_buffers else memoryview(mmap.mmap(-1, BLOCK_SIZE))
+
+    def release_buffer(self, buffer: memoryview) -> None:
+        self._free_buffers.append(buffer)
+        self._buffer_semaphore.release()
 
     def close(self) -> None:
-        self._read_executor.shutdown(cancel_futures=True)
-        self._write_executor.shutdown()
-
-    def _track_operation(self, operation: Future[_Result]) -> asyncio.Future[_Result]:
-        future = asyncio.wrap_future(operation)
-        self._start_times[future] = time.monotonic()
-        future.add_done_callback(self._start_times.pop)
-        return future
-
-    def _load_next(self) -> None:
-        *_, reply, future = self._loads.get_nowait()
-        try:
-            reply.load(self.store, self._read_ahead_size)
-            future.set_result(None)
-        except Exception as error:
-            future.set_exception(error)
+        self._read_pool.close()
+        self._write_pool.close()

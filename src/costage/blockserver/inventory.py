@@ -10,6 +10,7 @@ from collections.abc import Iterable
 from costage.protocol.block import PieceKey
 
 MAX_DAMAGE_COUNT = 10_000
+_KEY = struct.Struct(">QQ")
 _ENTRY = struct.Struct(">QQQ")
 """Content id, generation, size. In this byte order the entries sort like their keys."""
 
@@ -71,9 +72,9 @@ class Inventory:
             return [key for key, cursor in self._damage_cursors.items() if cursor > after_cursor], self._cursor
 
     def _find_entry(self, key: PieceKey) -> slice:
-        def get_key(offset: int) -> tuple[int, ...]:
-            return _ENTRY.unpack_from(self._entries, offset)[:2]
+        def get_key(offset: int) -> bytearray:
+            return self._entries[offset : offset + _KEY.size]
 
-        offset = bisect.bisect_left(range(0, len(self._entries), _ENTRY.size), tuple(key), key=get_key) * _ENTRY.size
-        is_present = offset < len(self._entries) and get_key(offset) == key
-        return slice(offset, offset + _ENTRY.size * is_present)
+        packed_key = bytearray(_KEY.pack(*key))
+        offset = bisect.bisect_left(range(0, len(self._entries), _ENTRY.size), packed_key, key=get_key) * _ENTRY.size
+        return slice(offset, offset + _ENTRY.size * (get_key(offset) == packed_key))

@@ -38,7 +38,7 @@ def _get_data_offset(previous_end: int) -> int:
 class PieceFile:
     """An open piece file. All methods block. Reads may run concurrently with one writer."""
 
-    def __init__(self, path: Path, key: PieceKey, *, create: bool = False) -> None:
+    def __init__(self, path: Path | str, key: PieceKey, *, create: bool = False) -> None:
         self.descriptor = -1
         self.descriptor = os.open(path, os.O_RDWR | (os.O_CREAT | os.O_EXCL if create else 0), 0o600)
         self.key = key

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 import secrets
+from collections.abc import Iterator
 
 from costage.blockserver.disk import Disk
 from costage.blockserver.piece import PieceFile
@@ -19,6 +20,8 @@ MAX_SCRUB_RATE = 20e6
 PASS_INTERVAL = 10.0
 # The time charged for opening a piece, which bounds the seek rate on small pieces.
 _PIECE_INTERVAL = 0.1
+# Waking a thread costs more than verifying a small piece, so one wake-up does the work of this many seconds.
+_BATCH_DURATION = 1.0
 
 
 async def run_scrubber(disk: Disk, rate: float) -> None:
@@ -31,20 +34,34 @@ async def run_scrubber(disk: Disk, rate: float) -> None:
 
 
 async def scrub_pieces(disk: Disk, rate: float, after_key: PieceKey | None = None) -> None:
-    while keys := disk.store.inventory.list_keys(after_key, 1):
+    durations = _scrub_in_steps(disk.store, rate, after_key)
+    while duration := await disk.run(_run_batch, durations):
+        await asyncio.sleep(duration)
+
+
+def _run_batch(durations: Iterator[float]) -> float:
+    total_duration = 0.0
+    while total_duration < _BATCH_DURATION and (duration := next(durations, None)) is not None:
+        total_duration += duration
+    return total_duration
+
+
+def _scrub_in_steps(store: PieceStore, rate: float, after_key: PieceKey | None) -> Iterator[float]:
+    """Yield the time that is charged for each step."""
+    while keys := store.inventory.list_keys(after_key, 1):
         (after_key,) = keys
-        await asyncio.sleep(_PIECE_INTERVAL)
+        yield _PIECE_INTERVAL
         with contextlib.suppress(UnavailableError, OSError):  # The piece was deleted, or the next pass tries again.
-            piece = await disk.run(disk.store.load_piece, after_key)
-            if await disk.run(piece.has_quarantined_space):
+            piece = store.load_piece(after_key)
+            if piece.has_quarantined_space():
                 # A full scan also restores the blocks that a transient read error put into quarantine.
-                await disk.run(disk.store.verify_piece, after_key)
-                await asyncio.sleep(piece.end_offset / rate)
+                store.verify_piece(after_key)
+                yield piece.end_offset / rate
                 continue
             for number, (_, length) in piece.blocks.items():
-                if not await disk.run(_scrub_block, disk.store, piece, number):
+                if not _scrub_block(store, piece, number):
                     break
-                await asyncio.sleep(length / rate)
+                yield length / rate
 
 
 def _scrub_block(store: PieceStore, piece: PieceFile, number: int) -> bool:

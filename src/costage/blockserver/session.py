@@ -1,6 +1,7 @@
 """The receive side of one connection: the handshake, authorization, and the handling of each request."""
 
 import asyncio
+import contextlib
 import logging
 import secrets
 import socket
@@ -124,8 +125,9 @@ class Session:
         """Call this every `KEEPALIVE_INTERVAL`."""
         if self._block_progress is not None:
             received_bytes, stall_time = self._block_progress
-            stall_time = stall_time + KEEPALIVE_INTERVAL if received_bytes == self._channel.received_bytes else 0
-            self._block_progress = self._channel.received_bytes, stall_time
+            arrived_bytes = self._channel.count_arrived_bytes()
+            stall_time = stall_time + KEEPALIVE_INTERVAL if received_bytes == arrived_bytes else 0
+            self._block_progress = arrived_bytes, stall_time
             if stall_time >= STALLED_WRITE_TIMEOUT and self._disk.is_out_of_buffers:
                 self._outbox.close()
             if stall_time:
@@ -210,7 +212,7 @@ class Session:
 
     async def _receive_request(self, request: _Request) -> None:
         """Consume the request's body, and handle it. An exception ends the connection."""
-        if request.operation == Operation.WRITE_BLOCK:
+        if request.operation in (Operation.WRITE_BLOCK, Operation.WRITE_PIECE):
             await self._receive_block(request)
             return
         if request.operation == Operation.MANAGE and not self._outbox.claims.is_service:
@@ -263,16 +265,24 @@ class Session:
         self._block_progress = -1, 0
         prefix = bytes(await self._channel.receive(WRITE_PREFIX.size + TAGS_SIZE))
         self._block_progress = None
-        async with self._disk.acquire_buffer() as buffer:
+        with contextlib.ExitStack() as stack:
+            buffer = await self._disk.acquire_buffer()
+            stack.callback(self._disk.release_buffer, buffer)
             data = buffer[: request.body_length - len(prefix)]
             self._block_progress = -1, 0
             await self._channel.receive_into(data)
             self._block_progress = None
             try:
-                write = self._get_write(request, WRITE_PREFIX.unpack_from(prefix)[0])
+                write = self._get_write(request, write_id := WRITE_PREFIX.unpack_from(prefix)[0])
                 block = TaggedBlock(request.block_number, data, prefix[WRITE_PREFIX.size :])
-                await self._disk.run(self._disk.store.write_block, write, block)
-                self._outbox.send_message(request.request_id)
+                if request.operation == Operation.WRITE_BLOCK:
+                    await self._disk.run(self._disk.store.write_block, write, block)
+                    self._outbox.send_message(request.request_id)
+                    return
+                del self._writes[write_id]
+                store, cleanup = self._disk.store, stack.pop_all()
+                task = self._start_task(request.request_id, lambda: self._disk.run(store.write_piece, write, block))
+                task.add_done_callback(lambda _: cleanup.close())
             except CostageError as error:
                 self._outbox.send_error(request.request_id, error)
 
@@ -283,7 +293,7 @@ class Session:
         if write.key != request.key:
             raise ProtocolError(f"write {write_id} belongs to piece {write.key}, not {request.key}")
         implied_block_count = 0
-        if request.operation == Operation.WRITE_BLOCK:
+        if request.operation != Operation.COMMIT_WRITE:
             implied_block_count = max(request.block_number + 1, -request.block_number, write.block_count + 1)
         self._server.authority.check_write_grant(self._outbox.claims, write.key, request.grant, implied_block_count)
         if write_id not in self._writes and len(self._writes) >= MAX_OPEN_WRITES:

@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import itertools
 import logging
 import os
 import re
@@ -42,7 +43,8 @@ class PendingWrite:
 
     def __init__(self, key: PieceKey) -> None:
         self.key = key
-        self.name = secrets.token_hex(8)
+        self.path = ""
+        """The file under `incoming/`, while it exists."""
         self.file: PieceFile | None = None
         self.block_count = 0
         self.reserved_bytes = 0
@@ -77,6 +79,7 @@ class PieceStore:
         # The offsets of quarantined blocks that an index still lists, because the disk refused to write it.
         self._unsaved_quarantine: dict[PieceKey, set[int]] = {}
         self._reserved_bytes = 0
+        self._write_numbers = itertools.count(secrets.randbits(63))
         shutil.rmtree(self._incoming_directory, ignore_errors=True)
         self._load_directory()
         self.check_disk()
@@ -92,10 +95,7 @@ class PieceStore:
         """Open a piece for serving, and keep it open for later requests."""
         with self._lock_piece(key):
             piece = self._open_pieces.get(key) or self._load_piece(key)
-            with self._condition:
-                self._open_pieces[key] = piece
-                if len(self._open_pieces) > MAX_OPEN_PIECES:
-                    del self._open_pieces[next(iter(self._open_pieces))]
+            self._keep_open(piece)
             return piece
 
     def load_piece(self, key: PieceKey) -> PieceFile:
@@ -140,14 +140,20 @@ class PieceStore:
                 self._merge_blocks(incoming, piece)
             self._update_piece(write.key, piece.get_size())
             sync_directory(self._pieces_directory)
+            self._keep_open(piece)
         self.discard_write(write)
+
+    def write_piece(self, write: PendingWrite, block: TaggedBlock) -> None:
+        self.write_block(write, block)
+        self.commit_write(write, 1, b"")
 
     def discard_write(self, write: PendingWrite) -> None:
         with self._condition:
             self._reserved_bytes -= write.reserved_bytes
         write.reserved_bytes, write.file = 0, None
-        with contextlib.suppress(OSError):  # The next start removes what a failing disk keeps.
-            (self._incoming_directory / write.name).unlink()
+        if write.path:
+            with contextlib.suppress(OSError):  # The next start removes what a failing disk keeps.
+                os.unlink(write.path)
 
     def delete_pieces(self, keys: Sequence[PieceKey]) -> None:
         try:
@@ -292,28 +298,32 @@ class PieceStore:
             self.received_bytes += size
             write.reserved_bytes += size
 
+    def _get_piece_path(self, key: PieceKey) -> str:
+        return f"{self._pieces_directory}/{key}"  # `pathlib` would take as long as the system calls.
+
     def _check_tombstone(self, key: PieceKey) -> None:
-        if (self._deleted_directory / str(key)).exists():
+        if os.access(f"{self._deleted_directory}/{key}", os.F_OK):
             raise PieceDeletedError(f"piece {key} was deleted")
 
     def _open_incoming(self, write: PendingWrite) -> PieceFile:
         if write.file is None:
             self._check_tombstone(write.key)
-            write.file = PieceFile(self._incoming_directory / write.name, write.key, create=True)
+            write.path = f"{self._incoming_directory}/{next(self._write_numbers)}"
+            write.file = PieceFile(write.path, write.key, create=True)
         return write.file
 
     def _publish_piece(self, write: PendingWrite, incoming: PieceFile, record: bytes) -> PieceFile:
-        path = self._incoming_directory / write.name
         if incoming.has_space_for(record):
             piece = incoming
             piece.write_header(record)
             piece.write_index()
         else:
-            path.unlink()
-            piece = PieceFile(path, write.key, create=True)
+            os.unlink(write.path)
+            piece = PieceFile(write.path, write.key, create=True)
             piece.write_header(record)
             self._merge_blocks(incoming, piece)
-        path.rename(self._pieces_directory / str(write.key))
+        os.rename(write.path, self._get_piece_path(write.key))
+        write.path = ""
         return piece
 
     def _merge_blocks(self, source: PieceFile, piece: PieceFile) -> None:
@@ -340,7 +350,7 @@ class PieceStore:
 
     def _load_piece(self, key: PieceKey) -> PieceFile:
         try:
-            piece = PieceFile(self._pieces_directory / str(key), key)
+            piece = PieceFile(self._get_piece_path(key), key)
             if not piece.load_index():
                 piece.scan_blocks()
                 logger.warning("piece %s: rebuilt a corrupt index, with %d intact blocks", key, len(piece.blocks))
@@ -370,6 +380,12 @@ class PieceStore:
             return False
         self._unsaved_quarantine.pop(piece.key, None)
         return True
+
+    def _keep_open(self, piece: PieceFile) -> None:
+        with self._condition:
+            self._open_pieces[piece.key] = piece
+            if len(self._open_pieces) > MAX_OPEN_PIECES:
+                del self._open_pieces[next(iter(self._open_pieces))]
 
     def _update_piece(self, key: PieceKey, size: int | None) -> None:
         """Record a change of the piece's file, which the next read opens again."""

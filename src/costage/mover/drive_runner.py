@@ -25,6 +25,7 @@ class DriveRunner:
         self._stall_count = 0
         """Stalls since the last byte. Each doubles the timeout, so that a slow tape system still gets to deliver."""
         self._stall_message = ""
+        self._is_spool_suspect = True
         self._progress_time: float | None = None
         self._commands: queue.SimpleQueue[messages.Command | None] = queue.SimpleQueue()
         self._events: asyncio.Queue[messages.Event | Exception] = asyncio.Queue()
@@ -70,6 +71,7 @@ class DriveRunner:
             except DriveFailedError as error:
                 event = messages.DriveFailed(self._stall_message or str(error))
             except OSError as error:
+                self._is_spool_suspect = True
                 event = messages.DriveFailed(f"the spool of drive {self._drive.name} is unusable: {error}")
             except Exception as error:
                 event = error
@@ -93,7 +95,9 @@ class DriveRunner:
             case _:
                 self._drive.release_cartridge()
                 self._drive.check_health()
-                self._spool.check_writable()
+                if self._is_spool_suspect:
+                    self._spool.check_writable()
+                    self._is_spool_suspect = False
                 return messages.DriveReady()
 
     def _read_file(self, command: messages.ReadFile) -> messages.ReadEvent:

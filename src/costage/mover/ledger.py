@@ -31,7 +31,7 @@ class Ledger:
     def __init__(self, path: Path) -> None:
         self._lock = threading.Lock()
         self._log_path = f"{path}-wal"
-        self._is_dirty = False
+        self.is_dirty = False
         try:
             self._database = sqlite3.connect(path, isolation_level=None, check_same_thread=False)
             (version,) = self._database.execute("PRAGMA user_version").fetchone()
@@ -66,9 +66,8 @@ class Ledger:
         self._execute_statement(statement, read_before, str(list(retained_ids)))
 
     def flush(self) -> None:
-        if self._is_dirty:
-            self._is_dirty = False
-            self._sync_log()
+        self.is_dirty = False
+        self._sync_log()
 
     def _sync_log(self) -> None:
         # Syncing SQLite's log from outside takes no lock, so the drive never waits for an fsync.
@@ -83,6 +82,6 @@ class Ledger:
         try:
             with self._lock:
                 self._database.execute(statement, parameters)
-                self._is_dirty = True
+                self.is_dirty = True
         except sqlite3.OperationalError as error:
             raise OSError(f"cannot write the ledger: {error}") from None

@@ -31,7 +31,7 @@ from costage.transfer.pool import ConnectionPool
 from costage.transfer.writer import ReplicaWriter, StragglerSet
 
 TICK_INTERVAL = 0.1
-BUSY_REPORT_INTERVAL = 0.1
+BUSY_REPORT_INTERVAL = 0.25
 """How soon a busy mover learns of further files on the mounted cartridge."""
 REPORT_INTERVAL_PER_ORDER = 0.001
 """Each reply lists all orders, so a mover with many reports less often, which bounds its load on the broker."""
@@ -86,7 +86,9 @@ class Mover:
                 self._tasks.create_task(self._send_rates.run_forever())
                 self._tasks.create_task(self._handle_drive_events())
                 self._tasks.create_task(self._maintain_ledger())
-                self._tasks.create_task(_sync_periodically(self._ledger.flush, LEDGER_SYNC_INTERVAL))
+                self._tasks.create_task(
+                    _sync_periodically(self._ledger.flush, LEDGER_SYNC_INTERVAL, lambda: self._ledger.is_dirty)
+                )
                 self._tasks.create_task(_sync_periodically(self._spool.sync_waiting_files, SPOOL_SYNC_INTERVAL))
                 while True:
                     self._drive_runner.detect_stall()
@@ -190,11 +192,14 @@ class Mover:
             self._execute_commands(self._scheduler.handle_event(self._get_time(), event))
 
 
-async def _sync_periodically(sync: Callable[[], None], interval: float) -> None:
+async def _sync_periodically(
+    sync: Callable[[], None], interval: float, is_needed: Callable[[], bool] = lambda: True
+) -> None:
     while True:
         await asyncio.sleep(interval)
         try:
-            await asyncio.to_thread(sync)
+            if is_needed():
+                await asyncio.to_thread(sync)
         except OSError as error:
             _logger.warning("cannot fsync in data_directory: %s", error)
 

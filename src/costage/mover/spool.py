@@ -7,6 +7,7 @@ resumes. Nothing here is trusted after a restart: the archive checksum is then c
 import asyncio
 import contextlib
 import errno
+import functools
 import os
 import shutil
 import tempfile
@@ -171,26 +172,36 @@ class Spool:
     def recall_file(self, file: FileInfo, drive: TapeDrive, report_progress: Callable[[], None]) -> None:
         """Complete the spool file from `drive`, and raise `TapeReadError` unless it matches the archive's checksum."""
         data_path, tags_path = self._get_paths(file.content_id)
-        if not (data_path.exists() and tags_path.exists()):
-            tags_path.write_bytes(b"")
-            self._create_data_file(data_path, file.size)
-        with data_path.open("r+b") as data_file, tags_path.open("r+b") as tags_file:
+        is_resumed = data_path.exists() and tags_path.exists()
+
+        # A new file is created at its first chunk, while the drive streams.
+        @functools.cache
+        def open_files() -> tuple[BinaryIO, _Digester]:
+            tags_file = stack.enter_context(tags_path.open("r+b" if is_resumed else "wb"))
+            if not is_resumed:
+                self._create_data_file(data_path, file.size)
+            data_file = stack.enter_context(data_path.open("r+b"))
             data_file.truncate(file.size)
-            digester = _Digester(file, tags_file)
-            for _ in range(tags_path.stat().st_size // TAGS_SIZE):
+            return data_file, _Digester(file, tags_file)
+
+        def write_chunk(chunk: bytes) -> None:
+            report_progress()
+            data_file, digester = open_files()
+            data_file.write(chunk)
+            data_file.flush()
+            digester.update(chunk)
+
+        with contextlib.ExitStack() as stack:
+            offset = 0
+            for _ in range(tags_path.stat().st_size // TAGS_SIZE if is_resumed else 0):
+                data_file, digester = open_files()
                 digester.update(data_file.read(get_block_size(file.size)))
+                offset = digester.size
                 report_progress()
-
-            def write_chunk(chunk: bytes) -> None:
-                report_progress()
-                data_file.write(chunk)
-                data_file.flush()
-                digester.update(chunk)
-
-            if digester.size < file.size:
-                self._check_free_space(file.size - digester.size)
-                drive.read_file(convert_to_tape_file(file), digester.size, write_chunk)
-            digester.finish_and_verify()
+            if offset < file.size:
+                self._check_free_space(file.size - offset)
+                drive.read_file(convert_to_tape_file(file), offset, write_chunk)
+            open_files()[1].finish_and_verify()
 
     def _create_data_file(self, path: Path, size: int) -> None:
         with self._spare_lock:

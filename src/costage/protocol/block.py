@@ -63,6 +63,7 @@ class Operation(enum.IntEnum):
     ABORT_WRITE = 8
     MANAGE = 9
     RELAY = 10
+    WRITE_PIECE = 11
 
 
 WRITE_PREFIX = struct.Struct("<Q")
@@ -71,13 +72,15 @@ WRITE_PREFIX = struct.Struct("<Q")
 RELAY_BODY = struct.Struct("<I64s")
 """The block's length, and the name of the server that stores it."""
 
+_BLOCK_BODY_LENGTHS = range(WRITE_PREFIX.size + TAGS_SIZE + 1, WRITE_PREFIX.size + TAGS_SIZE + BLOCK_SIZE + 1)
 BODY_LENGTHS: dict[int, range] = {
     Operation.AUTHENTICATE: range(33, 2048),
     Operation.READ_BLOCK: range(1),
     Operation.READ_PAGES: range(EXTENT.size, EXTENT.size * MAX_EXTENT_COUNT + 1, EXTENT.size),
     Operation.CANCEL: range(1),
     Operation.REPORT_CORRUPTION: range(1),
-    Operation.WRITE_BLOCK: range(WRITE_PREFIX.size + TAGS_SIZE + 1, WRITE_PREFIX.size + TAGS_SIZE + BLOCK_SIZE + 1),
+    Operation.WRITE_BLOCK: _BLOCK_BODY_LENGTHS,
+    Operation.WRITE_PIECE: _BLOCK_BODY_LENGTHS,
     Operation.COMMIT_WRITE: range(WRITE_PREFIX.size, WRITE_PREFIX.size + MAX_RECORD_SIZE + 1),
     Operation.ABORT_WRITE: range(WRITE_PREFIX.size, WRITE_PREFIX.size + 1),
     Operation.RELAY: range(RELAY_BODY.size, RELAY_BODY.size + 1),

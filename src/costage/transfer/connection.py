@@ -434,21 +434,27 @@ class PieceWrite:
         self._grant = grant
         self._write_id = write_id
         self._block_count = 0
+        self._commit_reply: asyncio.Future[bytes] | None = None
 
-    def write_block(self, block: TaggedBlock) -> asyncio.Future[bytes]:
+    def write_block(self, block: TaggedBlock, *, is_whole_piece: bool = False) -> asyncio.Future[bytes]:
         """Send `block` now. The future ends when the server has verified and written it; the caller bounds how many
-        are pending, and leaves `block.data` unchanged meanwhile.
+        are pending, and leaves `block.data` unchanged meanwhile. `is_whole_piece` commits it in the same request.
         """
         assert len(block.tags) == TAGS_SIZE
         self._block_count += 1
         body_parts = [WRITE_PREFIX.pack(self._write_id) + block.tags, block.data]
-        return self.connection.send_request(Operation.WRITE_BLOCK, body_parts, self._key, self._grant, block.number)
+        operation = Operation.WRITE_PIECE if is_whole_piece else Operation.WRITE_BLOCK
+        reply = self.connection.send_request(operation, body_parts, self._key, self._grant, block.number)
+        self._commit_reply = reply if is_whole_piece else None
+        return reply
 
     def commit(self, record: bytes = b"") -> asyncio.Future[bytes]:
         """Add the blocks to the piece durably, or fail if any of them failed. It need not wait for their futures.
 
         Blocks that the piece already has are kept, and so is the `record` of an existing piece.
         """
+        if self._commit_reply is not None:
+            return asyncio.shield(self._commit_reply)
         body_parts = [WRITE_PREFIX.pack(self._write_id) + record]
         return self.connection.send_request(
             Operation.COMMIT_WRITE, body_parts, self._key, self._grant, self._block_count

@@ -7,13 +7,13 @@ parity covers it, so the replica is sealed at the pace of the others; a second p
 import asyncio
 import contextlib
 import logging
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from typing import Any, Self
 from weakref import WeakKeyDictionary
 
 from costage.model.errors import CostageError, UnavailableError
-from costage.model.layout import Layout
+from costage.model.layout import BLOCK_SIZE, Layout, get_block_size
 from costage.model.tags import TaggedBlock, compute_parity
 from costage.protocol.block import PieceKey
 from costage.transfer.connection import BlockConnection, PieceWrite, ServerEndpoint
@@ -25,7 +25,7 @@ PREFETCH_BLOCK_COUNT = 16
 WRITER_WINDOW = 32
 """The most unacknowledged blocks of a writer: 400 MB/s at a round trip of 80 ms."""
 CONNECTION_WINDOW = 8
-"""The most unacknowledged blocks of all writers on one connection, which bounds the memory that a mute server holds."""
+"""The most unacknowledged MiB of all writers on one connection, which bounds the memory that a mute server holds."""
 
 _logger = logging.getLogger(__name__)
 _connection_windows: WeakKeyDictionary[BlockConnection, set[asyncio.Future[bytes]]] = WeakKeyDictionary()
@@ -74,7 +74,10 @@ class ReplicaWriter:
             for number in sorted(set(block_numbers), key=layout.get_stripe_index):
                 stripes.setdefault(layout.get_stripe_index(number), []).append(number)
             self._stripes = list(stripes.values())
-        self._server_groups = {frozenset(map(self._get_server, stripe)) for stripe in self._stripes}
+        groups = [frozenset(map(self._get_server, stripe)) for stripe in self._stripes]
+        self._server_groups = set(groups)
+        self._block_counts = Counter(server for group in groups for server in group)
+        self._connection_limit = CONNECTION_WINDOW * BLOCK_SIZE // get_block_size(size)
         if not size:
             self._server_groups.add(frozenset(layout.get_row(key.content_id, 0)))
         self._writes: dict[str, PieceWrite] = {}
@@ -223,7 +226,7 @@ class ReplicaWriter:
             for server in list(unsent):
                 if server not in self._writes:
                     del unsent[server]
-                elif len(self._get_connection_window(server)) < CONNECTION_WINDOW:
+                elif len(self._get_connection_window(server)) < self._connection_limit:
                     if len(self._window) < WRITER_WINDOW:
                         await self._send_block(server, unsent.pop(server))
                 elif may_skip and self._is_skippable(server):
@@ -237,7 +240,9 @@ class ReplicaWriter:
 
     def _is_skippable(self, server: str) -> bool:
         """Return whether the replica can be sealed without `server` and without all others that have a backlog."""
-        backlogged = {name for name in self._writes if len(self._get_connection_window(name)) > CONNECTION_WINDOW // 2}
+        backlogged = {
+            name for name in self._writes if len(self._get_connection_window(name)) > self._connection_limit // 2
+        }
         return self._is_readable_without({server, *backlogged, *self._skipped_blocks, *self.errors})
 
     async def _send_block(self, server: str, block: TaggedBlock) -> None:
@@ -254,7 +259,8 @@ class ReplicaWriter:
                 self._fail_piece(server, error)
 
         # Never cancelled: the block stays in the transport's buffer, so it must stay in the connection's window.
-        future = self._writes[server].write_block(block)
+        is_whole_piece = self._block_counts[server] == 1 and not self._record
+        future = self._writes[server].write_block(block, is_whole_piece=is_whole_piece)
         future.add_done_callback(handle_reply)
         self._window.add(future)
         connection_window.add(future)
