@@ -150,9 +150,9 @@ class Planner:
         # Another queued job would pull a shared file over the link again.
         is_shared = self._resources.space.order.find_shared_files(booking.job_input.file_ids[is_remote], booking.site)
         weighted_size = policy.link_price * int(sizes.sum()) + policy.shared_price * int(sizes[is_shared].sum())
-        return weighted_size / max(booking.job.total_size, 1) + policy.startup_price * self.has_slow_startup(
-            booking, calendars
-        )
+        cost = policy.source_price * len(booking.source_rates.keys() - {booking.site})
+        cost += policy.startup_price * self.has_slow_startup(booking, calendars)
+        return cost + weighted_size / max(booking.job.total_size, 1)
 
     def _compute_space_cost(self, now: float, booking: Booking) -> float:
         """Second replicas cost in proportion to the part of the available space that they take."""

@@ -25,6 +25,8 @@ class Policy:
     """A job without cached data ranks as if it had arrived this many of its own time limits later."""
     link_price: float = 0.8
     """Remote reads must beat a fill by this fraction of the run time, because they leave no replica for later jobs."""
+    source_price: float = 0.15
+    """The further price of each remote site, to whose servers every process must connect."""
     shared_price: float = 1.0
     """The further price of remote reads of files that another waiting job needs at the same site."""
     space_price: float = 0.25
