@@ -16,7 +16,6 @@ from costage.transfer.connection import ServerEndpoint
 TIMEOUT = 0.04
 STREAM_TIMEOUT_FACTOR = 5
 """Sequential readers are ahead of their rate, and on a saturated machine a healthy server often takes `TIMEOUT`."""
-_RECEIVE_BUFFER_SIZE = 8 << 20
 
 
 class BlockingConnection:
@@ -31,9 +30,6 @@ class BlockingConnection:
             self._socket.settimeout(None)
             self._set_timeout(TIMEOUT)
             self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
-            # A receive buffer for all pending blocks, so that the server sends each in one call.
-            for low_water_mark in (_RECEIVE_BUFFER_SIZE, 1):
-                self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, low_water_mark)
             self._socket.sendall(block.HELLO.pack(block.MAGIC, block.VERSION, server.site.encode()))
             self._server_name, self._challenge = server.name, self.receive_reply(block.CHALLENGE_SIZE, 0)[0]
         except BaseException:
