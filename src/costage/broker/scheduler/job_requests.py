@@ -29,6 +29,7 @@ MAX_LISTED_JOB_COUNT = 100_000
 LONG_QUEUE_JOB_COUNT = 200
 _BURST_RATE = 20
 """Submissions a second."""
+_LONG_BURST_WINDOW = 3.0
 
 
 class JobRequests:
@@ -116,7 +117,9 @@ class JobRequests:
     def _assess_submission(self, now: float, job_input: JobInput, is_dry_run: bool) -> Assessment:
         """In a burst, check only that the job can ever run, and leave its estimate to the next planning round."""
         self._submission_times.append(now)
-        if is_dry_run or len(self._submission_times) < _BURST_RATE or now - self._submission_times[0] > 1.0:
+        # An overloaded broker falls below the rate, and previews would then slow it further.
+        window = _LONG_BURST_WINDOW if len(self._lifecycle.queued_ids) > LONG_QUEUE_JOB_COUNT else 1.0
+        if is_dry_run or len(self._submission_times) < _BURST_RATE or now - self._submission_times[0] > window:
             return self._queue.preview_job(now, job_input)
         self._queue.check_job(now, job_input)
         return Assessment(Reason("planning", f"waits to be planned with {len(self._lifecycle.queued_ids)} queued jobs"))
