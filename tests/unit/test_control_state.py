@@ -131,6 +131,22 @@ def test_corrupt_and_newer_values_are_refused():
         decode_value(b"\x02" + data[1:], list[str])
 
 
+def test_packed_pages_give_the_same_rows_as_a_dictionary(monkeypatch):
+    monkeypatch.setattr("costage.model.file_table.MAX_UNPACKED_PAGE_COUNT", 2)
+    generator, state, expected = random.Random(0), ClusterState(), {}
+    for _ in range(1000):
+        state.apply(change := generate_change(generator))
+        if isinstance(change, Replica | ReplicaRemoval):
+            expected[change.file_id, change.site] = change
+        replicas = [change for _, change in sorted(expected.items()) if isinstance(change, Replica)]
+        assert list(state.files.iterate_replicas()) == replicas
+        file_ids, rows = state.files.scan_rows("b")
+        scanned = list(zip(file_ids.tolist(), rows["content_id"].tolist(), strict=True))
+        assert scanned == [(replica.file_id, replica.content_id) for replica in replicas if replica.site == "b"]
+        assert [row for _, part in state.files.iterate_rows("b", 5) for row in part.tolist()] == rows.tolist()
+        assert not scanned or state.files.get_rows(file_ids, "b").tolist() == rows.tolist()
+
+
 def test_scan_sees_changes_that_follow_a_snapshot():
     state = ClusterState()
     replicas = [Replica(file_id, "a", ReplicaState.SEALED, 1, 1, 5, 7) for file_id in (0, 1)]

@@ -11,6 +11,7 @@ from functools import partial
 from pathlib import Path
 
 import msgspec
+import numpy as np
 
 from benchmarks.control.catalog_import import FILES_PER_CARTRIDGE, FILES_PER_DATASET, MEAN_FILE_SIZE, describe_file
 from costage.model.config import ClusterConfig, split_address
@@ -32,6 +33,8 @@ SITES = tuple(f"site{index}" for index in range(8))
 WORKERS_PER_JOB = 40
 WORKER_RATE = 50e6
 _FIRST_PORT = 2000
+_CONTENT_IDS_OFFSET = 21 * 2 * FILES_PER_PAGE
+"""In the stored form of a page with two layers."""
 _FILES_PER_SHARD = 256 * FILES_PER_PAGE
 
 
@@ -89,6 +92,20 @@ class ReplicaSeeder:
         self._state.files.set_recall_time(file_id, time.time() - age)
 
     def add_outputs(self, count: int) -> None:
+        """Generate up to 256 pages of outputs, and repeat them with new content ids."""
+        state, page_count, generator = self._state, -(-count // FILES_PER_PAGE), np.random.default_rng(0)
+        first_index = -(-state.next_file_id // FILES_PER_PAGE)
+        state.next_file_id = first_index * FILES_PER_PAGE
+        self._generate_outputs(min(page_count, 256) * FILES_PER_PAGE)
+        for index in range(256, page_count):
+            page = state.files.dump_page(first_index + index % 256)
+            planes = generator.integers(2**63, size=FILES_PER_PAGE).view(np.uint8).reshape(-1, 8).T
+            rows, content_ids = bytearray(page.rows), planes.repeat(2, axis=0).tobytes()
+            rows[_CONTENT_IDS_OFFSET : _CONTENT_IDS_OFFSET + len(content_ids)] = content_ids
+            state.files.load_page(first_index + index, msgspec.structs.replace(page, rows=bytes(rows)))
+            state.next_file_id += FILES_PER_PAGE
+
+    def _generate_outputs(self, count: int) -> None:
         """Add the two replicas of one output for each worker. Their names would be in segments, not in the state."""
         generator = random.Random(0)
         for index in range(count):

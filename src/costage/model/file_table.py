@@ -2,8 +2,13 @@
 
 A page has as many layers as its most replicated file has replicas, and each row names its site. Neighbouring outputs
 come from all sites, so a layer for each site would be mostly empty.
+
+Only recently written pages are arrays. The others are packed into byte planes, each with one byte of every row of a
+layer. Most planes are constant or equal in all layers, and are shared, which saves two thirds of the memory.
 """
 
+import struct
+from collections import deque
 from collections.abc import Collection, Iterator
 from typing import Any
 
@@ -14,6 +19,9 @@ import numpy.typing as npt
 from costage.model.records import RecallCompletion, Replica, ReplicaRemoval, ReplicaState
 
 FILES_PER_PAGE = 1024
+MAX_UNPACKED_PAGE_COUNT = 1024
+LOAD_PAGE_COUNT = 4096
+"""The step of a scan that builds an index, which bounds its temporary arrays."""
 
 # The fields before `site_number` follow `Replica`'s order. An empty row is all zeros.
 _REPLICA_ROW = np.dtype(
@@ -27,12 +35,17 @@ _REPLICA_ROW = np.dtype(
         ("site_number", "u1"),
     ]
 )
+_ROW_STRUCT = struct.Struct("<BQIQQ?B")
 _STATES = {state.value: state for state in ReplicaState}
 
 # NumPy copies opaque rows many times faster than rows with fields.
 _OPAQUE_ROW = np.dtype(f"V{_REPLICA_ROW.itemsize}")
 _EMPTY_ROW = np.zeros((), _REPLICA_ROW)
 _EMPTY_PAGE = np.zeros((0, FILES_PER_PAGE), _REPLICA_ROW)
+_CONSTANT_PLANES = {plane: plane for plane in (bytes([value]) * FILES_PER_PAGE for value in range(256))}
+
+_PackedPage = tuple[bytes, ...]
+"""By byte offset in the row, then by layer."""
 
 
 class FilePage(msgspec.Struct, frozen=True):
@@ -52,6 +65,20 @@ def _unshuffle_bytes(data: bytes, value_type: np.dtype[Any]) -> npt.NDArray[Any]
     return np.frombuffer(data, np.uint8).reshape(value_type.itemsize, -1).T.flatten().view(value_type)
 
 
+def _pack_page(shuffled_rows: bytes) -> _PackedPage:
+    distinct: dict[bytes, bytes] = {}
+    planes = (shuffled_rows[start : start + FILES_PER_PAGE] for start in range(0, len(shuffled_rows), FILES_PER_PAGE))
+    return tuple(_CONSTANT_PLANES.get(plane) or distinct.setdefault(plane, plane) for plane in planes)
+
+
+def _view_bytes(page: npt.NDArray[Any] | _PackedPage) -> npt.NDArray[np.uint8]:
+    """Return the page's bytes by layer, row and offset."""
+    if isinstance(page, tuple):
+        planes = np.frombuffer(b"".join(page), np.uint8).reshape(_REPLICA_ROW.itemsize, -1, FILES_PER_PAGE)
+        return planes.transpose(1, 2, 0)
+    return np.frombuffer(page, np.uint8).reshape(-1, FILES_PER_PAGE, _REPLICA_ROW.itemsize)
+
+
 def _resize_page(page: npt.NDArray[Any], layer_count: int) -> npt.NDArray[Any]:
     """Return a writable copy of the first `layer_count` layers."""
     rows = np.zeros((layer_count, FILES_PER_PAGE), _OPAQUE_ROW)
@@ -68,7 +95,8 @@ def group_by_page(file_ids: npt.NDArray[np.int64]) -> Iterator[tuple[int, npt.ND
 
 class FileTable:
     def __init__(self) -> None:
-        self._replica_pages: dict[int, npt.NDArray[Any]] = {}
+        self._replica_pages: dict[int, npt.NDArray[Any] | _PackedPage] = {}
+        self._unpacked_indexes: deque[int] = deque()
         self._recall_time_pages: dict[int, npt.NDArray[np.float64]] = {}
         self._sites = [""]
 
@@ -77,9 +105,18 @@ class FileTable:
             self._sites.append(site)
         return self._sites.index(site)
 
+    def _read_page(self, page_index: int) -> npt.NDArray[Any]:
+        page = self._replica_pages.get(page_index, _EMPTY_PAGE)
+        if isinstance(page, tuple):
+            return _unshuffle_bytes(b"".join(page), _REPLICA_ROW).reshape(-1, FILES_PER_PAGE)
+        return page
+
     def _list_rows(self, file_id: int) -> list[tuple[Any, ...]]:
-        page = self._replica_pages.get(file_id // FILES_PER_PAGE, _EMPTY_PAGE)
-        rows: list[tuple[Any, ...]] = page[:, file_id % FILES_PER_PAGE].tolist()
+        page, row_index = self._replica_pages.get(file_id // FILES_PER_PAGE, _EMPTY_PAGE), file_id % FILES_PER_PAGE
+        if isinstance(page, tuple):
+            values, layer_count = bytes([plane[row_index] for plane in page]), len(page) // _REPLICA_ROW.itemsize
+            return [_ROW_STRUCT.unpack(values[layer::layer_count]) for layer in range(layer_count)]
+        rows: list[tuple[Any, ...]] = page[:, row_index].tolist()
         return rows
 
     def _build_replica(self, file_id: int, row: tuple[Any, ...]) -> Replica:
@@ -99,7 +136,7 @@ class FileTable:
     def iterate_replicas(self, site: str | None = None) -> Iterator[Replica]:
         """Scan the whole table. The table may be changed between two steps."""
         for page_index in sorted(self._replica_pages):
-            site_numbers = self._replica_pages.get(page_index, _EMPTY_PAGE)["site_number"]
+            site_numbers = self._read_page(page_index)["site_number"]
             is_selected = site_numbers if site is None else site_numbers == self._get_site_number(site)
             for file_id in (np.flatnonzero(np.any(is_selected, axis=0)) + page_index * FILES_PER_PAGE).tolist():
                 if site is None:
@@ -110,9 +147,10 @@ class FileTable:
     def iterate_irregular_outputs(self, replica_count: int) -> Iterator[list[int]]:
         """Yield, for each page, the outputs that have other than `replica_count` durable replicas, all sealed."""
         for page_index in sorted(self._replica_pages):
-            page = self._replica_pages.get(page_index, _EMPTY_PAGE)
-            counts = page["is_durable"].sum(axis=0)
-            is_unsealed = np.any(page["is_durable"] & (page["state"] != ReplicaState.SEALED), axis=0)
+            values = _view_bytes(self._replica_pages.get(page_index, _EMPTY_PAGE))
+            states, is_durable = values[:, :, 0], values[:, :, -2] > 0
+            counts = is_durable.sum(axis=0)
+            is_unsealed = np.any(is_durable & (states != ReplicaState.SEALED.value), axis=0)
             is_irregular = is_unsealed | ((counts > 0) & (counts != replica_count))
             yield (np.flatnonzero(is_irregular) + page_index * FILES_PER_PAGE).tolist()
 
@@ -120,7 +158,7 @@ class FileTable:
         """Return the row of each of `file_ids`, which must have a replica at `site`."""
         rows, site_number = np.zeros(len(file_ids), _OPAQUE_ROW), self._get_site_number(site)
         for page_index, selection in group_by_page(file_ids):
-            page, row_indexes = self._replica_pages[page_index], file_ids[selection] % FILES_PER_PAGE
+            page, row_indexes = self._read_page(page_index), file_ids[selection] % FILES_PER_PAGE
             layers = np.argmax(page["site_number"][:, row_indexes] == site_number, axis=0)
             rows[selection] = page.view(_OPAQUE_ROW)[layers, row_indexes]
         return rows.view(_REPLICA_ROW)
@@ -135,18 +173,38 @@ class FileTable:
 
     def scan_rows(self, site: str) -> tuple[npt.NDArray[np.int64], npt.NDArray[Any]]:
         """Return the ascending file ids of all replicas at `site`, and their rows."""
-        file_ids, rows, site_number = [np.zeros(0, np.int64)], [np.zeros(0, _OPAQUE_ROW)], self._get_site_number(site)
-        for page_index, page in sorted(self._replica_pages.items()):
-            if site_number in (site_numbers := page["site_number"]).tobytes():
+        return self._select_rows(site, sorted(self._replica_pages))
+
+    def iterate_rows(self, site: str, page_count: int) -> Iterator[tuple[npt.NDArray[np.int64], npt.NDArray[Any]]]:
+        """Yield `scan_rows` for `page_count` pages at a time. The table may be changed between two steps."""
+        page_indexes = sorted(self._replica_pages)
+        for start in range(0, len(page_indexes), page_count):
+            yield self._select_rows(site, page_indexes[start : start + page_count])
+
+    def _select_rows(self, site: str, page_indexes: list[int]) -> tuple[npt.NDArray[np.int64], npt.NDArray[Any]]:
+        file_ids, rows, site_number = [np.zeros(0, np.int64)], bytearray(), self._get_site_number(site)
+        for page_index in page_indexes:
+            values = _view_bytes(self._replica_pages.get(page_index, _EMPTY_PAGE))
+            if site_number in (site_numbers := values[:, :, -1]).tobytes():
                 row_indexes, layers = np.nonzero(site_numbers.transpose() == site_number)
                 file_ids.append(row_indexes + page_index * FILES_PER_PAGE)
-                rows.append(np.frombuffer(page, _OPAQUE_ROW).take(layers * FILES_PER_PAGE + row_indexes))
-        return np.concatenate(file_ids), np.concatenate(rows).view(_REPLICA_ROW)
+                rows += values[layers, row_indexes].tobytes()
+        return np.concatenate(file_ids), np.frombuffer(rows, _REPLICA_ROW)
+
+    def _pack_oldest_page(self) -> None:
+        if len(self._unpacked_indexes) >= MAX_UNPACKED_PAGE_COUNT:
+            page_index = self._unpacked_indexes.popleft()
+            if page_index in self._replica_pages:
+                self._replica_pages[page_index] = _pack_page(_shuffle_bytes(self._read_page(page_index)))
 
     def _write_row(self, file_id: int, layer: int, row: object) -> npt.NDArray[Any]:
         page_index, row_index = divmod(file_id, FILES_PER_PAGE)
-        page = self._replica_pages.get(page_index, _EMPTY_PAGE)
-        if layer >= len(page) or not page.flags.writeable:
+        page = self._replica_pages.get(page_index, ())
+        if isinstance(page, tuple):
+            self._pack_oldest_page()
+            self._unpacked_indexes.append(page_index)
+        if isinstance(page, tuple) or layer >= len(page) or not page.flags.writeable:
+            page = self._read_page(page_index)
             page = self._replica_pages[page_index] = _resize_page(page, max(len(page), layer + 1))
         page[layer, row_index] = row
         return page
@@ -186,26 +244,27 @@ class FileTable:
         """Return a copy-on-write copy of some pages, which another thread may read."""
         snapshot = FileTable()
         snapshot._sites = list(self._sites)
-        for source, copy in (
-            (self._replica_pages, snapshot._replica_pages),
-            (self._recall_time_pages, snapshot._recall_time_pages),
-        ):
-            for page_index in source.keys() & page_indexes:
-                copy[page_index] = source[page_index]
-                copy[page_index].setflags(write=False)
+        for page_index in self._replica_pages.keys() & page_indexes:
+            snapshot._replica_pages[page_index] = self._replica_pages[page_index]
+        for page_index in self._recall_time_pages.keys() & page_indexes:
+            snapshot._recall_time_pages[page_index] = self._recall_time_pages[page_index]
+        for page in (*snapshot._replica_pages.values(), *snapshot._recall_time_pages.values()):
+            if not isinstance(page, tuple):
+                page.setflags(write=False)
         return snapshot
 
     def dump_page(self, page_index: int) -> FilePage:
-        rows = _shuffle_bytes(self._replica_pages.get(page_index, _EMPTY_PAGE))
+        page = self._replica_pages.get(page_index, ())
+        rows = b"".join(page) if isinstance(page, tuple) else _shuffle_bytes(page)
         recall_times = _shuffle_bytes(self._recall_time_pages.get(page_index, np.zeros(0)))
         return FilePage(self._sites, rows, recall_times)
 
     def load_page(self, page_index: int, page: FilePage) -> None:
         if page.rows:
-            rows = self._replica_pages[page_index] = _unshuffle_bytes(page.rows, _REPLICA_ROW).reshape(
-                -1, FILES_PER_PAGE
-            )
-            rows["site_number"] = np.take(list(map(self._get_site_number, page.sites)), rows["site_number"])
+            # The site numbers are the last planes.
+            start = len(page.rows) - len(page.rows) // _REPLICA_ROW.itemsize
+            site_numbers = bytes(map(self._get_site_number, page.sites)).ljust(256, b"\0")
+            self._replica_pages[page_index] = _pack_page(page.rows[:start] + page.rows[start:].translate(site_numbers))
         if page.recall_times:
             self._recall_time_pages[page_index] = _unshuffle_bytes(page.recall_times, np.dtype("<f8"))
 
@@ -214,7 +273,7 @@ class FileTable:
         site_numbers = list(map(self._get_site_number, target._sites))
         for page_index in sorted({*self.list_page_indexes(), *target.list_page_indexes()}):
             first_id = page_index * FILES_PER_PAGE
-            pages = [table._replica_pages.get(page_index, _EMPTY_PAGE) for table in (self, target)]
+            pages = [table._read_page(page_index) for table in (self, target)]
             old_page, new_page = (_resize_page(page, max(map(len, pages))) for page in pages)
             new_page["site_number"] = np.take(site_numbers, new_page["site_number"])
             if old_page.tobytes() != new_page.tobytes():

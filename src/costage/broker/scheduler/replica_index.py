@@ -8,6 +8,7 @@ import numpy.typing as npt
 
 from costage.broker.context import BrokerContext
 from costage.broker.storage.space import Integers, get_block_sizes
+from costage.model.file_table import LOAD_PAGE_COUNT
 from costage.model.layout import Layout
 from costage.model.records import Recall, RecallCompletion, Replica, ReplicaState, Server
 from costage.model.state import Change
@@ -55,14 +56,17 @@ class ReplicaIndex:
         state = self._context.state
         self.extend_columns(state.next_file_id)
         for site, bit in self.site_bits.items():
-            file_ids, rows = state.files.scan_rows(site)
-            self.extend_columns(int(file_ids.max(initial=0)))
-            self.sealed[file_ids[rows["state"] == ReplicaState.SEALED]] |= bit
-            self.incomplete[file_ids[np.isin(rows["state"], (ReplicaState.FILLING, ReplicaState.DAMAGED))]] |= bit
-            self.durable[file_ids[rows["is_durable"]]] |= bit
-            self.sizes[file_ids] = rows["size"]
-            recall_times = self.use_times[file_ids] = state.files.get_recall_times(file_ids)
-            self.retention_ends[file_ids] = recall_times + (recall_times > 0) * self._context.config.recall_window
+            for file_ids, rows in state.files.iterate_rows(site, LOAD_PAGE_COUNT):
+                self.extend_columns(int(file_ids.max(initial=0)))
+                self.sealed[file_ids[rows["state"] == ReplicaState.SEALED]] |= bit
+                self.incomplete[file_ids[np.isin(rows["state"], (ReplicaState.FILLING, ReplicaState.DAMAGED))]] |= bit
+                self.durable[file_ids[rows["is_durable"]]] |= bit
+                self.sizes[file_ids] = rows["size"]
+                recall_times = state.files.get_recall_times(file_ids)
+                # Elements that are never written, as those of outputs, take no memory.
+                file_ids, recall_times = file_ids[recall_times > 0], recall_times[recall_times > 0]
+                self.use_times[file_ids] = recall_times
+                self.retention_ends[file_ids] = recall_times + self._context.config.recall_window
         for recall in state.recalls.values():
             self._observe_change(None, recall)
 

@@ -46,14 +46,14 @@ class OutputRepairer:
         self._pending_file_ids: dict[int, None] = {}
         """Outputs to examine, in turn."""
         self.under_replicated_file_ids: set[int] = set()
-        self._initial_scan = context.state.files.iterate_irregular_outputs(OUTPUT_SITE_COUNT)
+        self._scan = context.state.files.iterate_irregular_outputs(OUTPUT_SITE_COUNT)
         for site in sorted({context.state.servers[name].site for name in context.servers.draining}):
             self._queue_outputs(site)
         context.state.observers.append(self._observe_change)
 
     def _queue_outputs(self, site: str) -> None:
-        file_ids, rows = self._context.state.files.scan_rows(site)
-        self._pending_file_ids.update(dict.fromkeys(file_ids[rows["is_durable"]].tolist()))
+        pages = self._context.state.files.iterate_rows(site, 1)
+        self._scan = itertools.chain(self._scan, (file_ids[rows["is_durable"]].tolist() for file_ids, rows in pages))
 
     def _observe_change(self, old: Change | None, new: Change | None) -> None:
         if isinstance(new, Replica) and new.is_durable:
@@ -70,7 +70,7 @@ class OutputRepairer:
         # A new leader first hears which sites are reachable.
         if now - self._context.started_at < SILENCE_TIMEOUT:
             return
-        for file_ids in itertools.islice(self._initial_scan, _SCAN_PAGE_COUNT):
+        for file_ids in itertools.islice(self._scan, _SCAN_PAGE_COUNT):
             self._pending_file_ids.update(dict.fromkeys(file_ids))
         for file_id in list(itertools.islice(self._pending_file_ids, _REPAIR_BATCH_SIZE)):
             is_safe = file_id in self._uploading_file_ids or self._repair_output(now, file_id)

@@ -2,11 +2,12 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterable
-from typing import Protocol
+from typing import Any, Protocol
 
 import numpy as np
 import numpy.typing as npt
 
+from costage.model.file_table import LOAD_PAGE_COUNT
 from costage.model.layout import (
     BLOCK_OVERHEAD,
     BLOCK_SIZE,
@@ -68,11 +69,15 @@ def compute_cell_sizes(layout: Layout, content_ids: npt.ArrayLike, sizes: npt.Ar
 class _CellTotals:
     """The space of a set of replicas in one layout. It is kept by cell, so it stays valid when a server is replaced."""
 
-    def __init__(self, replica_count: int = 0, sizes: npt.ArrayLike = 0) -> None:
-        self.replica_count = replica_count
-        self._sizes = np.asarray(sizes, np.int64)
+    def __init__(self) -> None:
+        self.replica_count = 0
+        self._sizes: Integers = np.zeros((), np.int64)
         # Changes are summed in batches, because one NumPy pass costs as much for 1 replica as for 1,000.
         self._pending: dict[int, list[Replica]] = {1: [], -1: []}
+
+    def add_sizes(self, replica_count: int, sizes: Integers) -> None:
+        self.replica_count += replica_count
+        self._sizes = self._sizes + sizes
 
     def add_replica(self, replica: Replica, sign: int) -> None:
         self.replica_count += sign
@@ -107,20 +112,20 @@ class SpaceLedger:
         self.output_sizes: Counter[str] = Counter()
         """The file bytes of each site's durable replicas."""
         for site in sorted({layout.site for layout in state.layouts.values()}):
-            self._load_site(site)
+            for _, rows in state.files.iterate_rows(site, LOAD_PAGE_COUNT):
+                self._load_rows(site, rows)
         for restripe in state.restripes.values():
             self._add_replica(restripe.replica, 1)
         state.observers.append(self._observe_change)
 
-    def _load_site(self, site: str) -> None:
-        _, rows = self._state.files.scan_rows(site)
+    def _load_rows(self, site: str, rows: npt.NDArray[Any]) -> None:
         is_deleting = rows["state"] == ReplicaState.DELETING
-        self.output_sizes[site] = int(rows["size"][rows["is_durable"] & ~is_deleting].sum())
+        self.output_sizes[site] += int(rows["size"][rows["is_durable"] & ~is_deleting].sum())
         group_keys = rows["layout_id"] * 2 + is_deleting
         for group_key in np.flatnonzero(np.bincount(group_keys)).tolist():
             layout, members = self._state.layouts[group_key // 2], np.flatnonzero(group_keys == group_key)
             sizes = compute_cell_sizes(layout, rows["content_id"][members], rows["size"][members])
-            self._totals[layout.layout_id, bool(group_key % 2)] = _CellTotals(len(members), sizes)
+            self._totals[layout.layout_id, bool(group_key % 2)].add_sizes(len(members), sizes)
 
     def _observe_change(self, old: Change | None, new: Change | None) -> None:
         for record, sign in ((old, -1), (new, 1)):
