@@ -131,12 +131,36 @@ These reports were errors of the checker.
 | `costage mount` exited at its start. | Its host was cut off for the 30 s after which commands are documented to give up. | The client first waits for an agent. |
 | Clients still waited 120 s after the last fault. | Two 75 s jobs were queued one behind the other. | Workers end with the load. |
 
+### A second look at those corrections
+
+A model that had not written them compared each with the promises. Three were wider than their cause.
+
+| Correction | Verdict |
+| --- | --- |
+| Errors after the loss of the agent's disk | Too wide: it accepted every class. `IntegrityError`, `ProtocolError` and a read's timeout are violations again. |
+| Swapped blocks | Too wide: any swap made the whole server count as lost, which could excuse a recall. Now only if the server holds two blocks of that file, whose exchange the observer cannot see. |
+| No delay rule for files with an unlabelled last block | Too wide: the rule now applies to them at each site whose servers are all reachable and have lost nothing. |
+| A restart ends the host's faults | Kept. It changes the injector, and no rule. |
+| The client waits for an agent before it mounts | Kept. No read has started by then. |
+| Workers end with the load | Kept. The 120 s limit and the faults are unchanged, and only work after the last fault is removed. |
+
+`test_read_ahead_crosses_into_the_next_file_of_the_share` had also been changed after a failure, to cut the network only
+when the first file has been read. Kept: its byte count includes read-ahead, so it did not imply that, and the assertion
+is unchanged.
+
+The manual had meanwhile promised more than the load exercised. It now also covers:
+
+- `stat`, listings and exclusive creation through all five interfaces, instead of one or two.
+- Copies and renames of incomplete outputs through fsspec, HTTPS and `cp` on the mount.
+- Reads straight after an acknowledgement. The 0.1 s clock tolerance had exempted exactly those. It no longer applies
+  within a process, or on a testbed, where all sites share a clock.
+
 ## Not covered
 
 - One user, the local compute backend, three sites and no clock skew. Other tests cover access control, fair share and
   Slurm, and the simulator covers skew.
 - Files have at most 7 MiB, and workers read 2 MB/s, so direct reads are exercised only with `--low-thresholds`.
 - That a revocation was necessary, or hit the fewest jobs.
-- The disks of outputs below 192 bytes, which have no header. Those are only read back, so the checker missed that empty
+- The disks of outputs below 384 bytes, which have no header. Those are only read back, so the checker missed that empty
   outputs were not rebuilt.
 - The disks are sampled every 0.2 s, and show the page cache. Only the power losses test fsync.

@@ -15,15 +15,40 @@ sampled, the core was saturated: the tunnel and the hypervisor took most of it, 
 | Read-ahead paced inside a site too, 120 s (two runs) | 130, 127 | 3.5% | 10, 9 |
 | No connections or shifts to other sites at the start, 120 s | 173 | 2.3% | 0 |
 | The same, with starts spread over 15 s | 169 | 2.0% | 1 |
+| 192 workers on 96 three-core machines, 152 two-core servers, 120 s (two runs, commit 8ef9883) | 192, 192 | 0.27%, 0.12% | 0 |
 
 The first attempt asked for 9.6 GB/s from servers that give 9.7. In the next two, every revocation that we examined came
 in the first 6 s. We guessed that read-ahead flooded the network, but pacing it changed nothing. The sockets showed the
 cause: half of each worker's connections led to other sites. Every site had the data and looked slow at the start, so every
 worker opened TLS connections to the others and made them slower. Without that, the revocations ended.
 
-The target is still missed. Spreading the starts did not help, so the remainder is probably not start-up. Worker machines were
-70 to 80% busy, mostly in the tunnel, and we suspect the slowest of them. That is not confirmed: the next run should use
-larger worker machines.
+Spreading the starts did not help. Worker machines were 70 to 80% busy, mostly in the tunnel, so we gave each worker 1.5
+cores instead of 0.67, and each server two instead of one. That met the target. The median worker machine was then 40% busy
+and the median server 26%. Both sizes and the code changed together, so their gains are not separated. The worst worker
+supports the diagnosis: it waited 4.4%, on a machine that lost 46% of its CPU time to the hypervisor. A third run read
+nothing, because its start time had passed when the command reached the hosts.
+
+## 1,000 block servers
+
+In the first attempt the lost site held no output and fed no reader, so it tested little. The second (commit ba99b8b) had
+five sites of 25 one-core machines with 8 servers each, a sixth site without cache, and `server_lost_timeout` at 60 s.
+
+| Fault | Outputs with a replica there | Rebuilt, after the fault | Workers on rate | Longest wait |
+| --- | --- | --- | --- | --- |
+| A machine restarts every 1.2 s; then `north`, with the active broker, is cut off and loses power | 1,104 | by 89 s | 96 of 96 | 0.35 s |
+| The machines of `archive`, with the next active broker, are destroyed | 3,062 | by 97 s | 96 of 96 | 1.05 s |
+
+We expected the site without cache to read from `north`, its nearest. Its sockets showed 94% of the bytes coming from
+`archive`: the planner does not rank sources by round trip. Hence the second loss. After each loss, every listed output was
+read at each of its two sites with the other sites' servers cut off: 2,537, then 3,442. They include all 3,218 that the
+surviving writers saw acknowledged. The two writers at `north` left 224 more, but we destroyed their logs of
+acknowledgements before collecting them, so a missing name among theirs would have gone unnoticed.
+
+The socket counters showed two costs of the rolling restart, neither of which made a worker wait:
+
+- 20 s after its end, workers with a local replica still read 17 to 35% of their bytes from another site. The probable
+  cause is a location that was looked up during the restart, which a client keeps for 60 s.
+- Each worker received 35 to 73 MB of lookup replies, against 5 MB in a minute without faults.
 
 ## The main benchmark on 100 machines
 
