@@ -224,6 +224,9 @@ def test_copies_and_renames_are_complete_only_if_the_source_is(testbed, is_compl
         subprocess.run(["sh", "-ec", script], cwd=f"{testbed.directory}/mount{root}", check=True)
         warning = subprocess.run(["costage", "cat", f"{root}/source"], capture_output=True, check=True).stderr
         assert (b"is incomplete" not in warning) == is_complete
+        costage.Client().stage(f"{root}/source", dry_run=True)
+        with contextlib.nullcontext() if is_complete else pytest.raises(costage.ConflictError, match="is incomplete"):
+            costage.Client().stage(root, dry_run=True)
         return {Path(entry.path).name: entry.is_complete for entry in costage.Client().list_directory(root)}
 
     root = f"/outputs/demo/copies-{is_complete}"

@@ -1,6 +1,7 @@
 """`costage mount`"""
 
 import contextlib
+import os
 import signal
 from typing import Any
 
@@ -18,6 +19,8 @@ def command(directory: str, **options: Any) -> None:
     # Deferred, because `costage --help` imports every command.
     from costage.access.mount.operations import serve_mount
 
+    # NumPy only sorts and searches here, and its idle BLAS threads would spin for 0.5 s of CPU time.
+    os.environ["OPENBLAS_NUM_THREADS"] = "1"
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with contextlib.suppress(KeyboardInterrupt):
         serve_mount(Client(), directory, **options)

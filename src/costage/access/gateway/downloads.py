@@ -26,6 +26,8 @@ from costage.protocol.user_api import Entry, LocateFiles
 
 CONTENT_TYPE = "application/octet-stream"
 _BATCH_SIZE = 4 * BLOCK_SIZE
+_WRITE_SIZE = 1 << 18
+"""The ciphertext of one write stays in the core's cache until it is sent."""
 _RECALL_POLL_TIME = 5.0
 _ENTRY_CACHE_TIME = 60.0
 
@@ -93,7 +95,8 @@ async def _send_body(
                 # The headers wait for the first batch, so that an unreadable file gets an error status.
                 await response.prepare(request)
                 for chunk in chunks:
-                    await response.write(chunk)
+                    for offset in range(0, len(chunk), _WRITE_SIZE):
+                        await response.write(memoryview(chunk)[offset : offset + _WRITE_SIZE])
         finally:
             next_batch.cancel()
     await response.prepare(request)

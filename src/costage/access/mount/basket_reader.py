@@ -113,6 +113,9 @@ class BasketReader:
         """By content id."""
         threading.Thread(target=self._expire_files, name="costage-baskets", daemon=True).start()
 
+    def has_file(self, file: InputFile) -> bool:
+        return file.content_id in self._prefetchers
+
     def read_chunks(self, file: InputFile, offset: int, length: int) -> list[Buffer]:
         prefetcher = self._prefetchers.get(file.content_id)
         chunks = prefetcher.read_chunks(file, offset, length) if prefetcher else file.pread_chunks(offset, length)

@@ -4,10 +4,12 @@ Direct I/O halves the time of megabyte reads, but makes 8 KiB reads ten times sl
 """
 
 import enum
+from collections.abc import Hashable
 
 _KERNEL_READ_AHEAD_SIZE = 1 << 17
 _MIN_DIRECT_READ_SIZE = 1 << 19
 _MAX_THREAD_COUNT = 4096
+_REMEMBERED_READ_COUNT = 8
 _REORDER_DISTANCE = 2 * _KERNEL_READ_AHEAD_SIZE
 _MIN_SCAN_LENGTH = 1 << 22
 
@@ -41,10 +43,25 @@ class CachePolicy:
         """Also speeds up a thread's first file. Off because of small reads: turn it on for a mount whose programs all
         read a megabyte at a time. See journal/mount.md."""
         self._read_sizes: dict[int, _ReadSize] = {}
+        self._basket_reads: dict[Hashable, set[tuple[int, int]] | None] = {}
 
-    def should_bypass_cache(self, thread_id: int) -> bool:
+    def should_bypass_cache(self, thread_id: int, reader: Hashable = None) -> bool:
         has_large_reads = self._read_sizes.get(thread_id) in (_ReadSize.LARGE, _ReadSize.REMAINDER)
-        return self._is_always_direct or (has_large_reads and self.can_map_direct_files)
+        is_first_pass = bool(self._basket_reads.get(reader))
+        return self._is_always_direct or ((has_large_reads or is_first_pass) and self.can_map_direct_files)
+
+    def record_basket_read(self, reader: Hashable, offset: int, length: int) -> None:
+        """Record a prefetched read. `reader` identifies a worker and a ROOT file.
+
+        The page cache only slows such reads, until a repeated one shows that the file is analyzed more than once.
+        """
+        if len(self._basket_reads) > _MAX_THREAD_COUNT:
+            self._basket_reads.clear()
+        if (reads := self._basket_reads.setdefault(reader, set())) is not None:
+            if (offset, length) in reads:
+                self._basket_reads[reader] = None
+            elif len(reads) < _REMEMBERED_READ_COUNT:
+                reads.add((offset, length))
 
     def record_read(self, thread_id: int, is_direct: bool, offset: int, length: int, file_size: int) -> None:
         if len(self._read_sizes) > _MAX_THREAD_COUNT:

@@ -65,9 +65,9 @@ class OpenFiles:
 
     def open_node(self, request: Request, node: Node, flags: int) -> Reply:
         is_writable = bool(flags & (os.O_ACCMODE | os.O_TRUNC))
-        is_direct = self.cache_policy.should_bypass_cache(request.thread_id)
         # Each worker of a job leads a process group.
         worker_id = os.getpgid(request.thread_id)
+        is_direct = self.cache_policy.should_bypass_cache(request.thread_id, (worker_id, node.id))
         current_worker.set(worker_id)
         with node.lock:
             node.handle_count += 1
@@ -137,6 +137,8 @@ class OpenFiles:
         try:
             if source.size < MIN_PREFETCHED_FILE_SIZE or scan_detector.record_read(offset, length):
                 return source.pread_chunks(offset, length)
+            if self._basket_reader.has_file(source):
+                self.cache_policy.record_basket_read((worker_id, node.id), offset, length)
             return self._basket_reader.read_chunks(source, offset, length)
         except ReservationRevokedError:
             time.sleep(REVOKED_READ_DELAY)
