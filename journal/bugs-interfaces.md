@@ -14,6 +14,14 @@
 | Stopping a testbed left its jobs' mounts behind. | Stopping a testbed during a job | The testbed unmounts for each `fusermount3` that it kills. |
 | `fsspec.open_files` took the existing name `a[1]` as a glob and opened `a1`. The dataset `d[1]/*` matched the files of `d1`. | Reading fsspec's source | `glob` and datasets take an existing prefix literally. |
 | A copy of an incomplete output was complete: fsspec's `copy`, the gateway's `COPY`, and `cp` on the mount. Renames were right. | Reading the code | One `copy_file` keeps the mark. The mount sees no copy request, so it infers one from the writer's open source and the equal size. |
+| A directory or glob dataset took in an incomplete output without a word. | Following the copy bug | It is refused, unless the dataset names the file. |
+| `ls -l` of 1,000 outputs on the mount took over 40 s: each lookup confirmed the agent's state with etcd, across sites. | Using the mount on a shaped testbed | A thread's lookups are answered from the listing that it has open. An `open` still confirms the version. |
+| fsspec's `get` of 1,000 small outputs took over 40 s. | The same | `get` and `put` transfer 16 files at a time. |
+| `put *.root DIRECTORY` was a usage error, and `get`, `cat` and `rm` called a glob a missing file. | The same | Several sources and globs; two sources with one target are refused. |
+| A script with Windows line endings or a missing interpreter failed after its recall, as "No such file or directory". | The same | Submission checks the first line. |
+| With `{file}` and a fixed `--output` name, each run overwrites the previous result. | Reading the code | A warning, since a program may also append. |
+| ROOT's curl client could not authenticate: it sends no bearer token. The test's relay added the header and hid that. | Removing the relay | The `authz` query parameter. |
+| `costage run` could print "running" after the final state, from its second thread. | Reading the tests for races | The reporter ignores it. |
 
 One limit remains: a worker of `Client.reserve` that can reach no agent until after the release raises its error, but
 cannot change the reservation's final state.

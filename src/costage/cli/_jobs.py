@@ -1,6 +1,7 @@
 """Selecting, describing and following jobs."""
 
 import sys
+import threading
 import time
 from collections.abc import Callable, Iterable, Sequence
 from typing import Any
@@ -87,6 +88,8 @@ class JobReporter:
         self._job = job
         self._reported_key: tuple[object, ...] = ()
         self._reported_notices: set[object] = set()
+        self._lock = threading.Lock()
+        self._has_reported_end = False
 
     def wait_for_start(self) -> JobView:
         return self._follow_until(lambda state: state == JobState.RUNNING, None)
@@ -95,6 +98,13 @@ class JobReporter:
         return self._follow_until(lambda state: state.is_final, timeout)
 
     def report_status(self, status: JobView) -> None:
+        """Thread-safe. An earlier status that arrives after the final one is ignored."""
+        with self._lock:
+            if not self._has_reported_end:
+                self._has_reported_end = status.state.is_final
+                self._print_changes(status)
+
+    def _print_changes(self, status: JobView) -> None:
         for notice in status.notices:
             if notice not in self._reported_notices and notice.reason != status.reason:
                 print_message(f"job {status.id} notice ({notice.kind}): {notice.reason}")
