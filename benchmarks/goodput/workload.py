@@ -41,6 +41,8 @@ class Parameters(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     cartridge_size: float = 240e6
     cache_fraction: float = 0.5
     """The raw capacity as a fraction of the archive. Parity takes a sixth of it."""
+    data_count: int | None = None
+    """The data blocks of a stripe; 1 stores two copies."""
     slots: tuple[int, ...] = (140, 120, 100, 80)
     server_counts: tuple[int, ...] = (11, 10, 9, 8)
     archive_server_count: int = 4
@@ -207,7 +209,7 @@ def _generate_topology(parameters: Parameters, archive_size: int, generator: ran
     slot_sites = [name for name, count in zip(names[1:], parameters.slots, strict=True) for _ in range(count)]
     return Topology(
         sites=tuple(
-            Site(name, slots, tuple(map(build_server, site_weights)))
+            Site(name, slots, tuple(map(build_server, site_weights)), data_count=parameters.data_count)
             for name, slots, site_weights in zip(names, (0, *parameters.slots), weights, strict=True)
         ),
         links=tuple(map(build_link, itertools.combinations(names, 2))),

@@ -26,10 +26,10 @@ def main() -> None:
         outcome = run_load(testbed, "east", Load(sizes, 8, 50e6, DURATION), faults)
         paced_wait = max((duration for _, duration in outcome.list_waits(after=PAUSE_TIME)), default=0.0)
         latencies = []
-        for request_size in (4096, 2**20):
-            load = Load(sizes, 4, 40 * request_size, DURATION, "random", request_size)
+        for request_size, request_rate in ((4096, 40), (2**20, 40), (4096, 400)):
+            load = Load(sizes, 4, request_rate * request_size, DURATION, "random", request_size)
             latencies.append(max(max(trace.latencies[1:]) for trace in run_load(testbed, "east", load, faults).traces))
-            print(f"random reads of {format_size(request_size)}: longest {latencies[-1] * 1e3:.0f} ms")
+            print(f"{request_rate} random reads/s of {format_size(request_size)}: longest {latencies[-1] * 1e3:.0f} ms")
     print(f"longest paced wait: {paced_wait * 1e3:.0f} ms; longest unbuffered read: {max(latencies) * 1e3:.0f} ms")
 
 

@@ -125,7 +125,7 @@ class Disk:
 
     def load_reply(self, reply: ReadReply, priority: int) -> asyncio.Future[None]:
         """Read the reply's bytes into the page cache, before those of replies with a higher `priority` value."""
-        return self._read_pool.submit(priority, reply.load, self.store, self._read_ahead_size)
+        return self._read_pool.submit(priority, reply.load_data, self.store, self._read_ahead_size)
 
     async def acquire_buffer(self) -> memoryview:
         await self._buffer_semaphore.acquire()

@@ -102,7 +102,7 @@ class Outbox:
         count = 0
         try:
             load = self._dispatcher.estimate_load(self.claims.request_class, reply.length)
-            count = reply.send(self._disk.store, self.channel, limit, *load)
+            count = reply.send_data(self._disk.store, self.channel, limit, *load)
             if reply.is_finished:
                 self._remove_read(reply)
         except WOULD_BLOCK:

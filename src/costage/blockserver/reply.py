@@ -18,7 +18,7 @@ _PROBE_BUFFERS = [bytearray(1)]
 
 
 class NotCachedError(Exception):
-    """The reply needs `ReadReply.load` before it can continue."""
+    """The reply needs `ReadReply.load_data` before it can continue."""
 
 
 def is_cached(descriptor: int, offset: int) -> bool:
@@ -75,7 +75,7 @@ class ReadReply:
         self._locate_segments(piece)
         self._is_cached = True
 
-    def load(self, store: PieceStore, read_ahead_size: int) -> None:
+    def load_data(self, store: PieceStore, read_ahead_size: int) -> None:
         """Bring the unsent bytes into the page cache. This waits for the disk."""
         piece = self._piece or self._locate_segments(store.open_piece(self.key))
         try:
@@ -93,7 +93,9 @@ class ReadReply:
             store.verify_piece(self.key)
             raise IntegrityError(f"piece {self.key} is truncated or unreadable")
 
-    def send(self, store: PieceStore, channel: Channel, limit: int, queue_delay: float, service_rate: float) -> int:
+    def send_data(
+        self, store: PieceStore, channel: Channel, limit: int, queue_delay: float, service_rate: float
+    ) -> int:
         """Send at most about `limit` bytes and return their count, or raise one of `channel.WOULD_BLOCK`."""
         piece = self._piece
         if piece is None:

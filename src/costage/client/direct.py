@@ -4,6 +4,7 @@ Read-ahead has no idle time to use in such a process, and passing each block bet
 cost; see `journal/read-efficiency.md`. This path handles no fault: after any error or delay, the planner takes over.
 """
 
+import itertools
 import math
 import threading
 import time
@@ -18,7 +19,7 @@ from costage.model.errors import IntegrityError
 from costage.model.layout import count_blocks, get_block_extent
 from costage.model.tags import TAG_SIZE, TAGS_SIZE, PageBuffer, TaggedBlock, compute_page_seeds, verify_block
 from costage.protocol.block import MAX_READ_SIZE, Operation, PieceKey, encode_extents
-from costage.transfer.blocking import BlockingConnection, iterate_readable_connections
+from costage.transfer.blocking import BlockingConnection, SilentServerError, iterate_readable_connections
 from costage.transfer.parts import WHOLE_BLOCK, PartKey, get_part_length
 from costage.transfer.reader import BlockReader
 from costage.transfer.routes import STEERING_MARGIN
@@ -35,19 +36,36 @@ _LEAD_TIME = 1.0
 """A job's process must also gain this much on its reserved rate in each measurement, so a stall cannot starve it."""
 _REORDER_COUNT = 4
 _IDLE_TIME = 1.0
+_SILENT_SERVER_DELAY = 0.2
 
 _Arguments = TypeVarTuple("_Arguments")
 _Result = TypeVar("_Result")
 
 
 class _PageRequest:
-    __slots__ = ("keys", "length", "positions")
+    __slots__ = ("_seeds", "_slices", "keys", "length", "positions")
 
     def __init__(self) -> None:
         self.keys: list[PartKey] = []
         self.positions: list[int] = []
         """The offset of each part in the reply."""
         self.length = 0
+
+    def prepare_reply(self, content_id: int, slices: dict[int, list[slice]]) -> None:
+        """Do all work that needs no data, so that it overlaps with the server's latency."""
+        self._seeds = compute_page_seeds(content_id, self.keys)[0]
+        self._slices = {
+            number: [slice(position + each.start, position + each.stop) for each in slices[number]]
+            for (number, _), position in zip(self.keys, self.positions, strict=True)
+        }
+
+    def receive_chunks(self, connection: BlockingConnection, buffer: PageBuffer) -> dict[int, list[bytes]]:
+        """Return a verified copy of each fragment, by block number."""
+        tags = connection.receive_reply_into(len(self._seeds) * TAG_SIZE, buffer.view[: self.length])
+        if not buffer.verify_pages(self._seeds, self.length, tags):
+            raise IntegrityError("pages do not match their checksums")
+        copy_slice = buffer.memory.__getitem__
+        return {number: list(map(copy_slice, slices)) for number, slices in self._slices.items()}
 
 
 class DirectReader:
@@ -131,6 +149,9 @@ class DirectReader:
             self.close_connections()
             if not isinstance(error, OSError | IntegrityError):
                 raise
+            if isinstance(error, SilentServerError) and (estimate := self._estimates.get(error.args[0])):
+                # Otherwise the planner would wait for the same server again.
+                estimate.delay = max(estimate.delay, _SILENT_SERVER_DELAY)
             self._suspend_requests()
             return None
         finally:
@@ -201,19 +222,13 @@ class DirectReader:
             return None
         self._set_owner(None, 0)
         requests = self._request_pages(file, replica, keys)
-        # This overlaps with the servers' latency.
-        seeds = {
-            each: compute_page_seeds(file.content_id, each.keys)[0] for group in requests.values() for each in group
-        }
-        buffer, chunks = self._page_buffer, {}
+        for request in itertools.chain(*requests.values()):
+            request.prepare_reply(file.content_id, slices)
+        chunks: dict[int, list[bytes]] = {}
         for connection in iterate_readable_connections(requests):
             for request in requests[connection]:
-                tags = connection.receive_reply_into(len(seeds[request]) * TAG_SIZE, buffer.view[: request.length])
+                chunks |= request.receive_chunks(connection, self._page_buffer)
                 self._check_queue_delay(connection)
-                if not buffer.verify_pages(seeds[request], request.length, tags):
-                    raise IntegrityError("pages do not match their checksums")
-                for (number, _), position in zip(request.keys, request.positions, strict=True):
-                    chunks[number] = buffer.copy_slices(position, slices[number])
         return [chunk for number in slices for chunk in chunks[number]]
 
     def _request_pages(

@@ -117,13 +117,9 @@ class PageBuffer:
 
     def __init__(self, size: int) -> None:
         # Only the pages that are written take memory.
-        self._memory = mmap.mmap(-1, size, mmap.MAP_PRIVATE)
-        self.view = memoryview(self._memory)
+        self.memory = mmap.mmap(-1, size, mmap.MAP_PRIVATE)
+        self.view = memoryview(self.memory)
         self._pages = [self.view[offset : offset + PAGE_SIZE] for offset in range(0, size, PAGE_SIZE)]
-
-    def copy_slices(self, position: int, slices: Iterable[slice]) -> list[bytes]:
-        """Return the bytes of `slices`, which count from `position`."""
-        return [self._memory[position + each.start : position + each.stop] for each in slices]
 
     def verify_pages(self, seeds: Sequence[int], length: int, page_tags: Buffer) -> bool:
         """Return whether the buffer starts with the pages for which `compute_page_seeds` gave `seeds` and `length`."""

@@ -18,10 +18,15 @@ STREAM_TIMEOUT_FACTOR = 5
 """Sequential readers are ahead of their rate, and on a saturated machine a healthy server often takes `TIMEOUT`."""
 
 
+class SilentServerError(TimeoutError):
+    """Its argument is the name of a server that sent nothing within the timeout."""
+
+
 class BlockingConnection:
     """Replies arrive in the order of the requests. After an `OSError`, which every failure raises, close it."""
 
     def __init__(self, server: ServerEndpoint) -> None:
+        self.server_name = server.name
         self.queue_delay = self._timeout = 0.0
         self._request_ids, self._reply_ids = itertools.count(1), itertools.count(CONNECTION_REQUEST_ID)
         self._socket = socket.create_connection(split_address(server.address), TIMEOUT)
@@ -31,7 +36,7 @@ class BlockingConnection:
             self._set_timeout(TIMEOUT)
             self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
             self._socket.sendall(block.HELLO.pack(block.MAGIC, block.VERSION, server.site.encode()))
-            self._server_name, self._challenge = server.name, self.receive_reply(block.CHALLENGE_SIZE, 0)[0]
+            self._challenge = self.receive_reply(block.CHALLENGE_SIZE, 0)[0]
         except BaseException:
             self._socket.close()
             raise
@@ -46,7 +51,7 @@ class BlockingConnection:
     def send_requests(self, capability: Capability) -> None:
         if capability is not self._capability:
             self._capability = capability
-            self._unsent[:0] = encode_authentication(capability, self._server_name, self._challenge)
+            self._unsent[:0] = encode_authentication(capability, self.server_name, self._challenge)
         if self._unsent:
             self._socket.sendall(self._unsent, socket.MSG_NOSIGNAL)
             self._unsent.clear()
@@ -87,7 +92,10 @@ class BlockingConnection:
             raise ConnectionError(f"received {count} of {len(buffer)} bytes")
 
     def _receive(self, length: int) -> bytes:
-        data = self._socket.recv(length, socket.MSG_WAITALL)
+        try:
+            data = self._socket.recv(length, socket.MSG_WAITALL)
+        except BlockingIOError:
+            raise SilentServerError(self.server_name) from None
         if len(data) != length:
             raise ConnectionError(f"received {len(data)} of {length} bytes")
         return data
@@ -104,7 +112,7 @@ def iterate_readable_connections(connections: Collection[BlockingConnection]) ->
         poller.register(descriptor, select.POLLIN)
     while pending:
         if not (events := poller.poll(TIMEOUT * 1000)):
-            raise TimeoutError(f"{len(pending)} block servers did not reply within {TIMEOUT} s")
+            raise SilentServerError(next(iter(pending.values())).server_name)
         for descriptor, _ in events:
             poller.unregister(descriptor)
             yield pending.pop(descriptor)
