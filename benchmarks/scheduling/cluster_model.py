@@ -115,8 +115,11 @@ class ClusterModel:
         self.network.advance(TIME_STEP, read_rates)
         if self.has_leader:
             self._send_reports(sites)
-            self.core.handle_tick(self.now)
-            self.core.take_changes()
+            self.run_tick()
+
+    def run_tick(self) -> None:
+        self.core.handle_tick(self.now)
+        self.core.take_changes()
 
     def _launch_jobs(self) -> None:
         for job_id, plan in self.state.job_plans.items():

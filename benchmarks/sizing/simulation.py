@@ -94,7 +94,7 @@ def _select_cached(config: ClusterConfig, load: Load, history: list[Request]) ->
     return cached
 
 
-def _fill_caches(model: ClusterModel, cached: list[tuple[str, int]]) -> None:
+def fill_caches(model: ClusterModel, cached: list[tuple[str, int]]) -> None:
     context, resources = model.core.context, model.core.scheduler.resources
     for age, (site, dataset) in enumerate(cached, start=1):
         files = context.namespace.resolve_dataset((f"/data/{dataset:09d}",))
@@ -115,7 +115,7 @@ def simulate_load(config: ClusterConfig, load: Load, seed: int) -> Result:
     requests, cached = requests[:job_count], _select_cached(config, load, requests[job_count:])
     datasets = sorted({dataset for *_, dataset in [*cached, *requests]})
     model = ClusterModel(_accelerate_config(config), (file for item in datasets for file in _list_files(load, item)))
-    _fill_caches(model, cached)
+    fill_caches(model, cached)
     start_time, statuses, refused_count = model.now, model.state.job_statuses, 0
     for request, time in zip(requests, sorted(generator.uniform(0, duration) for _ in requests), strict=True):
         model.advance(start_time + time - model.now)

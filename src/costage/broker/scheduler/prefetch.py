@@ -17,6 +17,7 @@ from costage.broker.scheduler.staging import list_contents
 from costage.broker.scheduler.tape_queue import CartridgeLoad, TapeEstimate
 from costage.broker.storage.space import Integers
 from costage.model.jobs import ANY_SITE, Job, JobKind
+from costage.protocol.service_api import REPORT_INTERVAL
 
 _FEED_INTERVAL = 0.25
 _MAX_CACHE_FRACTION = 0.6
@@ -75,6 +76,7 @@ class Prefetcher:
         self._hold_times = {name: time for name, time in self._hold_times.items() if time > now}
         for chunk in self._recent_chunks:
             _add_load(tape, chunk.select_files(np.flatnonzero(self._index.pending[chunk.file_ids])))
+        self._finish_cartridges(now, tape, claims)
         for group in sorted(self._backlog.read_order, key=self._get_priority, reverse=True):
             if tape.next_free_time > horizon:
                 break
@@ -82,8 +84,8 @@ class Prefetcher:
             # Further orders for a cartridge that its drive is about to leave would delay that drive's next one.
             if cartridge in tape.end_times and (tape.end_times[cartridge] > horizon or not is_mounted):
                 continue
-            group = group.select_files(np.flatnonzero(self._index.find_cold_files(group.file_ids)))
-            if len(group.file_ids) and self._recall_chunk(now, group, claims, is_mounted):
+            group = self._select_cold_files(group)
+            if self._recall_chunk(now, group, claims, is_mounted):
                 _add_load(tape, group)
                 resources.tape.planned_cartridges[tape.movers[tape.drive_indexes[cartridge]]] = cartridge
                 self._hold_times[cartridge] = now + _HOLD_LEAD_COUNT * resources.tape_lead
@@ -93,8 +95,26 @@ class Prefetcher:
                 _add_load(tape, group)
         self._backlog.is_stalled = max(tape.free_times) <= now
 
+    def _select_cold_files(self, group: FileGroup) -> FileGroup:
+        return group.select_files(np.flatnonzero(self._index.find_cold_files(group.file_ids)))
+
+    def _finish_cartridges(self, now: float, tape: TapeEstimate, claims: SpaceClaims) -> None:
+        """Before a drive leaves a cartridge, request the rest of it if that is quicker than mounting it again."""
+        resources = self._resources
+        for cartridge in filter(None, resources.tape.get_drives(now).values()):
+            if cartridge not in tape.cartridges and tape.end_times.get(cartridge, now) > now + REPORT_INTERVAL:
+                groups = [
+                    self._select_cold_files(item) for item in self._backlog.read_order if item.cartridge == cartridge
+                ]
+                size = sum(int(group.sizes.sum()) for group in groups)
+                if size <= resources.tape.positioning_time * resources.context.config.tape.drive_rate:
+                    for group in groups:
+                        self._recall_chunk(now, group, claims, is_mounted=True)
+
     def _recall_chunk(self, now: float, group: FileGroup, claims: SpaceClaims, is_mounted: bool) -> bool:
         """Request the first files of `group`, each for the first job that needs it. Return whether any has space."""
+        if not len(group.file_ids):
+            return False
         resources, unserved_ids = self._resources, self._backlog.unserved_ids
         # A damaged replica is restored in place when its job is admitted.
         indexes = np.flatnonzero(self._index.incomplete[group.file_ids] == 0)
