@@ -101,6 +101,30 @@ parent on 16 idle cores, in three invocations each of `python -m benchmarks.cach
 The earlier code had reached 0.86x on another such machine, so the ratio depends on the host. The change costs a buffer of
 up to 4 MiB for each direct reader. Reads of data outside the page cache were not measured again.
 
+## The cost of a small request
+
+A request costs about 190 Python calls in the client and 100 in the server, and both profiles are flat. So fewer requests
+(`prefetching.md`) gain more than cheaper ones. These figures are CPU times for each read. Both versions ran at the same
+time on one core, twice, because runs one after the other differed by more than the gains.
+
+| Change | Before | After | Kept |
+| --- | --- | --- | --- |
+| A server without a queue replies in its read callback (4 KiB, server) | 186, 208 µs | 166, 169 µs | Yes |
+| From 100 reads a second, the calling thread receives (4 KiB, client) | 162, 180 µs | 79, 79 µs | Yes |
+| `sendfile` for one large extent (256 KiB, both sides) | 649, 657 µs | 716, 761 µs | No: on loopback the client then copies from cold memory |
+
+Two changes were measured with `cached_reads` on idle cores, in one invocation each:
+
+- A receive buffer for all pending blocks of a direct reader moved a quarter of the client's CPU time to the servers on a
+  loaded machine. On idle cores the total rose from 0.44 to 0.59 CPU-s/GB, so it was removed.
+- A sparse read is now planned in one pass instead of one for each server. That saves 3 to 8% of the client's CPU time and
+  loses the overlap, so the request time is equal; it is less code. With the server's change, sparse reads went from 0.88
+  to 0.98 times XCache's rate.
+
+Direct sequential reads now tolerate a stall of 200 ms. We expected that to lower the CPU time of eight readers on 8
+cores, but it was 0.47 and 0.46 CPU-s/GB before and after, 0.55 times xrdcp's in both. The earlier 1.34 times came from
+another machine, where xrdcp was cheaper too.
+
 ## The remaining gaps
 
 **One reader against xrdcp.** Twice xrdcp's rate is 6.7 to 8.5 GB/s, more than a raw socket carries (5.6 to 6.2).
