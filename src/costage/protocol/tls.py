@@ -35,6 +35,8 @@ def create_client_context(security_directory: str | Path, *, with_certificate: b
     # The CA signs only service certificates, and all services are equally trusted. A host name check would add
     # nothing, and every added server would need a new certificate.
     context.check_hostname = False
+    # With OpenSSL 3.0, a handshake over the default group, X25519, takes five times the CPU time on both sides.
+    context.set_ecdh_curve("prime256v1")
     path = Path(security_directory, CA_CERTIFICATE_FILE)
     try:
         context.load_verify_locations(path)
