@@ -69,7 +69,9 @@ class XrootdServer:
     def start(self) -> None:
         command = [get_executable("xrootd"), "-I", "v4", "-R", SERVICE_ACCOUNT, "-c", self._config_path]
         with self._log_path.open("w") as log:
-            self.process = self._testbed.start_command(self.name, command, stdout=log, stderr=subprocess.STDOUT)
+            self.process = self._testbed.start_command(
+                self.name, command, stdout=log, stderr=subprocess.STDOUT, start_new_session=True
+            )
         wait_until(self._is_ready)
 
     def _is_ready(self) -> bool:

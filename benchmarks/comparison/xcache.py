@@ -115,7 +115,7 @@ class _XcacheCluster:
             "COSTAGE_WORKER_THREADS": str(thread_count),
         }
         command = [get_executable("python"), *arguments]
-        return self._testbed.start_command(job.site, command, env=environment, cwd=directory)
+        return self._testbed.start_command(job.site, command, env=environment, cwd=directory, start_new_session=True)
 
     def _run_job(self, run: Run, staging: Staging, job: Job) -> JobResult:
         result, files = run.wait_for_arrival(job), run.workload.list_files(job)

@@ -16,6 +16,7 @@ import time
 from collections import deque
 from collections.abc import Sequence
 from contextlib import suppress
+from pathlib import Path
 
 _ETH_P_IP = 0x0800
 _SOL_PACKET = 263
@@ -30,6 +31,7 @@ _IP_OFFSET = _VIRTIO_HEADER.size + 14
 _TCP_OFFSET = _IP_OFFSET + 20
 _MAX_FRAME_SIZE = _IP_OFFSET + 2**16
 
+_NICENESS = -15
 _MAX_JITTER_FRACTION = 0.1
 _MAX_BATCH_INTERVAL = 0.001
 _MAX_BATCH_FRAME_COUNT = 64
@@ -154,8 +156,9 @@ class Direction:
 
 
 def run_forwarder(directions: Sequence[Direction]) -> None:
-    with suppress(PermissionError):  # A real link does not slow down when the hosts are busy.
-        os.nice(-15)
+    with suppress(OSError):  # A real link does not slow down when the hosts are busy.
+        os.nice(_NICENESS)
+        Path("/proc/self/autogroup").write_text(str(_NICENESS))
     sources = {direction.source.fileno(): direction for direction in directions}
     while True:
         due_times = [direction.queue[0][0] for direction in directions if direction.queue]

@@ -82,6 +82,8 @@ def fork_child(name: str, run: Callable[[], object], inherited_descriptors: Coll
     try:
         _call_libc("prctl", _PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
         _call_libc("prctl", _PR_SET_NAME, name.encode())
+        # With autogroup scheduling, all services of one session would together get the CPU share of a single job.
+        os.setsid()
         signal.signal(signal.SIGTERM, signal.SIG_DFL)
         first_descriptor = 3
         for descriptor in [*sorted(inherited_descriptors), os.sysconf("SC_OPEN_MAX")]:
