@@ -142,7 +142,9 @@ class LookupService:
         layout_ids = {replica.layout_id for file in located for replica in file.location.replicas}
         capability = self._authority.issue_capability(self._reservations.build_read_claims(identity))
         cluster_map = self._state.build_cluster_map(layout_ids)
-        return Locations(located, cluster_map, capability, self._get_observed_rates(), self._divide_links(identity))
+        return Locations(
+            located, cluster_map, capability, self._get_observed_rates(), start_rates=self._divide_links(identity)
+        )
 
     def _divide_links(self, identity: Identity) -> dict[str, float]:
         """Return one worker's share of what the other running jobs leave of each link that its job has booked."""

@@ -69,6 +69,7 @@ class AgentService:
             process,
             follower,
             TokenIssuer(security_directory),
+            self._pool,
             handle_step,
             lambda *arguments: lookups.locate_job_inputs(*arguments),
         )

@@ -68,7 +68,9 @@ class AccessPattern:
         full_size = max(int(READ_AHEAD_TIME * rate), 2 * BLOCK_SIZE, 2 * self.last_length)
         if rate > _UNPACED_RATE:
             full_size = max(_UNPACED_WINDOW, self.last_length)
-        return min(self.run_length + min(int(_INITIAL_READ_AHEAD_TIME * rate), 6 * self.run_length), full_size)
+        # A slow worker's first two reads add nothing, since the job's other workers still wait for their first.
+        growth = max(self.run_length - 2 * self.last_length * (rate * _PART_TIME < BLOCK_SIZE), 0)
+        return min(growth + min(int(_INITIAL_READ_AHEAD_TIME * rate), 6 * self.run_length), full_size)
 
     def compute_in_flight_limit(self, rate: float, part_size: int) -> int:
         """Return how many parts may be on a link. It starts low, because all workers of a job start together."""

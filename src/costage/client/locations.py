@@ -31,6 +31,7 @@ _MAX_LOCATION_AGE = 60.0
 _LOOKUP_TIMEOUT = 10.0
 _MIN_REFRESH_DELAY = 0.1
 _MAX_REFRESH_DELAY = 2.0
+_MAX_CONNECT_DELAY = 0.3
 _MAX_DIRECT_READER_COUNT = 16
 _MAX_RELAYED_SIZE = MAX_DATA_COUNT * BLOCK_SIZE
 _BLOCKED_TIME = 1.0
@@ -189,12 +190,15 @@ class Locator:
             estimate.configured_rate = server.rate
             observed_rate = locations.observed_rates.get(server.name, server.rate if is_new else estimate.rate)
             estimate.rate = observed_rate or server.rate
+            estimate.delay = locations.observed_delays.get(server.name, estimate.delay)
             if is_new and (server.state is not ServerState.UP or not observed_rate):
                 estimate.error = UnavailableError(f"block server {server.name} at {server.address} is unreachable")
         reserved_files = [file.location for file in locations.files if file.is_reserved and file.location.replicas]
+        # A slow worker's first read needs few servers, and their handshakes go first.
+        connect_delay = min(BLOCK_SIZE / 8 / (self._monitor.rate or math.inf), _MAX_CONNECT_DELAY)
         for layout_id in {location.replicas[0].layout_id for location in reserved_files}:
             layout = locations.cluster_map.layouts[layout_id]
-            self._reader.connect_layout(layout, servers)
+            self._loop.call_later(connect_delay, self._reader.connect_layout, layout, servers)
             if layout.site == self._session.site and get_worker_thread_count() >= len(layout.servers):
                 # Later, each of a handshake's two round trips would queue behind the other threads' first replies.
                 for name in servers.keys() & layout.servers:

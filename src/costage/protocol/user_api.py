@@ -61,6 +61,8 @@ class Locations(msgspec.Struct, frozen=True):
     """Of the reserved class for the token of a running job; otherwise best effort."""
     observed_rates: dict[str, float] = msgspec.field(default_factory=dict)
     """The rates of the slow servers at the agent's site, and 0 for the unreachable ones."""
+    observed_delays: dict[str, float] = msgspec.field(default_factory=dict)
+    """At a launch, the delay of each server that answered a probe late."""
     start_rates: dict[str, float] = msgspec.field(default_factory=dict)
     """By remote source site, the rate at which each of the job's workers may read while all of them start."""
 

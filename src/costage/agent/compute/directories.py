@@ -33,8 +33,12 @@ def create_job_directory(
     directory.path.chmod(0o711)
     os.chown(directory.run_path, account.user_id, -1)
     _write_private_file(directory, directory.launch_path, msgspec.json.encode(launch))
-    _write_private_file(directory, directory.locations_path, msgspec.msgpack.encode(locations))
+    write_locations(directory, locations)
     write_token(directory, token)
+
+
+def write_locations(directory: JobDirectory, locations: Locations) -> None:
+    _write_private_file(directory, directory.locations_path, msgspec.msgpack.encode(locations))
 
 
 def write_config_snapshot(directory: JobDirectory, config_path: Path) -> None:

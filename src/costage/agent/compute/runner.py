@@ -1,6 +1,7 @@
 """The asyncio shell of the job tracker."""
 
 import asyncio
+import contextlib
 import logging
 import sqlite3
 from collections.abc import Callable
@@ -20,6 +21,7 @@ from costage.agent.compute.launch import (
     list_first_paths,
 )
 from costage.agent.compute.local import LocalBackend, LocalOptions
+from costage.agent.compute.probes import probe_servers
 from costage.agent.compute.slurm import SlurmBackend, SlurmOptions
 from costage.agent.compute.tracker import Attempt, JobTracker, RunWorkers, StopWorkers
 from costage.agent.reservations import Reservations
@@ -31,6 +33,7 @@ from costage.protocol.service_api import JobReport
 from costage.protocol.tokens import DEFAULT_LIFETIME, TokenIssuer
 from costage.protocol.user_api import Locations
 from costage.store.follower import StateFollower
+from costage.transfer.pool import ConnectionPool
 from costage.worker.job_directory import JobDirectory
 
 KILL_DELAY = 2.0
@@ -64,6 +67,7 @@ class JobRunner:
         process: ProcessConfig,
         follower: StateFollower,
         issuer: TokenIssuer,
+        pool: ConnectionPool,
         handle_step: Callable[[], None],
         locate_paths: Callable[[Identity, list[str], str], Locations],
     ) -> None:
@@ -73,6 +77,7 @@ class JobRunner:
         self._site = process.site
         self._follower = follower
         self._issuer = issuer
+        self._pool = pool
         self._handle_step = handle_step
         self._locate_paths = locate_paths
         self._backend, root = create_backend(config.get_site(process.site))
@@ -189,6 +194,7 @@ class JobRunner:
         }
         launch = build_launch(job, shares, directory, variables, self.config.grace_period)
         locations = self._locate_paths(Identity(job.user, job.scopes, job.job_id), list_first_paths(shares), self._site)
+        probes = self._tasks.create_task(probe_servers(self._pool, locations))
         account = await asyncio.to_thread(resolve_account, self.config.get_user(job.user))
         await asyncio.to_thread(
             directories.create_job_directory, directory, launch, locations, self.issue_job_token(job), account
@@ -196,6 +202,12 @@ class JobRunner:
         await asyncio.to_thread(directories.write_config_snapshot, directory, self._config_path)
         await self._backend.start_supervisors(directory, account, build_allocation(job, shares))
         _logger.info("started attempt %d in %s", attempt.attempt, directory.path, extra={"job_id": job.job_id})
+        self._tasks.create_task(self._update_locations(directory, probes))
+
+    async def _update_locations(self, directory: JobDirectory, probes: asyncio.Task[Locations]) -> None:
+        if (locations := await probes).observed_rates:
+            with contextlib.suppress(OSError):
+                await asyncio.to_thread(directories.write_locations, directory, locations)
 
     async def _stop_on_request(self, directory: JobDirectory, stop_delay: asyncio.Future[float]) -> None:
         await asyncio.sleep(await asyncio.shield(stop_delay))
