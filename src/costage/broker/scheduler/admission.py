@@ -22,13 +22,13 @@ _DEADLINE_SLACK = 2.0
 """A start deadline allows staging to take this many staging times longer than estimated."""
 # Work relative to that of planning a job.
 _RANKING_COST = 0.05
-_LOADING_COST = 4.0
-_PLACEMENT_COST = 3.0
+_LOADING_COST = 7.0
+_PLACEMENT_COST = 4.0
 _CHANGE_COST = 0.08
 
 
 def _estimate_work(job_input: JobInput) -> float:
-    return 1 + len(job_input.sizes) / 1500
+    return 0.2 + len(job_input.sizes) / 1500
 
 
 class PlanningRound:

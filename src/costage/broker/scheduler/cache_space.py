@@ -19,6 +19,8 @@ from costage.model.state import Change
 
 _NO_FILES: Integers = np.zeros(0, np.int64)
 _BULK_COUNT = 48
+_EVICTION_BATCH_COUNT = 400
+_EVICTION_COST = 0.035
 _MAX_RECORD_COUNT = 50_000
 
 
@@ -41,6 +43,8 @@ class CacheSpace:
         self.work = 0.0
         """The work of this tick outside the steps of a planning round, which shortens the slice."""
         self._replicas: dict[tuple[int, str], Replica] = {}
+        self.deferred_victims: list[Replica] = []
+        """Of one site. No job is planned until they are evicted, since it might pin them."""
         self._capacities: dict[str, int] = {}
         self._free_sizes: dict[str, int] = {}
         context.state.observers.append(self._observe_change)
@@ -149,7 +153,7 @@ class CacheSpace:
                 deficits = Counter(deficits) - Counter(
                     self._context.space.compute_demand(state.layouts[layout_id], members)
                 )
-        self.work += 1 + len(victims) / 400
+        self.work += 0.5 + len(victims) / 100
         for file_id in file_ids[len(victims) :].tolist():
             if not deficits:
                 break
@@ -194,4 +198,18 @@ class CacheSpace:
         for replica in victims:
             self._context.set_replica_state(replica, ReplicaState.DELETING)
         if victims:
+            self.work += _EVICTION_COST * len(victims)
             self.invalidate_candidates()
+
+    def evict_in_batches(self, victims: list[Replica]) -> None:
+        """Evict replicas of one site, over the next ticks if they are too many for one."""
+        if len(victims) <= _EVICTION_BATCH_COUNT or self.deferred_victims:
+            self.evict_replicas(victims)
+        else:
+            self.deferred_victims = victims
+
+    def evict_next_batch(self, now: float) -> None:
+        """Spare any victim that has become protected meanwhile. The stager then selects another."""
+        if batch := self.deferred_victims[:_EVICTION_BATCH_COUNT]:
+            self.deferred_victims = self.deferred_victims[len(batch) :]
+            self.evict_files(now, batch[0].site, np.array([replica.file_id for replica in batch]))

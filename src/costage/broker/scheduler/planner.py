@@ -38,6 +38,7 @@ class Planner:
         self._link_backlogs: Counter[Resource] = Counter()
         """The bytes that the staging of admitted jobs has yet to move over each link."""
         self._counted_file_ids: list[Integers] = []
+        self._latest_victims: tuple[object, list[Replica] | None] = (None, None)
         self._tape_site = next((mover.site for mover in resources.context.config.movers), None)
 
     def find_held_replicas(self, now: float, job_input: JobInput) -> SiteMasks:
@@ -106,6 +107,7 @@ class Planner:
         capacities = self._resources.get_timeline(now).capacities
         known_sources = set()
         for first_source in (None, *self._index.list_sites(held[held & self._index.site_bits[site] == 0])):
+            self._resources.space.work += 0.1 + len(held) / 1000
             booking = self._placer.place_files(
                 job_input, site, held, budgets, capacities, has_parity=idle_plan.has_parity, first_source=first_source
             )
@@ -170,6 +172,12 @@ class Planner:
         return (booking.sources & ~present & index.site_bits[site]).astype(np.bool_)
 
     def select_site_victims(self, now: float, booking: Booking, site: str, urgency: float) -> list[Replica] | None:
+        # An admission asks three times in a row: for the decision, the commit and the eviction.
+        if self._latest_victims[0] != (key := (now, booking, site, urgency, self._resources.space.version)):
+            self._latest_victims = key, self._compute_victims(now, booking, site, urgency)
+        return self._latest_victims[1]
+
+    def _compute_victims(self, now: float, booking: Booking, site: str, urgency: float) -> list[Replica] | None:
         resources, is_new = self._resources, self.find_new_files(booking, site)
         if not is_new.any() and not booking.job.spec.output_size:
             return []
@@ -194,13 +202,15 @@ class Planner:
         resources, file_ids = self._resources, booking.job_input.file_ids
         missing = self.find_missing_files(booking)
         self._index.use_times[file_ids] = now
-        resources.space.invalidate_candidates()
-        for site in self._index.list_sites(booking.sources[missing]):
+        sites = self._index.list_sites(booking.sources[missing])
+        for site in sites:
             # Each site's victims are selected after the previous site's are gone, so one of two copies always stays.
-            resources.space.evict_replicas(self.select_site_victims(now, booking, site, urgency) or [])
+            evict = resources.space.evict_in_batches if site == sites[-1] else resources.space.evict_replicas
+            evict(self.select_site_victims(now, booking, site, urgency) or [])
             selection = missing & (booking.sources == self._index.site_bits[site])
             files = resources.context.namespace.get_files(file_ids[selection].tolist())
             resources.stager.request_replicas(now, site, files.values(), booking.has_parity)
+        resources.space.invalidate_candidates()
 
     def assess_booking(self, booking: Booking, reason: Reason, estimated_start: float) -> Assessment:
         job_input, index = booking.job_input, self._index

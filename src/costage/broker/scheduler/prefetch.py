@@ -21,7 +21,7 @@ from costage.protocol.service_api import REPORT_INTERVAL
 
 _FEED_INTERVAL = 0.25
 _MAX_CACHE_FRACTION = 0.6
-_MAX_TICK_WORK = 20.0
+_MAX_TICK_WORK = 15.0
 _CHUNK_LEAD_COUNT = 0.6
 """The read time of one request, as a fraction of `Resources.tape_lead`."""
 _HOLD_LEAD_COUNT = 3

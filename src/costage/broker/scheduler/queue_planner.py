@@ -15,8 +15,8 @@ from costage.broker.scheduler.sequencing import Sequencer
 from costage.broker.scheduler.supervisor import Supervisor
 from costage.model.errors import JobRefusedError
 
-SLICE_WORK = 28.0
-"""The work of one slice, in planned jobs. A sans-I/O core has no clock, so it counts work and not time."""
+SLICE_WORK = 20.0
+"""The work of one slice, in estimated milliseconds. A sans-I/O core has no clock, so it counts work."""
 
 
 class QueuePlanner:
@@ -49,7 +49,7 @@ class QueuePlanner:
         self.backfill_ids = [job_id for job_id in self.backfill_ids if not backfill(now, job_id)]
         for step_work in steps:
             work += step_work
-            if work + self._space.work >= SLICE_WORK:
+            if work + self._space.work >= SLICE_WORK or self._space.deferred_victims:
                 self._active = (planning_round, steps)
                 return
         self.complete_round = planning_round

@@ -47,6 +47,7 @@ class Resources:
         if self._timeline is None or (self._timeline[0], self._timeline[1].now) != (self.table.version, now):
             capacities = self.forecast.forecast_capacities(now)
             timeline = Timeline(now, capacities, self.table.bookings.values(), self.runtimes, self.stop_time)
+            self.space.work += len(self.table.bookings) / 25
             self._timeline = (self.table.version, timeline)
         return self._timeline[1]
 
@@ -77,6 +78,7 @@ class Resources:
 
     def _compute_budgets(self, now: float, urgency: float) -> Mapping[str, float]:
         output_sizes = self.sum_output_sizes()
+        self.space.work += 0.1 + len(self.context.state.servers) / 1000
         return {
             site: self.space.estimate_free_size(site)
             + int(self.space.compute_footprints(site, self.index.sizes[file_ids]).sum())

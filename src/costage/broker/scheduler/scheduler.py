@@ -13,7 +13,7 @@ from costage.broker.scheduler.lifecycle import JobLifecycle
 from costage.broker.scheduler.planner import Planner
 from costage.broker.scheduler.policy import Policy
 from costage.broker.scheduler.prefetch import Prefetcher
-from costage.broker.scheduler.queue_planner import QueuePlanner
+from costage.broker.scheduler.queue_planner import SLICE_WORK, QueuePlanner
 from costage.broker.scheduler.recalls import RecallDispatcher
 from costage.broker.scheduler.resources import Resources
 from costage.broker.scheduler.supervisor import Supervisor
@@ -55,6 +55,9 @@ class Scheduler:
             request_type: self._wrap_handler(handler) for request_type, handler in handlers.items()
         }
         self._next_round_time = self._next_supervision_time = self._supervised_at = self._next_staging_time = now
+        self._searched_at = now
+        self._steps: list[Callable[[float], None]] = []
+        """The steps that the previous tick had no time for."""
         self._is_search_due = False
         self._has_sealed_replica = False
         resources.context.state.observers.append(self._observe_change)
@@ -62,7 +65,7 @@ class Scheduler:
     @property
     def is_planning(self) -> bool:
         """Whether a planning round waits for its next slice."""
-        return self._queue.is_planning
+        return self._queue.is_planning or bool(self._steps or self.resources.space.deferred_victims)
 
     def _wrap_handler(self, handler: Callable[[float, Identity, Any], Any]) -> Callable[[float, Identity, Any], Any]:
         def handle_request(now: float, identity: Identity, request: Any) -> Any:
@@ -95,29 +98,52 @@ class Scheduler:
         with contextlib.suppress(UnavailableError):
             self.resources.table.load_plans()
             self.resources.space.work = 0.0
-            if not self._queue.is_planning or now >= self._next_staging_time:
-                self._next_staging_time = now + STAGING_INTERVAL
-                self.resources.space.order.scan_chunk(now)
-                self.resources.stager.handle_tick(now)
-            self._prefetcher.handle_tick(now, self.best_effort.claims)
-            if self._has_sealed_replica and self._supervisor.has_staging_ended():
-                self._next_round_time = self._next_supervision_time = now
-            self._has_sealed_replica = False
-            if now >= self._next_supervision_time:
-                self._dispatcher.expire_records(now)
-                self.resources.quotas.remove_expired_charges(now)
-                self._supervisor.supervise_jobs(now)
-                self.best_effort.redirect_recalls(now)
-                self._supervised_at, self._next_supervision_time = now, now + PLANNING_INTERVAL / 2
-            if self._queue.is_planning or (now >= self._next_round_time and not self._is_search_due):
-                if not self._queue.is_planning:
-                    self._next_round_time = now + PLANNING_INTERVAL
-                is_long_round = self._queue.is_planning
-                self._queue.run_slice(now)
-                # A long round leaves the plan search a tick, even if another round is due already.
-                self._is_search_due = is_long_round and not self._queue.is_planning
-            else:
-                self._is_search_due = False
-                self._backlog.improve_plan(now)
-            if self._queue.complete_round:
-                self.best_effort.claims = self._queue.complete_round.decider.claims
+            if self.resources.space.deferred_victims:
+                self.resources.space.evict_next_batch(now)
+                return
+            self._steps = self._steps or [
+                self._advance_staging,
+                self._prefetch_files,
+                self._supervise_jobs,
+                self._plan_queue,
+            ]
+            while (
+                self._steps and self.resources.space.work < SLICE_WORK / 2 and not self.resources.space.deferred_victims
+            ):
+                self._steps.pop(0)(now)
+
+    def _advance_staging(self, now: float) -> None:
+        if not self._queue.is_planning or now >= self._next_staging_time:
+            self._next_staging_time = now + STAGING_INTERVAL
+            self.resources.space.order.scan_chunk(now)
+            self.resources.stager.handle_tick(now)
+
+    def _prefetch_files(self, now: float) -> None:
+        self._prefetcher.handle_tick(now, self.best_effort.claims)
+
+    def _supervise_jobs(self, now: float) -> None:
+        if self._has_sealed_replica and self._supervisor.has_staging_ended():
+            self._next_round_time = self._next_supervision_time = now
+        self._has_sealed_replica = False
+        if now >= self._next_supervision_time:
+            self._dispatcher.expire_records(now)
+            self.resources.quotas.remove_expired_charges(now)
+            self._supervisor.supervise_jobs(now)
+            self.best_effort.redirect_recalls(now)
+            self._supervised_at, self._next_supervision_time = now, now + PLANNING_INTERVAL / 2
+
+    def _plan_queue(self, now: float) -> None:
+        if self._queue.is_planning or (now >= self._next_round_time and not self._is_search_due):
+            if not self._queue.is_planning:
+                self._next_round_time = now + PLANNING_INTERVAL
+            is_long_round = self._queue.is_planning
+            self._queue.run_slice(now)
+            # The plan search gets a tick after a long round or a series of short ones, even if another is due already.
+            self._is_search_due = not self._queue.is_planning and (
+                is_long_round or now > self._searched_at + PLANNING_INTERVAL / 2
+            )
+        else:
+            self._is_search_due, self._searched_at = False, now
+            self._backlog.improve_plan(now)
+        if self._queue.complete_round:
+            self.best_effort.claims = self._queue.complete_round.decider.claims

@@ -24,6 +24,7 @@ class ReleaseCurve:
         }
         recalled_ids = np.fromiter(resources.context.state.recalls, np.int64)
         file_ids = np.concatenate([index.list_retained_files(now), recalled_ids, *pins.values()])
+        resources.space.work += 0.3 + len(file_ids) / 20_000
         is_cached = (index.sealed[file_ids] | index.incomplete[file_ids]) & ~index.durable[file_ids] & bit > 0
         file_ids = np.sort(file_ids[is_cached])
         file_ids = file_ids[np.diff(file_ids, prepend=-1) > 0]

@@ -19,7 +19,7 @@ from costage.model.records import FileInfo, Recall, RecallCause, Replica, Replic
 _REBUILD_CHECK_INTERVAL = 2.0
 
 _MAX_REPLICAS_PER_TICK = 256
-_CREATION_COST = 0.05
+_CREATION_COST = 0.1
 
 
 class PendingReplica(NamedTuple):

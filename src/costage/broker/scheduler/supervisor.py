@@ -16,7 +16,7 @@ from costage.broker.scheduler.resources import Resources
 from costage.model.jobs import JobKind, JobState, RevokePolicy
 from costage.model.units import format_duration, format_rate, format_size
 
-_FILE_COST = 4e-5
+_FILE_COST = 2e-4
 STARVATION_FRACTION = 0.5
 """Jobs that share a link starve when it delivers less than this fraction of their bookings."""
 CONGESTION_TIMEOUT = 6.0
