@@ -115,7 +115,8 @@ class Backlog:
         }
         self.yielding_ids = {job_ids[index] for index in search.yielding_indexes}
         ranked_ids = (job_ids[index] for index in itertools.chain(*search.start_orders.values()))
-        planned_ids = iter(sorted(ranked_ids, key=lambda job_id: round(start_times[job_id], 3)))
+        waiting_ids = filter(set(self.start_order).__contains__, ranked_ids)
+        planned_ids = iter(sorted(waiting_ids, key=lambda job_id: round(start_times[job_id], 3)))
         self.start_order = [next(planned_ids) if job_id in start_times else job_id for job_id in self.start_order]
 
     def _list_inputs(self) -> list[JobInput]:
