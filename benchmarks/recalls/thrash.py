@@ -28,7 +28,7 @@ TOPOLOGY = Topology(
 def generate_workload(fraction: float, backlog_count: int, job_count: int, generator: random.Random) -> Workload:
     """`backlog_count` jobs arrive at once and need `fraction` of the cache; the others arrive as fast as jobs end."""
     dataset_size = fraction * CAPACITY / backlog_count
-    file_count = scenario.WORKER_COUNT * min(math.ceil(dataset_size / MEAN_FILE_SIZE / scenario.WORKER_COUNT), 3)
+    file_count = scenario.WORKER_COUNT * math.ceil(dataset_size / MEAN_FILE_SIZE / scenario.WORKER_COUNT)
     sizes = [size for _ in range(job_count) for size in scenario.generate_sizes(generator, file_count, dataset_size)]
     files = scenario.build_files(sizes, [index % 2 for index in range(len(sizes))])
     first_end_time = TOPOLOGY.tape.mount_time + 1.5 * scenario.RUN_TIME

@@ -22,6 +22,7 @@ FILE_SIZE_LIMITS = (2 * BLOCK_SIZE, 16 * BLOCK_SIZE)
 BLOCK_OVERHEAD = 4096
 """The disk space that is accounted for the tags and the header of each stored block."""
 MAX_DATA_COUNT = 8
+"""For each parity block. A layout without parity uses that column for data too, which spreads files more evenly."""
 MAX_SERVER_COUNT = 40
 # The mean number of cells that name one server. It resolves a server's weight to about 1%.
 _CELLS_PER_SERVER = 96
@@ -174,7 +175,7 @@ def choose_data_count(capacities: Mapping[str, int], parity_count: int) -> int:
     """Return the largest `data_count` that leaves within 1% of the most space for data on these servers."""
     data_capacities = {
         count: sum(_clip_capacities(capacities, count + parity_count).values()) * count / (count + parity_count)
-        for count in range(1, min(MAX_DATA_COUNT, len(capacities) - parity_count) + 1)
+        for count in range(1, min(MAX_DATA_COUNT + 1, len(capacities)) - parity_count + 1)
     }
     return max(count for count, capacity in data_capacities.items() if capacity >= 0.99 * max(data_capacities.values()))
 
