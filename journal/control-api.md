@@ -22,6 +22,18 @@ cut-off site it is the only one that can still answer lookups.
 
 `costage ls` has 0.3 s in all, so users get a blocking client on `http.client`, and only services import aiohttp.
 
+## One connection between services
+
+With HTTP/1.1, each concurrent request needed its own TLS connection. In a burst of submissions, handshakes took 10% of the
+broker's profile even with a limit of 16 forwarded requests an agent, and that limit capped a site at 16 requests in each
+commit time. Services now send tagged requests over one WebSocket, and handshakes left the profile. The limit and the
+rationing of searches for the leader are gone; the broker instead refuses a request that has waited for 3 s.
+
+- Reports, forwarded requests and transfers of segments each have their own connection, so a large message delays no report.
+- A shared connection would stay in TCP's backoff long after a partition. Both ends close it after 3 s without an
+  acknowledgement.
+- HTTP/2 was not tried: aiohttp has none.
+
 ## Trust
 
 - All services share one certificate, and clients check the CA but not the host name. Every service holds the capability
