@@ -1,7 +1,15 @@
+import queue
+from types import SimpleNamespace
+
 import pytest
 
+from costage.client import reservation_monitor
 from costage.client.starvation import RateMeter
+from costage.model.errors import JobNotFoundError, ReservationRevokedError
 from costage.model.jobs import NoticeKind
+from costage.protocol.incidents import INCIDENT_FILE_VARIABLE, has_revocation
+from costage.protocol.worker_api import ReportNotice
+from costage.testbed import wait_until
 
 RATE = 50e6
 STEP = 0.1
@@ -51,3 +59,46 @@ def test_overlapping_waits_of_threads_count_once():
         for _ in range(8):
             meter.record_wait(index * STEP, (index + 0.3) * STEP)
         assert meter.find_violation(RATE) is None
+
+
+def test_window_that_ended_between_two_reads_is_checked():
+    meter = RateMeter(0.0)
+    for index in range(90):
+        meter.record_wait(index * STEP, (index + 1) * STEP)
+        assert meter.find_violation(RATE) is None
+    meter.record_bytes(27.0, 1)
+    assert meter.find_violation(RATE).kind is NoticeKind.REVOKED
+
+
+def test_the_same_waits_reduce_the_rate_once():
+    meter, rate, notices = RateMeter(0.0), RATE, []
+    for index in range(1, 2000):
+        meter.record_wait((index - 0.3 * (index < 600)) * STEP, index * STEP)
+        if notice := meter.find_violation(rate):
+            notices.append(notice.kind)
+            rate = notice.rate
+    assert notices == [NoticeKind.RATE_REDUCED]
+
+
+def test_worker_that_computes_after_a_stall_is_notified_without_another_read(tmp_path, monkeypatch):
+    notices, now = queue.Queue(), 0.0
+
+    def call_agent(request):
+        if not isinstance(request, ReportNotice):
+            raise JobNotFoundError("job 1 is unknown")
+        notices.put(request.notice)
+
+    monkeypatch.setenv(INCIDENT_FILE_VARIABLE, str(tmp_path / "incidents"))
+    monkeypatch.setattr(reservation_monitor, "time", SimpleNamespace(monotonic=lambda: now))
+    monitor = reservation_monitor.ReservationMonitor(SimpleNamespace(job_id=1, call=call_agent))
+    monitor.rate = RATE
+    for index in range(90):
+        now = (index + 1) * STEP
+        monitor.record_wait(now - STEP, now)
+    monitor.record_bytes(int(4.4 * RATE))
+    monitor.check_revocation()
+    now = 10.3
+    assert notices.get(timeout=30).reason_code == "starved"
+    wait_until(lambda: has_revocation(tmp_path / "incidents"))
+    with pytest.raises(ReservationRevokedError):
+        monitor.check_revocation()

@@ -19,6 +19,7 @@ from costage.protocol.worker_api import ReportNotice, ReportReadFailure, Reserva
 MIN_ROUND_TRIP = 0.005
 """The plan's round trip inside a site. It covers the request handling in the client and the server."""
 _REPORT_TIMEOUT = 0.5
+_METER_INTERVAL = 0.25
 _WATCH_TIME = 10.0
 _FIRST_WATCH_DELAY = 0.7
 _WATCH_RETRY_DELAY = 1.0
@@ -57,6 +58,7 @@ class ReservationMonitor:
         self._reader_id = int.from_bytes(os.urandom(7))
         self._read_size = 0
         self._worker_meters: dict[int, RateMeter] = {}
+        self._timed_meters: set[RateMeter] = set()
         if session.job_id is None:
             return
         initial_reservation = os.environ.get("COSTAGE_RESERVATION")
@@ -111,6 +113,23 @@ class ReservationMonitor:
         if self.rate and (notice := meter.find_violation(self.rate)):
             self._apply_notice(notice)
             self._start_report(ReportNotice(notice))
+            if notice.kind is NoticeKind.REVOKED and self._policy is not RevokePolicy.CONTINUE:
+                record_incident("revoked", notice.reason)
+        if self.rate and meter.has_long_waits:
+            if not self._timed_meters:
+                threading.Thread(target=self._poll_meters, name="costage-meters", daemon=True).start()
+            self._timed_meters.add(meter)
+
+    def _poll_meters(self) -> None:
+        """Check the windows that end while a worker computes after a stall."""
+        while not self._is_closed.wait(_METER_INTERVAL):
+            with self._lock:
+                for meter in list(self._timed_meters):
+                    meter.record_bytes(time.monotonic(), 0)
+                    self._check_meter(meter)
+                self._timed_meters = {meter for meter in self._timed_meters if self.rate and meter.has_long_waits}
+                if not self._timed_meters:
+                    return
 
     def _apply_reservation(self, reservation: Reservation) -> None:
         with self._lock:
