@@ -7,7 +7,7 @@ import math
 import os
 import threading
 import time
-from collections import OrderedDict
+from collections import Counter, OrderedDict
 from collections.abc import Hashable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -31,7 +31,7 @@ _MAX_LOCATION_AGE = 60.0
 _LOOKUP_TIMEOUT = 10.0
 _MIN_REFRESH_DELAY = 0.1
 _MAX_REFRESH_DELAY = 2.0
-_MAX_CONNECT_DELAY = 0.3
+_SPARE_CONNECT_DELAY = 0.3
 _MAX_DIRECT_READER_COUNT = 16
 _MAX_RELAYED_SIZE = MAX_DATA_COUNT * BLOCK_SIZE
 _BLOCKED_TIME = 1.0
@@ -193,17 +193,24 @@ class Locator:
             estimate.delay = locations.observed_delays.get(server.name, estimate.delay)
             if is_new and (server.state is not ServerState.UP or not observed_rate):
                 estimate.error = UnavailableError(f"block server {server.name} at {server.address} is unreachable")
-        reserved_files = [file.location for file in locations.files if file.is_reserved and file.location.replicas]
-        # A slow worker's first read needs few servers, and their handshakes go first.
-        connect_delay = min(BLOCK_SIZE / 8 / (self._monitor.rate or math.inf), _MAX_CONNECT_DELAY)
-        for layout_id in {location.replicas[0].layout_id for location in reserved_files}:
+        self._connect_sources(locations)
+
+    def _connect_sources(self, locations: Locations) -> None:
+        """Connect now where the first reads need most servers, since a later handshake queues behind their replies."""
+        reader, servers = self._reader, locations.cluster_map.servers
+        files = [file.location for file in locations.files if file.is_reserved and file.location.replicas]
+        for layout_id, file_count in Counter(file.replicas[0].layout_id for file in files).items():
             layout = locations.cluster_map.layouts[layout_id]
-            self._loop.call_later(connect_delay, self._reader.connect_layout, layout, servers)
-            if layout.site == self._session.site and get_worker_thread_count() >= len(layout.servers):
-                # Later, each of a handshake's two round trips would queue behind the other threads' first replies.
+            is_busy = get_worker_thread_count() * file_count / len(files) >= max(len(layout.servers) / 2, 2)
+            if layout.site != self._session.site:
+                if is_busy or self._monitor.rate * _SPARE_CONNECT_DELAY > BLOCK_SIZE:
+                    reader.connect_layout(layout, servers)
+                else:
+                    self._loop.call_later(_SPARE_CONNECT_DELAY, reader.connect_layout, layout, servers)
+            elif is_busy:
                 for name in servers.keys() & layout.servers:
-                    if routes.estimates[name].error is None:
-                        self._reader.pool.get_connection(servers[name])
+                    if reader.planner.routes.estimates[name].error is None:
+                        reader.pool.get_connection(servers[name])
 
     def _update_file(self, file: RemoteFile, located: LocatedFile, locations: Locations) -> CostageError | None:
         location, servers, layouts = located.location, locations.cluster_map.servers, locations.cluster_map.layouts
