@@ -7,9 +7,10 @@ from msgspec.structs import replace
 
 from costage.model.config import split_address
 from costage.model.errors import IntegrityError, UnavailableError
-from costage.model.layout import BLOCK_SIZE, build_layout
+from costage.model.layout import BLOCK_SIZE, BLOCK_SIZES, build_layout
 from costage.model.tags import reconstruct_block
 from costage.protocol.block import PieceKey
+from costage.transfer.send_pacer import SendPacer
 from costage.transfer.writer import CONNECTION_WINDOW, PREFETCH_BLOCK_COUNT, ReplicaWriter, StragglerSet
 from tests.block_servers import BlockServers, create_block, read_block
 
@@ -120,6 +121,27 @@ async def test_one_dead_server_is_tolerated_and_two_are_named(cluster):
         await create_writer(cluster, 6 * BLOCK_SIZE, {name: cluster.servers[name] for name in "acd"}).seal(
             StragglerSet()
         )
+
+
+async def test_failure_of_all_pieces_while_the_last_block_waits_for_the_pacer_is_not_a_seal(cluster):
+    class ResettingPacer(SendPacer):
+        call_count = 0
+
+        async def acquire_bytes(self, *arguments):
+            self.call_count += 1
+            if self.call_count == 2 * len(NAMES):
+                cluster.pool.close()
+                while len(writer.errors) < len(NAMES):
+                    await asyncio.sleep(0)
+
+    async with contextlib.AsyncExitStack() as stack:
+        proxies = {
+            name: await stack.enter_async_context(start_paused_proxy(server, asyncio.Event()))
+            for name, server in cluster.servers.items()
+        }
+        writer = create_writer(cluster, 6 * BLOCK_SIZES[0], proxies, pacer=ResettingPacer())
+        with pytest.raises(UnavailableError, match="cannot seal"):
+            await writer.seal(StragglerSet())
 
 
 async def test_source_error_is_raised_and_leaves_no_piece(cluster):

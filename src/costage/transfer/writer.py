@@ -101,6 +101,7 @@ class ReplicaWriter:
         await self._sealed_or_ended.wait()
         if not self._is_sealed:
             self._task.result()
+            raise UnavailableError(f"the write of replica {self.key} at {self._layout.site} ended without a seal")
 
     async def wait_until_finished(self) -> dict[str, CostageError]:
         """Wait for the stragglers too, and return `errors`."""
@@ -158,6 +159,7 @@ class ReplicaWriter:
         self._update_seal()
         async with self._send_slots or contextlib.nullcontext():
             await self._send_stripes(self._stripes, may_skip=True)
+        self._raise_if_unsealable()
         pieces = [asyncio.create_task(self._finish_piece(name)) for name in self._writes]
         try:
             for piece in asyncio.as_completed(pieces):
