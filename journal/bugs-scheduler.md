@@ -12,7 +12,7 @@
 | With a searched order, small jobs were planned before the job that had claimed the cache, and starved it. | A model test, before the change landed. | A claim lasts until its job is admitted. |
 | The first queued job waited for an admitted job's deadline, and that job waited because it would delay the first one. The slots stayed idle. | The demo's log, before the change landed. | A job that must wait for admitted jobs is not protected from them. |
 | A link that was observed at 0 B/s for one interval gave an admitted job an estimate 8 years ahead, and a later deadline. | The estimate error of the main benchmark. | Fills are expected to get at least the headroom of the configured rate. |
-| Without any fault, 1 or 2 of 60 jobs starve and are revoked, with a notice. All read remotely, while another job did too. | The main benchmark, seed 101, in 3 of 3 runs. | Open. An untested guess: recalls are not booked on the destination's servers, and saturate the four at the archive while jobs read there. |
+| Without any fault, 1 or 2 of 60 jobs starve and are revoked, with a notice. All read remotely, while another job did too. | The main benchmark, seed 101, in 3 of 3 runs. | Traces showed unbooked mover sends filling a booked link, with requests of 1.4 s; the traced run itself had no revocation. Staging is now paced (`start-up.md`). |
 | Files in a mover's spool counted as drive work, so a congested link made idle drives look busy. | Reading the code. | The estimate leaves them out. |
 
 One test was wrong. It cut a site off in the first second of a worker's life and expected the notice 7 s later, but
