@@ -169,8 +169,6 @@ class PlanningRound:
             self.decider.tape.add_loads(
                 job_input.sum_by_cartridge(self._resources.index.find_cold_files(job_input.file_ids))
             )
-        if booking.expected_start <= self.decider.now:
-            self.decider.off_plan_sites.add(booking.site)
         self._reserve_fill_space(booking)
         if decision.reason.code == "cache":
             self._claim_space(booking, decision.urgency)

@@ -46,7 +46,6 @@ class Backlog:
         self.ready_times: dict[int, float] = {}
         """The planned end of staging, for each job of the model in its order."""
         self.start_times: dict[int, float] = {}
-        self.yielding_ids: set[int] = set()
         self.unserved_ids: set[int] = set()
         """The jobs whose reads were due, but could not be prefetched. They request their recalls themselves."""
         self.is_stalled = False
@@ -84,12 +83,6 @@ class Backlog:
             return False
         return tape.next_free_time <= now + self._resources.tape_lead / 2
 
-    def should_yield(self, now: float, job_id: int) -> bool:
-        """Return whether the plan starts other jobs first, so that this one may not take the slots that they need."""
-        return job_id not in self._first_ids and (
-            job_id in self.yielding_ids or self.start_times.get(job_id, 0) > now + _DELIVERY_TIME
-        )
-
     def improve_plan(self, now: float) -> None:
         """Run a slice of the search, or continue it on a model of the present state."""
         interval = _ARRIVAL_MODEL_INTERVAL if self._has_new_job else _MODEL_INTERVAL
@@ -113,10 +106,7 @@ class Backlog:
             job_id: self._model_time + end - job.runtime
             for job_id, end, job in zip(job_ids, search.end_times, search.model.jobs, strict=True)
         }
-        self.yielding_ids = {job_ids[index] for index in search.yielding_indexes}
-        ranked_ids = (job_ids[index] for index in itertools.chain(*search.start_orders.values()))
-        waiting_ids = filter(set(self.start_order).__contains__, ranked_ids)
-        planned_ids = iter(sorted(waiting_ids, key=lambda job_id: round(start_times[job_id], 3)))
+        planned_ids = iter(sorted(filter(start_times.__contains__, self.start_order), key=start_times.__getitem__))
         self.start_order = [next(planned_ids) if job_id in start_times else job_id for job_id in self.start_order]
 
     def _list_inputs(self) -> list[JobInput]:
@@ -139,7 +129,7 @@ class Backlog:
         inputs, tape = self._list_inputs(), self._resources.tape.build_estimate(now)
         if not inputs or tape.next_free_time == math.inf:
             self._search, self.read_order, self.start_order = None, [], self._fair_ids.copy()
-            self.ready_times, self.start_times, self.yielding_ids = {}, {}, set()
+            self.ready_times, self.start_times = {}, {}
             return
         new_count = sum(job_input.job.job_id not in self.ready_times for job_input in inputs)
         self._remaining_move_count += policy.search_moves * new_count // 10
@@ -149,10 +139,7 @@ class Backlog:
         job_ids = dict.fromkeys(self._first_ids + (self.start_order if policy.search_moves else self._fair_ids))
         start_order = [indexes[job_id] for job_id in job_ids if job_id in indexes]
         model = self._build_model(now, inputs, groups, tape)
-        yielding_indexes = frozenset(map(indexes.__getitem__, self.yielding_ids & indexes.keys() - self._first_ids))
-        self._search = plan_search.PlanSearch(
-            model, self._restore_read_order(indexes, tape), start_order, yielding_indexes
-        )
+        self._search = plan_search.PlanSearch(model, self._restore_read_order(indexes, tape), start_order)
         self._publish_plan(self._search, list(indexes))
 
     def _restore_read_order(self, job_indexes: dict[int, int], tape: TapeEstimate) -> list[int]:

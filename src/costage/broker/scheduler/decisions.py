@@ -8,7 +8,6 @@ from typing import NamedTuple
 
 from costage.broker.scheduler.backlog import Backlog
 from costage.broker.scheduler.bookings import Booking
-from costage.broker.scheduler.calendars import Resource
 from costage.broker.scheduler.job_input import JobInput
 from costage.broker.scheduler.planner import Planner
 from costage.broker.scheduler.reasons import Assessment, Reason, describe_shortage
@@ -42,8 +41,6 @@ class Decider:
         self.claims = SpaceClaims(resources)
         self.heads: dict[str, Decision] = {}
         """By site, the waiting job that no other may delay."""
-        self.off_plan_sites: set[str] = set()
-        """Where a job waits for something that the calendars do not show."""
         self._curves: dict[str, ReleaseCurve] = {}
         # These three also hold the jobs that the round left in the queue, and so give the later jobs' estimates.
         self.calendars = resources.get_timeline(now).expected.copy()
@@ -147,8 +144,6 @@ class Decider:
         now, timeline = self.now, self._resources.get_timeline(self.now)
         heads = [head.booking for head in self.heads.values()]
         reason = self._supervisor.find_start_obstacle(now, booking, heads)
-        runtime = self._resources.runtimes.predict_runtime(booking.job_input)
-        reason = reason or self._yield_to_earlier_jobs(booking, runtime)
         if reason is None:
             if self._planner.has_slow_startup(booking, self.calendars) and (
                 decision := self._wait_for_local_space(booking)
@@ -162,6 +157,7 @@ class Decider:
             )
         if booking.is_staged or booking.admission_order < math.inf:
             return Decision(booking, reason)
+        runtime = self._resources.runtimes.predict_runtime(booking.job_input)
         policy = self._resources.policy
         # Admission pins cache space and fixes the order, so it comes no earlier than staging requires.
         is_early = booking.expected_start - booking.ready_at > (
@@ -174,26 +170,12 @@ class Decider:
             # Its staging is under way already, so admission would only fix a late start.
             end = booking.ready_at + booking.job.time_limit
             shortage = timeline.guaranteed.find_shortage(booking.ready_at, end, booking.demand)
-        return Decision(booking, self._describe_shortage(booking, shortage) or reason, is_admitted=shortage is None)
-
-    def _yield_to_earlier_jobs(self, booking: Booking, runtime: float) -> Reason | None:
-        """Return the reason to wait, for a limited time, if a start would delay jobs that the plan starts first."""
-        now, job_input = self.now, booking.job_input
-        if (
-            now < job_input.yield_deadline
-            and booking.site not in self.off_plan_sites
-            and self._backlog.should_yield(now, booking.job.job_id)
-            and (shortage := self.calendars.find_shortage(now, now + runtime, booking.demand))
-        ):
-            job_input.yield_deadline = min(job_input.yield_deadline, now + self._resources.policy.max_yield * runtime)
-            return self._describe_shortage(booking, shortage)
-        return None
-
-    def _describe_shortage(self, booking: Booking, shortage: tuple[Resource, float] | None) -> Reason | None:
         if shortage is None:
-            return None
+            return Decision(booking, reason, is_admitted=True)
         resource, free_amount = shortage
-        return describe_shortage(resource, booking.demand[resource], free_amount, self.calendars[resource].capacity)
+        return Decision(
+            booking, describe_shortage(resource, booking.demand[resource], free_amount, timeline.capacities[resource])
+        )
 
     def _wait_for_local_space(self, booking: Booking) -> Decision | None:
         """Return the decision to wait, if the space to copy the remote files is released soon enough."""

@@ -27,8 +27,6 @@ class JobInput:
         self.allows_prefetch = True
         self.local_deadline = float("inf")
         """Until when the job may wait for local space although it could start with remote reads."""
-        self.yield_deadline = float("inf")
-        """Until when it may leave free slots to jobs that the plan starts first."""
         self.file_ids: Integers = files.rows["file_id"].copy()
         self.sizes: Integers = files.rows["size"].copy()
         self.content_ids: Integers = files.rows["content_id"].copy()

@@ -115,9 +115,7 @@ def simulate_tape(model: Model, read_order: list[int]) -> TapeSchedule:
     return TapeSchedule(list(filter(None, mounts)), end_times, ready_times, sum(free_times))
 
 
-def _simulate_site(
-    model: Model, order: list[int], yielding_indexes: frozenset[int], ready_times: list[float], end_times: list[float]
-) -> None:
+def _simulate_site(model: Model, order: list[int], ready_times: list[float], end_times: list[float]) -> None:
     """Start each job as soon as it is ready and fits, with the priority of `order`, and set its `end_times` entry."""
     jobs = model.jobs
     free_count, releases = model.sites[jobs[order[0]].site]
@@ -125,7 +123,6 @@ def _simulate_site(
     # An event has the count of released slots, or the complement of the rank of a job that becomes ready.
     events = sorted(releases + [(ready_times[index], ~rank) for rank, index in enumerate(order)])
     waiting: list[int] = []
-    unstarted_mask = -1
     while events:
         time, value = heappop(events)
         if value < 0:
@@ -135,9 +132,6 @@ def _simulate_site(
         if waiting and not (events and events[0][0] == time):
             for rank in waiting.copy():
                 if (slot_count := slot_counts[rank]) <= free_count:
-                    if order[rank] in yielding_indexes and unstarted_mask % (1 << rank):
-                        continue
-                    unstarted_mask ^= 1 << rank
                     waiting.remove(rank)
                     free_count -= slot_count
                     end_times[order[rank]] = end = time + jobs[order[rank]].runtime
@@ -145,23 +139,19 @@ def _simulate_site(
 
 
 class PlanSearch:
-    def __init__(
-        self, model: Model, read_order: list[int], start_order: list[int], yielding_indexes: frozenset[int]
-    ) -> None:
+    def __init__(self, model: Model, read_order: list[int], start_order: list[int]) -> None:
         self.model = model
-        self.yielding_indexes = yielding_indexes
-        """The jobs that leave slots idle until all jobs of higher priority have started."""
         self.tape = simulate_tape(model, read_order)
-        self.start_orders: dict[str, list[int]] = {}
+        self._start_orders: dict[str, list[int]] = {}
         for index in start_order:
-            self.start_orders.setdefault(model.jobs[index].site, []).append(index)
+            self._start_orders.setdefault(model.jobs[index].site, []).append(index)
         self.end_times = self._simulate_sites(self.tape)
         self.cost = self._compute_cost(self.tape, self.end_times)
 
     def _simulate_sites(self, tape: TapeSchedule) -> list[float]:
         end_times = tape.ready_times.copy()
-        for order in self.start_orders.values():
-            _simulate_site(self.model, order, self.yielding_indexes, tape.ready_times, end_times)
+        for order in self._start_orders.values():
+            _simulate_site(self.model, order, tape.ready_times, end_times)
         return end_times
 
     def _compute_cost(self, tape: TapeSchedule, end_times: list[float]) -> float:
@@ -231,19 +221,16 @@ class PlanSearch:
 
     def _try_start_move(self, generator: random.Random) -> None:
         site = generator.choice(self.model.jobs).site
-        order, end_times = self.start_orders[site].copy(), self.end_times.copy()
+        order, end_times = self._start_orders[site].copy(), self.end_times.copy()
         source, destination = generator.randrange(len(order)), generator.randrange(len(order))
         if self.model.jobs[order[min(source, destination)]].is_first:
             return
-        yielding_indexes, choice = self.yielding_indexes, generator.random()
-        if choice < 0.3:
-            yielding_indexes ^= {order[source]}
-        if choice > 0.6:
-            order[source], order[destination] = order[destination], order[source]
-        elif choice > 0.1:
+        if generator.random() < 0.5:
             order.insert(destination, order.pop(source))
-        _simulate_site(self.model, order, yielding_indexes, self.tape.ready_times, end_times)
-        cost = self.cost if end_times == self.end_times else self._compute_cost(self.tape, end_times)
-        if (cost, len(yielding_indexes)) <= (self.cost, len(self.yielding_indexes)):
-            self.start_orders[site], self.yielding_indexes = order, yielding_indexes
-            self.end_times, self.cost = end_times, cost
+        else:
+            order[source], order[destination] = order[destination], order[source]
+        _simulate_site(self.model, order, self.tape.ready_times, end_times)
+        if end_times == self.end_times:
+            self._start_orders[site] = order
+        elif (cost := self._compute_cost(self.tape, end_times)) < self.cost:
+            self._start_orders[site], self.end_times, self.cost = order, end_times, cost

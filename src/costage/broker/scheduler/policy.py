@@ -41,8 +41,6 @@ class Policy:
     """The same for the mean end time of the busiest site's work."""
     drive_weight: float = 0.5
     """The same for the mean drive's end time, which makes every mount cost."""
-    max_yield: float = 3.0
-    """For how many of its run times a job may leave free slots to jobs that the plan starts first."""
     admission_overtakes: int = 32
     """How many jobs may be admitted before the first, by fair share, that waits for tape or cache space."""
     start_overtakes: int = 4
