@@ -162,9 +162,8 @@ class Backlog:
     ) -> plan_search.Model:
         resources, config, policy = self._resources, self._resources.context.config, self._resources.policy
         indexes = {job_input.job.job_id: index for index, job_input in enumerate(inputs)}
-        byte_weight = policy.space_weight / max(
-            sum(map(resources.space.estimate_capacity, resources.index.site_bits)), 1
-        )
+        capacity = max(sum(map(resources.space.estimate_capacity, resources.index.site_bits)), 1)
+        byte_weight = policy.space_weight / capacity
         reads, cached_groups = [], []
         for group in groups:
             size, job_indexes = int(group.sizes.sum()), tuple(map(indexes.__getitem__, group.job_ids))
@@ -186,7 +185,7 @@ class Backlog:
             for time, cartridge in zip(tape.free_times, tape.cartridges, strict=True)
         ]
         return plan_search.Model(
-            self._build_jobs(now, inputs, tape, byte_weight),
+            self._build_jobs(now, inputs, tape, policy.pin_weight / capacity),
             reads,
             cached_groups,
             drives,

@@ -54,13 +54,30 @@ class JobInput:
         return indexes
 
     @cached_property
+    def _worker_shares(self) -> list[Integers]:
+        """The likely file indexes of each worker; empty unless each has only a few files."""
+        if not self.job.worker_count <= len(self.sizes) <= _MAX_UNEVEN_FILE_COUNT * self.job.worker_count:
+            return []
+        return [
+            indexes[share]
+            for process_index, thread_count in enumerate(self._thread_counts)
+            for indexes in [np.flatnonzero(self.process_indexes == process_index)]
+            for share in filter(None, split_shares(self.sizes[indexes].tolist(), [1] * thread_count))
+        ]
+
+    @cached_property
     def read_time(self) -> float:
         """The time in which the worker with the largest share reads it at the reserved rate."""
-        job, sizes = self.job, self.sizes.tolist()
-        if not job.worker_count <= len(sizes) <= _MAX_UNEVEN_FILE_COUNT * job.worker_count:
-            return job.total_size / (job.worker_count * job.rate)
-        shares = split_shares(sizes, [1] * job.worker_count)
-        return float(max(sum(sizes[index] for index in share) for share in shares)) / job.rate
+        sizes = (float(self.sizes[share].sum()) for share in self._worker_shares)
+        return max(sizes, default=self.job.total_size / self.job.worker_count) / self.job.rate
+
+    @cached_property
+    def is_read_later(self) -> Booleans:
+        """Which files are known to follow another in their share. Read-ahead hides their first round trips."""
+        is_later = np.zeros(len(self.sizes), np.bool_)
+        for share in self._worker_shares:
+            is_later[share[1:]] = True
+        return is_later
 
     @property
     def _has_shares(self) -> bool:

@@ -73,8 +73,9 @@ class Placer:
             positions = np.flatnonzero(select_files(source, sources == 0))
             footprints = self._space.compute_footprints(source, job_input.sizes[positions], has_parity)
             if footprints.sum() > budgets[source]:
-                # Files without a copy go first, then whole shares, so that few workers need a second source.
-                order = np.lexsort((job_input.process_indexes[positions], held[positions] > 0))
+                # Files without a copy go first, then those that workers start with, then whole shares.
+                keys = job_input.process_indexes, job_input.is_read_later, held > 0
+                order = np.lexsort([key[positions] for key in keys])
                 positions = positions[order][footprints[order].cumsum() <= budgets[source]]
             sources[positions] = site_bits[source]
 

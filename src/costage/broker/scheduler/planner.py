@@ -24,7 +24,7 @@ _REPLANNING_GAIN = 0.05
 """An admitted job gets another plan only if that gains this fraction of its run time."""
 _STARTUP_ROUND_TRIPS = 4
 _FIRST_READ_SIZE = 2**17
-_MAX_STARTUP_FRACTION = 0.03
+_MAX_STARTUP_FRACTION = 0.015
 _MIN_FILL_FRACTION = 0.05
 """The fraction of a link that fills get even when reads have booked all of it."""
 
@@ -134,13 +134,14 @@ class Planner:
         """Return whether the first remote reads would keep the workers waiting for much of their run time."""
         resources, start = self._resources, booking.expected_start
         limit = _MAX_STARTUP_FRACTION * resources.runtimes.predict_runtime(booking.job_input)
-        for source, rate in booking.source_rates.items():
+        for source in booking.source_rates:
             if source != booking.site and (link := resources.context.config.get_link(source, booking.site)):
                 # All workers connect, and then share the unbooked rate for their first reads.
                 free_rate = calendars[Resource("link", source, booking.site)].get_free_amount(start, start)
                 free_rate += resources.context.config.headroom * link.rate
-                size = rate / booking.job.rate * _FIRST_READ_SIZE
-                if size > free_rate * (limit - _STARTUP_ROUND_TRIPS * link.round_trip):
+                is_first = (booking.sources == self._index.site_bits[source]) & ~booking.job_input.is_read_later
+                size = is_first.any() * booking.job_input.count_readers(is_first) * _FIRST_READ_SIZE
+                if size and size > free_rate * (limit - _STARTUP_ROUND_TRIPS * link.round_trip):
                     return True
         return False
 

@@ -10,8 +10,8 @@ class Policy:
     """A job is admitted once its expected wait after staging is at most this many of its fill or recall times."""
     tape_lead_mounts: float = 1.0
     """A drive's next files are requested when it has less work left than this many mount times."""
-    direct_leads: float = 2.0
-    """After this many such leads without space for any planned read, a job claims space for all of its files."""
+    space_wait_leads: float = 4.0
+    """A drive waits this many such leads for cache space. Then the job claims space for all of its files."""
     fill_ahead: float = 2.0
     """The cached files of a job that waits for tape are copied this many fill times before its planned start."""
     consumer_bonus: float = 1.0
@@ -37,6 +37,8 @@ class Policy:
     """The weight of the mean end time in the search's cost, relative to that of the last end time."""
     space_weight: float = 0.3
     """The same for the time for which jobs keep the whole cache filled beyond its recall windows."""
+    pin_weight: float = 1.0
+    """The same for the time for which admitted jobs pin it before they start."""
     load_weight: float = 0.5
     """The same for the mean end time of the busiest site's work."""
     drive_weight: float = 0.5

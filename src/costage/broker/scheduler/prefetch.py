@@ -24,7 +24,6 @@ _MAX_CACHE_FRACTION = 0.6
 _MAX_TICK_WORK = 15.0
 _CHUNK_LEAD_COUNT = 0.6
 """The read time of one request, as a fraction of `Resources.tape_lead`."""
-_HOLD_LEAD_COUNT = 3
 _MOUNT_CHUNK_COUNT = 3
 """A cartridge is mounted only if this many chunks have space."""
 
@@ -43,11 +42,10 @@ class Prefetcher:
         self._lifecycle = lifecycle
         self._backlog = backlog
         self._next_feed_time = 0.0
-        self._stalled_since = math.inf
         self._recent_chunks: list[FileGroup] = []
         """Requested files that no mover has on order yet. They may still wait for evictions."""
-        self._hold_times: dict[str, float] = {}
-        """By cartridge, until when its drive waits for cache space instead of mounting another."""
+        self._blocked_since: dict[str, float] = {}
+        """By cartridge, since when its next read has been due without cache space."""
 
     def handle_tick(self, now: float, claims: SpaceClaims) -> None:
         tape = self._resources.tape
@@ -73,7 +71,7 @@ class Prefetcher:
         """Request the next planned files of each drive that is about to be idle. Later choices stay open."""
         resources = self._resources
         tape, horizon = resources.tape.build_estimate(now), now + resources.tape_lead
-        self._hold_times = {name: time for name, time in self._hold_times.items() if time > now}
+        blocked_since, self._blocked_since = self._blocked_since, {}
         for chunk in self._recent_chunks:
             _add_load(tape, chunk.select_files(np.flatnonzero(self._index.pending[chunk.file_ids])))
         self._finish_cartridges(now, tape, claims)
@@ -85,14 +83,21 @@ class Prefetcher:
             if cartridge in tape.end_times and (tape.end_times[cartridge] > horizon or not is_mounted):
                 continue
             group = self._select_cold_files(group)
-            if self._recall_chunk(now, group, claims, is_mounted):
+            if not (inputs := self._list_served_jobs(now, group)):
+                continue
+            if self._recall_chunk(now, group, inputs, claims, is_mounted):
                 _add_load(tape, group)
                 resources.tape.planned_cartridges[tape.movers[tape.drive_indexes[cartridge]]] = cartridge
-                self._hold_times[cartridge] = now + _HOLD_LEAD_COUNT * resources.tape_lead
+                self._backlog.unserved_ids.difference_update(item.job.job_id for item in inputs)
                 if resources.space.work >= _MAX_TICK_WORK:
                     break
-            elif is_mounted and cartridge in self._hold_times:
+                continue
+            wait_time = now - self._blocked_since.setdefault(cartridge, blocked_since.get(cartridge, now))
+            if wait_time < resources.policy.space_wait_leads * resources.tape_lead:
                 _add_load(tape, group)
+            else:
+                # Only admission can claim space, or take it from later jobs.
+                self._backlog.unserved_ids.add(inputs[0].job.job_id)
         self._backlog.is_stalled = max(tape.free_times) <= now
 
     def _select_cold_files(self, group: FileGroup) -> FileGroup:
@@ -109,20 +114,23 @@ class Prefetcher:
                 size = sum(int(group.sizes.sum()) for group in groups)
                 if size <= resources.tape.positioning_time * resources.context.config.tape.drive_rate:
                     for group in groups:
-                        self._recall_chunk(now, group, claims, is_mounted=True)
+                        self._recall_chunk(now, group, self._list_served_jobs(now, group), claims, is_mounted=True)
 
-    def _recall_chunk(self, now: float, group: FileGroup, claims: SpaceClaims, is_mounted: bool) -> bool:
-        """Request the first files of `group`, each for the first job that needs it. Return whether any has space."""
-        if not len(group.file_ids):
-            return False
-        resources, unserved_ids = self._resources, self._backlog.unserved_ids
+    def _list_served_jobs(self, now: float, group: FileGroup) -> list[JobInput]:
+        """Return the queued jobs for which `group` may be prefetched, and record the others as unserved."""
+        job_ids = group.job_ids & self._lifecycle.queued_ids if len(group.file_ids) else frozenset()
+        inputs = [self._resources.inputs.get_input(job_id) for job_id in self._backlog.start_order if job_id in job_ids]
         # A damaged replica is restored in place when its job is admitted.
-        indexes = np.flatnonzero(self._index.incomplete[group.file_ids] == 0)
-        job_ids = group.job_ids & self._lifecycle.queued_ids
-        inputs = [resources.inputs.get_input(job_id) for job_id in self._backlog.start_order if job_id in job_ids]
-        inputs = [item for item in inputs if len(indexes) and self._can_prefetch(item)]
-        served_ids = [item.job.job_id for item in inputs]
-        unserved_ids |= job_ids.difference(served_ids)
+        is_damaged = self._index.incomplete[group.file_ids].all()
+        inputs = [item for item in inputs if not is_damaged and self._can_prefetch(now, item)]
+        self._backlog.unserved_ids |= job_ids.difference(item.job.job_id for item in inputs)
+        return inputs
+
+    def _recall_chunk(
+        self, now: float, group: FileGroup, inputs: list[JobInput], claims: SpaceClaims, is_mounted: bool
+    ) -> bool:
+        """Request the first files of `group`, each for the first job that needs it. Return whether any has space."""
+        resources, indexes = self._resources, np.flatnonzero(self._index.incomplete[group.file_ids] == 0)
         chunk_size = _CHUNK_LEAD_COUNT * resources.tape_lead * resources.context.config.tape.drive_rate
         min_space = 0 if is_mounted else min(_MOUNT_CHUNK_COUNT * chunk_size, group.sizes.sum())
         file_count = max(int(group.sizes[indexes].cumsum().searchsorted(chunk_size)) + 1, resources.tape.queue_depth)
@@ -135,15 +143,6 @@ class Prefetcher:
                 has_requested |= self._recall_files(
                     now, job_input.job, chunk.select_files(members), readers, claims, min_space
                 )
-        if has_requested:
-            unserved_ids.difference_update(served_ids)
-            self._stalled_since = math.inf
-        elif waiting_ids := [job_id for job_id in served_ids if job_id not in unserved_ids]:
-            self._stalled_since = min(self._stalled_since, now)
-            # Only admission can claim space, or take it from later jobs.
-            if now > self._stalled_since + resources.policy.direct_leads * resources.tape_lead:
-                self._stalled_since = now
-                unserved_ids.add(waiting_ids[0])
         return has_requested
 
     def _fill_ahead(self, now: float, job_input: JobInput, site: str, start_time: float, claims: SpaceClaims) -> None:
@@ -155,7 +154,7 @@ class Prefetcher:
         rate = sum(ceilings[Resource("link", source, site)] for source in index.list_sites(held[is_copied]))
         if rate and start_time - now < resources.policy.fill_ahead * (size / rate + resources.tape_lead / 2):
             budget = claims.limit_recall_budgets(resources.estimate_budgets(now), job_input.job.job_id).get(site, 0)
-            if job_input.sizes[held & bit == 0].sum() < budget and self._can_prefetch(job_input):
+            if job_input.sizes[held & bit == 0].sum() < budget and self._can_prefetch(now, job_input):
                 self._request_replicas(now, site, job_input.file_ids[is_copied], claims)
 
     def _request_replicas(self, now: float, site: str, file_ids: Integers, claims: SpaceClaims) -> bool:
@@ -173,10 +172,12 @@ class Prefetcher:
         statuses = self._resources.context.state.job_statuses
         return max((statuses[job_id].priority for job_id in group.job_ids & self._lifecycle.queued_ids), default=0)
 
-    def _can_prefetch(self, job_input: JobInput) -> bool:
+    def _can_prefetch(self, now: float, job_input: JobInput) -> bool:
         """A job that needs most of a cache could be blocked for a recall window by its own misplaced replicas."""
         space, output_sizes = self._resources.space, self._resources.context.space.output_sizes
         if not job_input.allows_prefetch or self._lifecycle.find_input_failure(job_input):
+            return False
+        if self._resources.quotas.find_user_time(now, job_input.job.user, job_input.sum_cold_size(self._index)) > now:
             return False
         return any(
             all(
@@ -218,11 +219,7 @@ class Prefetcher:
         resources, size = self._resources, int(chunk.sizes.sum())
         budgets = claims.limit_recall_budgets(resources.estimate_budgets(now), job.job_id)
         budgets = {site: budget for site, budget in budgets.items() if budget >= size and self._is_near(job, site)}
-        if (
-            not budgets
-            or sum(budgets.values()) < min_space
-            or resources.quotas.find_user_time(now, job.user, size) > now
-        ):
+        if sum(budgets.values()) < min_space:
             return False
         for site in self._rank_sites(now, budgets, readers):
             if self._request_replicas(now, site, chunk.file_ids, claims):
