@@ -19,7 +19,10 @@ Wrong guesses:
 - Some clusters took two more round trips for their first 15 s. The likely cause was that a client of etcd kept to the
   member that had answered in place of its own for 10 s. That is now 3 s, and the benchmark waits 5 s after the start.
 
-1 MB takes half a round trip more than 100 kB. Its transfer and hashing were not profiled separately.
+1 MB took 4.3 to 4.9 round trips as one block, which exceeds a connection's initial window. As four blocks of 256 KiB on
+four connections (`small-files.md`), with the cheaper writes of `staging-rate.md`, it takes 3.93 to 3.98: three alternating
+runs on an idle 32-core virtual machine. A site's first save takes up to 8, which is probably its agent connecting to the
+broker.
 
 ## A stale name check
 

@@ -69,10 +69,10 @@ class _Digester:
                 self._partial_block += part
                 if len(self._partial_block) == self._block_size:
                     self._write_tags(self._partial_block)
+        self._tags_file.flush()
 
     def _write_tags(self, block: bytearray | memoryview) -> None:
         self._tags_file.write(tag_block(self._file.content_id, self._block_number, block).tags)
-        self._tags_file.flush()
         self._block_number += 1
         self._partial_block = bytearray()
 

@@ -1,5 +1,6 @@
 """The simulated tape library: files, faults and the log. Its state is one directory, shared by all drives."""
 
+import functools
 import json
 import pkgutil
 import shutil
@@ -64,6 +65,11 @@ class TapeLibrary:
         with closing(sqlite3.connect(self.directory / "library.sqlite", timeout=60)) as database, database:
             yield database
 
+    @functools.cached_property
+    def _drive_database(self) -> sqlite3.Connection:
+        """Stays open, because opening it for each file would take a tenth of a fast mover's time."""
+        return sqlite3.connect(self.directory / "library.sqlite", timeout=60, check_same_thread=False)
+
     def get_state_path(self, kind: str, name: str) -> Path:
         return self.directory / kind / f"{quote(name, safe='')}.state"
 
@@ -119,12 +125,10 @@ class TapeLibrary:
 
     def iterate_chunks(self, cartridge: str, path: str, offset: int) -> Iterator[bytes]:
         """Yield what a drive reads from `offset` to the end of the file, injected corruption included."""
-        with self._open_database() as database:
-            query = "SELECT size, function, stored_name, corrupt_read_count FROM files WHERE path = ? AND cartridge = ?"
-            row = database.execute(query, (path, cartridge)).fetchone()
-        if row is None:
+        query = "SELECT size, function, stored_name, corrupt_read_count FROM files WHERE path = ? AND cartridge = ?"
+        if not (rows := self._drive_database.execute(query, (path, cartridge)).fetchall()):
             raise TapeReadError(f"{path} is not on cartridge {cartridge}")
-        size, function, stored_name, corrupt_read_count = row
+        size, function, stored_name, corrupt_read_count = rows[0]
         for chunk in self._iterate_content(path, size, function, stored_name, offset):
             index = size // 2 - offset
             if corrupt_read_count > 0 and 0 <= index < len(chunk):

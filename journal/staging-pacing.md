@@ -1,0 +1,52 @@
+# Staging beside reserved reads
+
+Problem: jobs were revoked in runs without faults. Request traces showed a remote job's reads going from 60 ms to 1.4 s
+when movers began to send over its link, with empty server queues. Movers retransmitted a fifth of their bytes: each wrote
+a whole file to several connections at once, into a router buffer of 1 MB. Nothing limited movers at all, and fills only
+while the link had a reservation.
+
+## Result
+
+`python -m benchmarks.staging_beside_reads`: 150 files of about 2 MB cross a link of 32 MB/s, alone or while a job with
+18 MB/s reads over it. Three alternating runs on an idle 32-core virtual machine. "Before" (57a343e) also lacks smaller
+blocks and the pacing of a job's first requests, so the waits are not this change's gain alone.
+
+| Case | Before | After (3c5a2ad) |
+| --- | --- | --- |
+| Recall beside the job: its slowest worker's wait | revoked in all three runs | 0.35 to 0.38 s |
+| Fill beside the job | 2.3 and 2.4 s; one run gave no result | 0.35 to 0.37 s |
+| Recall alone, with parity on the link | 16.1 to 23.9 MB/s | 24.2 to 24.5 MB/s (92% of the link) |
+| Fill alone | 24.9 to 26.0 MB/s | 28.5 to 29.0 MB/s |
+| Its link bytes for each byte | 1.14 to 1.17 | 1.01 to 1.02 |
+
+## Movers
+
+| Option | Decision |
+| --- | --- |
+| Back off when the round trip grows, like LEDBAT | Not built. A connection sees about 15 packets a second here, and a delayed acknowledgement is as long as a full buffer. |
+| A window of unacknowledged bytes | Not built. A mover's share of the bandwidth-delay product is less than one block. |
+| Rates in the broker's orders | Not built. The broker does not see the fills and best-effort reads on the same link. |
+| The site's agent gives max-min shares, five times a second | Chosen. It already divides the link among its servers. |
+
+A mover starts blocks at its share, and `SO_MAX_PACING_RATE` spreads each block's packets, at no more than 80% of the
+receiving server's rate. Without the agent, it keeps its latest rate, or its part of the headroom if that is more.
+
+## Fills
+
+Single runs on a loaded 8-core machine, without a job:
+
+| Option | MB/s | Link bytes a byte |
+| --- | --- | --- |
+| Always limit each source server to its share of the link, and request whole files | 20.7 | 1.15 |
+| And at most 1 s of requests, with 3 s of slack (under a profiler) | 13.0 | 1.06 |
+| Chosen: the destination's agent starts fills at the unreserved rate; each requests 0.1 s of its server's rate, and writes blocks as they arrive | 28.5 | 1.01 |
+
+The wrong guess was that the sources' token buckets would do. Their shares change once a second while the demand moves
+with each file, so some stayed unused, and blocks that waited for tokens were hedged over the same link.
+
+## What remains
+
+- Shares follow the configured rate. On a link that is congested by other traffic, movers still lose packets, and they do
+  not tell the broker about it.
+- Writes to a straggler are paced by its configured rate, so they keep its receive queue full.
+- The pacer added the first `await` to the writer's send loop, and with it a false seal (`bugs-tape.md`).
