@@ -14,6 +14,8 @@
 | A link that was observed at 0 B/s for one interval gave an admitted job an estimate 8 years ahead, and a later deadline. | The estimate error of the main benchmark. | Fills are expected to get at least the headroom of the configured rate. |
 | Without any fault, 1 or 2 of 60 jobs starve and are revoked, with a notice. All read remotely, while another job did too. | The main benchmark, seed 101, in 3 of 3 runs. | Traces showed unbooked mover sends filling a booked link, with requests of 1.4 s; the traced run itself had no revocation. Staging is now paced (`start-up.md`). |
 | Files in a mover's spool counted as drive work, so a congested link made idle drives look busy. | Reading the code. | The estimate leaves them out. |
+| Drives left cartridges in mid-read and mounted them again: 67 mounts of 30 cartridges. Recalls that waited for evictions were invisible to the dispatcher. | The tape log of the main benchmark. The model deleted instantly. | Each planned mount is bound to a drive, and the model has the latency. |
+| A started job displaced a waiting one in the planned order, and the next search crashed the broker. It lasted from 37a7acc to 9f6c9ac. | The cluster model, and 2 of 600 simulator seeds. | Only waiting jobs are permuted. A test now runs the main workload on the model. |
 
 One test was wrong. It cut a site off in the first second of a worker's life and expected the notice 7 s later, but
 starvation is defined over 10 s. It now cuts the site off after 5 s, with the same limit.

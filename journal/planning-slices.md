@@ -20,5 +20,19 @@ its best candidates, with room for four of the largest waiting job, and each tic
 The order is therefore approximate in a large cache. Whether a replica is protected is still decided on the present
 state. A heap by use time was rejected, because every change of the queue changes the tiers.
 
-The 50 ms target is missed while cold jobs are admitted into full caches: one admission is atomic, and takes up to
-130 ms, of which the tombstones for 1,500 victims take up to 55. A whole tick then takes 81 ms at the median.
+The 50 ms target was still missed while cold jobs were admitted into full caches: one admission was atomic, and took up to
+130 ms, of which the tombstones for 1,500 victims took up to 55. A whole tick then took 81 ms at the median.
+
+## Meeting the target
+
+`python -m benchmarks.scheduling.slices` times whole ticks, on a busy 8-core virtual machine. They took 59 ms at the median
+and 178 ms at p99. The parts were timed inside the slowest ticks:
+
+| Change | Its part before | After |
+| --- | --- | --- |
+| Write at most 400 tombstones a tick. Planning pauses meanwhile, and each batch is checked again for protection. | 44 to 51 ms | about 14 ms, in ticks of their own |
+| Select an admission's victims once, not for the decision, the commit and the eviction | 27 to 72 ms | 5 to 14 ms |
+| Leave a tick's remaining steps to the next tick once half of the budget is used | 25 to 45 ms of staging and supervision before each slice | in ticks of their own |
+| Count work in estimated milliseconds, and charge placements, budgets, timelines and release curves | up to 107 ms of decisions | up to 34 ms |
+
+Together they give 20 ms at the median and 41 ms at p99. The longest tick, 85 ms, contained 53 ms of garbage collection.

@@ -1,12 +1,16 @@
-"""Each mechanism that reorders or anticipates work, against the same scenario without it."""
+"""The mechanisms that reorder or anticipate work."""
 
 import pytest
 
+from benchmarks.goodput.report import build_report
+from benchmarks.goodput.workload import Parameters, generate_workload
+from benchmarks.scheduling.runner import simulate_workload
 from benchmarks.sizing.scenarios import SCENARIOS, resize_cluster
 from benchmarks.sizing.simulation import simulate_load
-from costage.broker.scheduler import eviction
+from costage.broker.scheduler import cache_space, eviction
 from costage.broker.scheduler.policy import Policy
 from costage.model.jobs import JobKind
+from costage.protocol.admin_api import SetJobPriority
 from costage.testbed.topology import Server, Site, Tape
 
 ONE_CACHE_SITES = (Site("archive", 0, (Server(capacity=10**6),)), Site("east", 20, (Server(count=5, capacity=10**9),)))
@@ -34,6 +38,62 @@ def test_search_recalls_first_for_the_job_that_runs_longest(create_model):
         return max(model.wait_for_state(job_id, "completed").ended_at for job_id in job_ids) - start_time
 
     assert measure_makespan(Policy()) < measure_makespan(Policy(search_moves=0)) - 15
+
+
+def test_interleaved_files_of_queued_jobs_are_read_in_one_pass(create_model):
+    model = create_model({"first": 40, "a": 60}, tape=Tape(drives=1))
+    model.submit("/data/first", site="west")
+    model.advance(0.5)
+    job_ids = [model.submit(f"/data/a/*[{digits}]") for digits in ("02468", "13579")]
+    for job_id in job_ids:
+        model.wait_for_state(job_id, "completed")
+    tape = model.summarize_tape()
+    assert (tape.mount_count, tape.seek_count) == (2, 0)
+
+
+def test_priority_overrides_the_planned_read_order(create_model):
+    model = create_model(dict.fromkeys("abcd", 10) | {"large": 30}, tape=Tape(drives=1, rate=100e6))
+    job_ids = [model.submit(f"/data/{name}") for name in (*"abcd", "large")]
+    model.call(SetJobPriority(str(job_ids[-1]), 5))
+    model.wait_for_state(job_ids[-1], "running")
+    assert not any(model.get_job(job_id).started_at for job_id in job_ids[:-1])
+
+
+def test_stream_of_short_recalls_does_not_starve_a_long_one(create_model):
+    names = [f"small{index}" for index in range(70)]
+    model = create_model(dict.fromkeys(names, 1) | {"large": 30}, tape=Tape(drives=1, rate=100e6))
+    for index, name in enumerate(names):
+        model.submit(f"/data/{name}", user=name, site="west", worker_count=1)
+        if index == 5:
+            large_id = model.submit("/data/large")
+        model.advance(2)
+    assert model.get_job(large_id).state == "completed"
+
+
+def test_mixed_plan_keeps_the_first_file_of_each_worker_local(create_model):
+    model = create_model({"a": 110})
+    view = model.wait_for_state(model.submit("/data/a", worker_count=20), "running")
+    assert min(model.state.job_plans[view.id].remote_sources) >= 20
+
+
+def test_deferred_eviction_spares_a_replica_that_has_become_the_last(create_model, monkeypatch):
+    monkeypatch.setattr(cache_space, "_EVICTION_BATCH_COUNT", 1)
+    model = create_model({"a": 70, "b": 70}, server_lost_timeout=600)
+    for site in ("west", "east"):
+        model.run_job("/data/a", site=site, kind=JobKind.STAGE)
+    model.wait_for_state(model.submit("/data/b", kind=JobKind.STAGE), "admitted")
+    model.stop_servers("west")
+    model.advance_until(lambda: model.core.context.servers.unavailable)
+    space = model.core.scheduler.resources.space
+    victims = space.deferred_victims
+    model.advance(20)
+    assert victims and not space.deferred_victims
+    assert all(model.state.files.get_replica(victim.file_id, "east") == victim for victim in victims)
+
+
+def test_main_workload_completes_without_a_violation():
+    report = build_report(simulate_workload(generate_workload(Parameters())))
+    assert (report.state_counts, report.violations) == ({"completed": 60}, [])
 
 
 @pytest.mark.parametrize("chunk_length", [eviction.SCAN_CHUNK_LENGTH, 64])

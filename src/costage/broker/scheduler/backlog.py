@@ -23,6 +23,7 @@ _MODEL_INTERVAL = 2.0
 _ARRIVAL_MODEL_INTERVAL = 0.5
 """The time between two models of the cluster while jobs arrive."""
 _DELIVERY_TIME = 1.0
+"""From the end of a tape read until the file is sealed."""
 _LOAD_EXPONENT = 3
 _SLICE_WORK = 30_000
 """The moves of one slice, times the jobs and reads that each move simulates."""
