@@ -70,6 +70,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--second-site", action="store_true", help="also cache the dataset 30 ms away")
     parser.add_argument("--each-byte-once", action="store_true", help="random and sparse requests never overlap")
     parser.add_argument("--file-size", type=parse_size, help="files above half a worker's budget are not prefetched")
+    parser.add_argument("--file-count", type=int, help="fewer files load the servers less evenly")
     parser.add_argument("--duration", type=float, default=60.0)
     parser.add_argument("--repeats", type=int, default=1)
     return parser.parse_args()
@@ -84,7 +85,7 @@ def main() -> None:
     wait_fractions = []
     with start_cluster(Topology(sites)) as testbed, ExitStack() as stack:
         cache_sites = ["east", "west"] if arguments.second_site else ["east"]
-        file_count = max(2 * len(SERVER_NAMES), scale.worker_count * ("sequential" in arguments.patterns))
+        file_count = arguments.file_count or max(2 * len(SERVER_NAMES), scale.worker_count)
         sizes = stage_dataset(testbed, cache_sites, file_count, arguments.file_size or scale.file_size)
         if set(arguments.policies) & set(XROOTD_COPY_COUNTS):
             run_xrootd_load = stack.enter_context(start_xrootd(testbed, "east", sizes))
