@@ -9,7 +9,7 @@ Servers that only send one buffer from memory show that the clients need as long
 
 | Server | Seconds a GB, curl and `http.client` | Server CPU | Client CPU |
 | --- | --- | --- | --- |
-| aiohttp on uvloop (kept) | 1.39 to 1.76 | 1.21 to 1.54 | 1.01 to 1.71 |
+| aiohttp on uvloop | 1.39 to 1.76 | 1.21 to 1.54 | 1.01 to 1.71 |
 | A blocking TLS socket | 1.42 to 1.84 | 1.21 to 1.81 | 1.13 to 1.37 |
 | A memory BIO, 256 KiB a system call | 1.45 to 1.74 | 1.02 to 1.37 | 1.33 to 1.71 |
 
@@ -17,6 +17,36 @@ So the gateway runs at the rate of one TLS stream. Without TLS the same gateway 
 Redirecting reads inside a site to a cleartext port would therefore come close to the target. It was rejected: an HTTP
 client verifies no block, so TLS is the only integrity check on that hop, and a client that repeats its
 `Authorization` header after a redirect would send a reusable token in the clear.
+
+## The roofline of both ends
+
+Half of the API's rate allows 0.6 to 0.8 s a GB at each end. OpenSSL 3.0 encrypts or decrypts 2.5 GB/s with AES-GCM here,
+which takes 0.4 s of that. These are single runs of 500 MB from memory, in seconds a GB, on a machine that was not fully idle:
+
+| Server | Alone, to a client that does not decrypt | With `http.client` (its CPU) | With curl 7.88 (its CPU) |
+| --- | --- | --- | --- |
+| uvloop | 1.13 | 1.49 (1.46) | 1.42 (1.39) |
+| aiofastnet 1.2 | 1.12 | 1.44 (1.40) | 1.59 (1.53) |
+| aiofastnet with `TCP_CORK` | 0.93 | 1.42 (1.41) | 1.34 (1.31) |
+| A blocking socket, without a memory BIO | 1.18 | 1.30 (1.02) | 1.22 (1.21) |
+| The same with `TCP_CORK` | 1.16 | 1.21 (1.13) | 1.11 (0.94) |
+
+- The benchmark's Python client is not the cause: curl costs about as much. conda-forge's curl, with a newer OpenSSL,
+  needed 0.66 s, and then waited for the server's 1.03 s.
+- AES-128-GCM gave 1.32 s and ChaCha20 1.48 s, against 1.21 s with the default AES-256-GCM.
+- A faster sender can make one stream slower on loopback. Once the receive window is full, the kernel transmits during the
+  client's acknowledgements, and the client's system time doubles. `TCP_NOTSENT_LOWAT` moved that work back and gained nothing.
+- Writing 256 KiB at a time gave 1.18 and 1.20 s, against 1.26 and 1.46 s with 1 MiB, so the gateway does that.
+- The kernel is built without TLS, so that was not tried.
+
+## Several streams
+
+One event loop limited a whole gateway to one stream's rate. Processes with `SO_REUSEPORT` would split the order of PUTs to
+one path, the locks of stage requests and each user's request limit. The gateway instead runs up to eight event loops in
+threads, since OpenSSL and `send` release the GIL, and reads each batch while it encrypts the previous one. Together these
+took four readers of 500 MB each from 1.89 to 2.02 s to 1.48 to 1.59 s, on 8 cores of an idle 32-core virtual machine, which
+also ran the clients and the block servers. One stream went from 1.19 to 1.32 s a GB to 1.37 to 1.44 s, for the loopback
+reason above.
 
 ## Small requests
 

@@ -60,13 +60,13 @@ like a small read. With that fixed, three alternating runs on 8 cores of an idle
 
 ## uproot through the mount
 
-The example's analysis takes 1.7x the local time. A trace shows why: uproot treats the path as a local file and makes
+Without prefetching, the example's analysis took 1.7x the local time. A trace shows why: uproot treats the path as a local file and makes
 about 800 blocking reads, half of them for basket headers, and each waits about 1 ms for a block server. Through fsspec
 the same ranges arrive as a few vector reads.
 
 | Design | Time against a local file |
 | --- | --- |
-| One fetch a read (kept) | 1.70x |
+| One fetch a read | 1.70x |
 | The file served from the mount's memory: the floor for FUSE | 1.07x |
 | Fetch at least 256 KiB a read | 1.61x |
 | Read through small forward gaps, so that read-ahead starts | 1.58x |
@@ -74,5 +74,42 @@ the same ranges arrive as a few vector reads.
 | Receive every read on the calling thread (`direct.MIN_RATE = 0`); one run on a loaded machine | 1.79x, against 1.77x |
 | `--direct-io`, in the same two runs | 1.56x |
 
-Only fetching the whole file in advance would approach the floor. That triples the bytes of this analysis, and a job's
+Fetching the whole file in advance would approach the floor. That triples the bytes of this analysis, and a job's
 reservation is for the bytes that it asks for. The two small gains also cost extra bytes and lie within the spread.
+
+## Prefetching baskets
+
+No rule about offsets can predict these reads, but the file can: each basket starts with a key that names its tree, and
+the tree lists every basket of every branch. When a read that is not part of a scan returns such a key, the mount loads
+that list. Each later miss marks a branch and how much of its baskets is read, and the following baskets of the marked
+branches are fetched in vector reads. The list is only a hint: a reply is always the verified bytes of the requested range.
+
+| Option | Verdict |
+| --- | --- |
+| Parse the tree with uproot | A large import in every job's mount. The three arrays of a branch are found by their shape instead, which gave uproot's own list for files written by uproot and ROOT, and three false baskets in a NanoAOD file with embedded ones. |
+| Prefetch with `read_ranges` in threads | Their waits would count as starvation while the program computes. `BackgroundRead` counts a wait only when a read needs the bytes. |
+| Push baskets to the page cache with NOTIFY_STORE | Not built, although it alone avoids the FUSE round trips. The store waits for the lock of a page that has a pending READ, so a daemon that is killed at that moment could hang with its readers. The mount would also no longer see which baskets are used. |
+| Refill the window 15 ms after a burst of reads | Each burst took 19 ms instead of 23 ms, about 3% of the analysis and within the spread. Not kept. |
+
+Each step's own gain, in three alternating runs on 8 cores of an idle 32-core virtual machine:
+
+| Design | Time against a local file |
+| --- | --- |
+| Before | 1.82 to 1.96x |
+| Only direct I/O | 1.43 to 1.52x |
+| Only prefetching, with a preferred I/O size of 4 KiB instead of 32 KiB | 1.32 to 1.50x |
+| Both | 1.15 to 1.25x |
+
+So the first pass over a recognized file bypasses the page cache. A repeated read turns the cache back on, because a user
+who reruns an analysis gains more from it. The rest is about 600 FUSE round trips of 0.2 to 0.7 ms.
+
+The gain is largest far from the data. One run on a loaded machine read 5 of 220 branches from a 129 MB file that ROOT had
+written with zstd, which the design had not been tuned to:
+
+| Reader | At the cache's site | From another site | Bytes fetched |
+| --- | --- | --- | --- |
+| ROOT's `TTreeReader` | 0.69 s, then 0.83 s | 6.3 s, then 1.7 s | 18.9 MB, then 29 MB |
+| uproot | 0.69 s, then 0.51 s | 13.4 s, then 2.1 s | 7.5 MB, then 11 MB |
+
+ROOT's local run includes the mount's one import of NumPy. The extra bytes are neighbouring branches that share a page or
+a merged read with a used one. Prefetched bytes that are never read are limited to one window plus a quarter of the bytes read.
