@@ -22,6 +22,7 @@
 | With `{file}` and a fixed `--output` name, each run overwrites the previous result. | Reading the code | A warning, since a program may also append. |
 | ROOT's curl client could not authenticate: it sends no bearer token. The test's relay added the header and hid that. | Removing the relay | The `authz` query parameter. |
 | `costage run` could print "running" after the final state, from its second thread. | Reading the tests for races | The reporter ignores it. |
+| `stat` could show a file only on tape just after `stage --wait`: the broker reports the job, and a lagging agent the file. | Reading the tests for races | The agent catches up before it passes on a completed staging job. |
 
 One limit remains: a worker of `Client.reserve` that can reach no agent until after the release raises its error, but
 cannot change the reservation's final state.

@@ -11,16 +11,16 @@ from msgspec.structs import replace
 
 from costage.agent.compute.requests import JobRequests
 from costage.agent.compute.runner import JobRunner
-from costage.agent.lookups import LookupService
+from costage.agent.lookups import PEER_TIMEOUT, LookupService
 from costage.agent.monitoring.routes import Monitor
 from costage.agent.reporter import Reporter
 from costage.agent.storage.driver import StorageDriver
 from costage.agent.storage.reconciler import StorageReconciler
 from costage.agent.uploads import UploadIssuer
 from costage.model.config import ClusterConfig, ProcessConfig, load_config
-from costage.model.errors import UsageError
+from costage.model.errors import UnavailableError, UsageError
 from costage.model.identity import Identity
-from costage.model.jobs import JobState
+from costage.model.jobs import JobKind, JobState
 from costage.protocol import admin_api, job_api, stage_api, upload_api, user_api
 from costage.protocol.capabilities import RequestClass, load_authority
 from costage.protocol.monitoring_api import GetSiteTelemetry
@@ -79,10 +79,12 @@ class AgentService:
         )
         uploads = self._uploads = UploadIssuer(config, follower, self._output_pool)
         self._monitor = Monitor(config, follower.peers.client, self._broker, self._reconciler)
+        self._follower = follower
         self._handlers: dict[type, RequestHandler] = {
             **dict.fromkeys(_list_broker_requests(), lambda identity, request: self._forward_request(request)),
             **follower.handlers,
             **JobRequests(self._jobs, follower).handlers,
+            job_api.GetJob: self._get_job,
             job_api.ReleaseReservation: self._release_reservation,
             AllocateSendRates: self._storage.allocate_send_rates,
             GetSiteTelemetry: self._monitor.get_telemetry,
@@ -96,6 +98,14 @@ class AgentService:
         }
         self._server = RpcServer(security_directory, self._handlers, self._handle_request)
         self._server.application.add_routes([*self._monitor.routes, *follower.routes])
+
+    async def _get_job(self, identity: Identity, request: job_api.GetJob) -> job_api.JobView:
+        """A caller that learns of the end of its staging expects `stat`, which this agent answers, to show the copy."""
+        status = await self._forward_request(request)
+        if status.kind is JobKind.STAGE and status.state is JobState.COMPLETED:
+            with contextlib.suppress(UnavailableError):
+                await self._follower.synchronize(PEER_TIMEOUT)
+        return status
 
     async def _release_reservation(self, identity: Identity, request: job_api.ReleaseReservation) -> job_api.JobView:
         """A release must not overtake a worker's report, or a revoked reservation would end as completed."""
