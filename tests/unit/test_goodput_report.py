@@ -10,6 +10,7 @@ from benchmarks.goodput.report import build_report, format_report
 from benchmarks.goodput.timeline import draw_timeline
 from benchmarks.goodput.worker import JobFile, WorkerResult, iterate_requests, run_worker
 from benchmarks.goodput.workload import File, Job, Parameters, Workload, generate_workload
+from costage.model.layout import get_block_size
 from costage.testbed import Site, Tape, Topology
 from costage.testbed.tape_content import generate_content
 
@@ -19,7 +20,11 @@ def test_default_workload_is_reproducible_and_has_the_documented_shape():
     assert workload == generate_workload(Parameters()) != generate_workload(Parameters(seed=2))
     capacities = [server.capacity for site in workload.topology.sites for server in site.servers]
     assert len(workload.topology.sites) == 5 and len(set(capacities)) >= 40
-    assert 2 <= sum(file.size + min(file.size, 2**20) for file in workload.files) / sum(capacities) <= 2.6
+    assert (
+        2
+        <= sum(file.size + min(file.size, get_block_size(file.size)) for file in workload.files) / sum(capacities)
+        <= 2.6
+    )
     assert len(workload.jobs) >= 60 and all(20 <= job.worker_count <= 60 for job in workload.jobs)
     assert all(job.time_limit > workload.compute_run_time(job) for job in workload.jobs)
     assert len({(file.cartridge, file.position) for file in workload.files}) == len(workload.files)
