@@ -20,7 +20,7 @@ from costage.transfer.parts import WHOLE_BLOCK, Part, PartKey, Read, get_part_le
 RATE_FACTOR = 1.5
 """The most bytes fetched for each requested one. Servers give a job priority up to 1.6 times its rate."""
 MAX_PENDING_COUNT = 3
-_SLACK = 4 * BACKGROUND_SLACK
+_SLACK = 3 * BACKGROUND_SLACK
 MIN_COVERAGE = 0.6
 _FIRST_FILE_COVERAGE = 1 / 8
 _START_UP_TIME = 0.7

@@ -21,10 +21,8 @@ _MAX_SLACK = 2.0
 def iterate_batches(ranges: Sequence[Range], block_size: int) -> Iterator[list[Fragment]]:
     """Yield ascending `(offset, end, index in ranges)` fragments, none of which crosses a block boundary."""
     fragments = []
-    total_size = 0
     for index, (offset, length) in enumerate(ranges):
         end = offset + length
-        total_size += length
         while (boundary := offset - offset % block_size + block_size) < end:
             fragments.append((offset, boundary, index))
             offset = boundary
@@ -32,9 +30,7 @@ def iterate_batches(ranges: Sequence[Range], block_size: int) -> Iterator[list[F
             fragments.append((offset, end, index))
     fragments.sort()
     first_index = batch_size = 0
-    for index, (offset, end, _) in (
-        enumerate(fragments) if total_size + len(fragments) * PAGE_SIZE > MAX_BATCH_SIZE else ()
-    ):
+    for index, (offset, end, _) in enumerate(fragments):
         if batch_size >= MAX_BATCH_SIZE:
             yield fragments[first_index:index]
             first_index, batch_size = index, 0

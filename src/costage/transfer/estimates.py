@@ -30,8 +30,8 @@ _SITE_PROBE_INTERVALS = (2.0, 20.0)
 _SITE_PROBE_DURATION = 0.5
 _MAX_SITE_PROBE_SIZE = 8 << 20
 _MIN_HELD_DELAY = 0.15
-BACKGROUND_SLACK = 2.5
-"""A request with a later deadline than this, and so than sequential read-ahead, uses only spare capacity."""
+BACKGROUND_SLACK = 3.5
+"""A request with a later deadline than this, and so than read-ahead and fills, uses only spare capacity."""
 _MIN_BACKGROUND_SIZE = 4 << 20
 STALE_TIME = 0.25
 """After this long without a reply from a site, its delays may have ended."""

@@ -18,7 +18,7 @@ from costage.model.tags import (
     xor_buffers,
 )
 from costage.transfer.connection import ServerEndpoint
-from costage.transfer.estimates import ServerEstimate
+from costage.transfer.estimates import STALE_TIME, ServerEstimate
 from costage.transfer.page_store import FileRange, PageStore
 from costage.transfer.sources import SourceFile
 
@@ -157,6 +157,23 @@ class Fetch:
         estimate = self.estimate
         transfer_time = (self.preceding_bytes + self.length) / estimate.rate
         return now - max(self.sent_at, estimate.connected_at) - estimate.site.round_trip - transfer_time
+
+    def record_reply(self, now: float, queue_delay: float, service_rate: float) -> None:
+        estimate = self.estimate
+        delay = max(self.compute_delay(now), 0.0)
+        if self.is_server_probe:
+            estimate.delay = delay
+            if now - estimate.site.replied_at > STALE_TIME:
+                estimate.site.limit_delay(delay)
+        else:
+            if not self.is_background:
+                estimate.record_delay(delay)
+                estimate.site.record_network_delay(0.0 if estimate.is_slow else delay - 2 * queue_delay)
+            elif estimate.site.round_trip or delay < estimate.site.delay:
+                estimate.site.record_delay(estimate, delay)
+            estimate.site.adjust_read_ahead_limit(self.length)
+        estimate.record_reply(now)
+        estimate.record_load(queue_delay, service_rate)
 
     def predict_remaining_time(self, now: float) -> float:
         estimate, delay = self.estimate, self.compute_delay(now)

@@ -106,7 +106,7 @@ class ReadPlanner:
     def handle_reply(
         self, now: float, fetch: Fetch, data: Buffer, tags: bytes, queue_delay: float, service_rate: float
     ) -> None:
-        self._measure_reply(now, fetch, queue_delay, service_rate)
+        fetch.record_reply(now, queue_delay, service_rate)
         data_end = tags_end = 0
         corrupt_parts = []
         if len(fetch.parts) > 1:
@@ -160,19 +160,7 @@ class ReadPlanner:
     def describe_delay(self, now: float, file: SourceFile) -> str:
         """Return why the first pending part of `file` has not arrived."""
         part = next((part for part in self._pending if part.read.file is file), None)
-        causes: dict[str, None] = {}
-        for route in self.routes.list_routes(now, part) if part else []:
-            for step in route.steps:
-                name, estimate = step.server_name, self.routes.estimates.get(step.server_name)
-                if estimate is not None and estimate.error is not None:
-                    causes[str(estimate.error)] = None
-                elif failure := file.block_failures.get((name, step.block_number)):
-                    causes[str(failure.error)] = None
-                elif step.duration == math.inf:
-                    causes[f"block server {name} is unreachable"] = None
-                elif step.is_started and step.duration:
-                    causes[f"block server {name} has not answered a read of block {step.block_number}"] = None
-        return "; ".join(list(causes)[:6]) or ("no replica is readable" if part else "no request is pending")
+        return self.routes.describe_delay(now, part) if part else "no request is pending"
 
     def _plan_part(self, now: float, part: Part) -> None:
         """Start a route if `part` has none, or hedge a late one."""
@@ -347,23 +335,6 @@ class ReadPlanner:
             length = min(length, PAGE_SIZE)
             probe = Part(read, step.block_number, ((offset, length),), length)
             self._fetch_part(now, probe, step).is_server_probe = True
-
-    def _measure_reply(self, now: float, fetch: Fetch, queue_delay: float, service_rate: float) -> None:
-        estimate = fetch.estimate
-        delay = max(fetch.compute_delay(now), 0.0)
-        if fetch.is_server_probe:
-            estimate.delay = delay
-            if now - estimate.site.replied_at > STALE_TIME:
-                estimate.site.limit_delay(delay)
-        else:
-            if not fetch.is_background:
-                estimate.record_delay(delay)
-                estimate.site.record_network_delay(0.0 if estimate.is_slow else delay - 2 * queue_delay)
-            elif estimate.site.round_trip or delay < estimate.site.delay:
-                estimate.site.record_delay(estimate, delay)
-            estimate.site.adjust_read_ahead_limit(fetch.length)
-        estimate.record_reply(now)
-        estimate.record_load(queue_delay, service_rate)
 
     def _detach_fetch(self, fetch: Fetch) -> list[Part]:
         parts, fetch.parts = fetch.parts, []

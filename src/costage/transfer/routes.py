@@ -96,6 +96,21 @@ class RouteFinder:
             return [route._replace(cost=route.cost + cost) if route.replica_index else route for route in routes]
         return routes
 
+    def describe_delay(self, now: float, part: Part) -> str:
+        causes: dict[str, None] = {}
+        for route in self.list_routes(now, part):
+            for step in route.steps:
+                name, estimate = step.server_name, self.estimates.get(step.server_name)
+                if estimate is not None and estimate.error is not None:
+                    causes[str(estimate.error)] = None
+                elif failure := part.read.file.block_failures.get((name, step.block_number)):
+                    causes[str(failure.error)] = None
+                elif step.duration == math.inf:
+                    causes[f"block server {name} is unreachable"] = None
+                elif step.is_started and step.duration:
+                    causes[f"block server {name} has not answered a read of block {step.block_number}"] = None
+        return "; ".join(list(causes)[:6]) or "no replica is readable"
+
     def _build_route(self, part: Part, steps: list[Step], replica_index: int, *, is_optional: bool = False) -> Route:
         """`is_optional` marks a reconstruction that avoids a server which is not known to be slow or failed."""
         cost = duration = max([step.duration for step in steps])
