@@ -18,10 +18,14 @@ Figures marked "one job" come from single jobs at 0.4 MB/s a worker, which read 
 | Each process parsed the configuration. | About 9 of the first open's 14 ms, with 42 servers. | The launch writes the parsed form. | That time, which grows with the servers and users. |
 | A new process knows no straggler at another site, nor one whose ingress is congested. | Six of ten missed jobs in one run waited for such a server. | The agent probes the planned sources while the processes start. | Not measured alone. |
 | Read-ahead starts before the other threads' first reads. | Up to 23 MB were requested in the first 0.25 s, where the first reads need 4 MB. | A slow worker's first two reads do not widen its window. | Not measured alone. With all changes, one local job's longest first read fell from 0.17 to 0.09 s. |
+| The booked link is idle for the 0.4 s in which the processes start. | Sequential jobs were over half of the remote jobs that missed. | The agent copies the first 0.25 s of each first remote file, with its tags, into the job's directory. | One job of 26, 36, 36 and 50 workers: 0.38, 0.34, 0.39 and 0.48 s, then 0.15, 0.39, 0.20 and 0.36 s. The 0.39 s was the agent's first launch, without open connections. Twelve processes: 0.21, then 0.03 s. |
 | The supervisor imported the client after the workers ended. | 0.11 s of imports. | It imports while they run. | About 0.1 s of each job's slot time. |
 
-What remains of a remote first read is near its floor: 0.02 s to open, three round trips (TCP, TLS, request), and the job's
-first requests at the link's rate. For the job above that is 0.02 + 0.12 + 0.29 s.
+Heads do nothing for random and sparse readers, and are not fetched above about 6 MB/s a worker. The agent cannot know which
+file a thread opens first, so with threads about half of them go unused: up to 3% of the job's remote bytes.
+
+A remote first read without a head is near its floor: 0.02 s to open, three round trips (TCP, TLS, request), and the job's
+first requests at the link's rate. For 50 workers that is 0.02 + 0.12 + 0.29 s.
 
 ## Changes of the testbed
 
@@ -45,7 +49,5 @@ These are no gains of the product. Peers and older versions must be measured on 
 
 Not built:
 
-- Copying the heads of the first files to the worker during its launch helps only sequential readers, and the launcher
-  cannot know which file a thread opens first.
 - Staggering a job's processes would move the wait out of the workers' clocks without finishing anything earlier.
 - TCP Fast Open would save one round trip, but needs a sysctl on every server.

@@ -1,6 +1,7 @@
 """Input files on real block servers. Only the agent is a mock."""
 
 import asyncio
+import copy
 import gc
 import io
 import itertools
@@ -11,11 +12,13 @@ import types
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 
+import msgspec
 import psutil
 import pytest
 from hypothesis import given, settings, strategies
 from msgspec.structs import replace
 
+from costage.agent.compute.heads import fetch_heads
 from costage.client.reading import open_input
 from costage.model.config import split_address
 from costage.model.errors import ConflictError, CostageTimeoutError, IntegrityError, PathNotFoundError, UnavailableError
@@ -23,7 +26,8 @@ from costage.model.layout import BLOCK_SIZE, build_layout
 from costage.model.records import ClusterMap, FileLocation, ReplicaLocation, Server
 from costage.protocol import tls
 from costage.protocol.block import MAX_EXTENT_COUNT, MAX_READ_SIZE, PieceKey
-from costage.protocol.user_api import LocatedFile, Locations
+from costage.protocol.heads import HEAD_DIRECTORY_VARIABLE, get_head_path
+from costage.protocol.user_api import LocatedFile, LocateFiles, Locations
 from tests.block_servers import BlockServers, write_piece
 from tests.striping import stripe_content
 
@@ -334,3 +338,27 @@ def test_invalid_arguments_are_refused(session):
                 call()
     with pytest.raises(ValueError, match="closed file"):
         file.read(1)
+
+
+@pytest.mark.parametrize("size", [1000, 3 * BLOCK_SIZE + 5])
+@pytest.mark.parametrize("rate", [4e5, 4e6])
+def test_head_from_the_launch_serves_the_first_read_unless_it_is_corrupt(session, tmp_path, monkeypatch, size, rate):
+    path, expected = f"/data/head-{size}-{rate}", CONTENT[:size]
+    key = session.store_file(path, expected)
+    head_path = get_head_path(tmp_path, key.content_id)
+    remote_session = copy.copy(session)
+    remote_session.key, remote_session.site = object(), "west"
+    monkeypatch.setenv(HEAD_DIRECTORY_VARIABLE, str(tmp_path))
+    monkeypatch.setattr("costage.agent.compute.heads._REPLY_TIMEOUT", 60)
+    locations = msgspec.structs.replace(session.call(LocateFiles([path], "west"), 1), start_rates={"east": rate})
+    heads = {}
+    session.run_coroutine(fetch_heads(session.servers.pool, locations, 1, rate, heads.__setitem__))
+    head = heads[key.content_id]
+    for data in (head.data[::-1], head.data[:-1], head.data):
+        head_path.write_bytes(msgspec.msgpack.encode(msgspec.structs.replace(head, data=data)))
+        with open_input(remote_session, path) as file:
+            file.start_call().context.monitor.rate = rate
+            assert b"".join(iter(lambda: file.read(100_000), b"")) == expected
+    session.delete_pieces(key)
+    with open_input(remote_session, path, timeout=10) as file:
+        assert file.read(2**17) == expected[: 2**17]

@@ -20,6 +20,7 @@ from costage.model.layout import BLOCK_SIZE, count_blocks
 from costage.model.paths import is_output_path
 from costage.model.tags import Buffer
 from costage.model.units import parse_size
+from costage.protocol.heads import load_head
 from costage.transfer.parts import WHOLE_BLOCK, Part, PartKey, Read
 
 DEFAULT_BUDGET = 128 * BLOCK_SIZE
@@ -138,7 +139,19 @@ class Stream:
             chunk = _cut_chunk(
                 direct_reader.read_block(self, source, number, window, length == self._block_size), start, length
             )
+        elif not offset and not self._requested:
+            self._insert_head()
         return chunk or self._get_buffered_chunk(call, offset, end_offset, is_draining=is_direct)
+
+    def _insert_head(self) -> None:
+        """Start the window of a remote file with the part that the agent fetched at the job's launch, if any."""
+        source = self._file.source
+        is_remote = source.replicas and source.replicas[0].layout.site != self._context.reader.pool.site
+        if is_remote and (head := load_head(source.content_id, source.size, self._block_size)):
+            with self._read_ahead.lock:
+                if not self._requested and not self._awaited_offsets:
+                    self._part_size, self._requested = head.part_size, range(head.part_size)
+                    self._parts[self._get_part_key(0)] = head.data
 
     def _get_buffered_chunk(self, call: ReadCall, offset: int, end_offset: int, *, is_draining: bool) -> Buffer | None:
         with self._read_ahead.lock:

@@ -9,6 +9,7 @@ from costage.model.errors import PathNotFoundError
 from costage.model.jobs import Job
 from costage.model.paths import OUTPUT_ROOT
 from costage.model.shares import split_shares, split_workers
+from costage.protocol.heads import HEAD_DIRECTORY_VARIABLE
 from costage.store.namespace import Namespace
 from costage.worker.job_directory import JobDirectory, Launch, Share
 
@@ -35,9 +36,13 @@ def build_shares(job: Job, attempt: Attempt, namespace: Namespace) -> list[Share
 
 
 def list_first_paths(shares: list[Share]) -> list[str]:
-    """Return the paths that are located at the launch, so that the workers' first reads wait for no agent."""
-    paths = [path for share in shares for path in share.paths[: _FIRST_PATH_COUNT * share.thread_count]]
-    return paths[:_MAX_FIRST_PATH_COUNT]
+    """Return the paths that are located at the launch, in the order in which the workers will open them."""
+    ranked_paths = [
+        (index / share.thread_count, path)
+        for share in shares
+        for index, path in enumerate(share.paths[: _FIRST_PATH_COUNT * share.thread_count])
+    ]
+    return [path for _, path in sorted(ranked_paths)[:_MAX_FIRST_PATH_COUNT]]
 
 
 def build_launch(
@@ -48,6 +53,7 @@ def build_launch(
         "BEARER_TOKEN_FILE": str(directory.token_path),
         "COSTAGE_LOCATION_FILE": str(directory.locations_path),
         SNAPSHOT_FILE_VARIABLE: str(directory.config_snapshot_path),
+        HEAD_DIRECTORY_VARIABLE: str(directory.heads_path),
         "COSTAGE_JOB_ID": str(job.job_id),
         "COSTAGE_WORKER_COUNT": str(count_processes(job)),
         "COSTAGE_SUBMIT_DIRECTORY": job.spec.working_directory,

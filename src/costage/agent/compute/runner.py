@@ -2,7 +2,10 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
+import math
+import shutil
 import sqlite3
 from collections.abc import Callable
 from pathlib import Path
@@ -13,6 +16,7 @@ from costage.agent.compute import directories
 from costage.agent.compute.accounts import resolve_account
 from costage.agent.compute.attempt_store import AttemptStore
 from costage.agent.compute.backend import ComputeBackend, Interruption
+from costage.agent.compute.heads import fetch_heads
 from costage.agent.compute.launch import (
     build_allocation,
     build_launch,
@@ -29,7 +33,9 @@ from costage.model.config import ClusterConfig, ProcessConfig, SiteConfig, conve
 from costage.model.errors import CostageError, UsageError
 from costage.model.identity import Identity
 from costage.model.jobs import Job, JobState
+from costage.protocol.capabilities import Claims, RequestClass, load_authority
 from costage.protocol.service_api import JobReport
+from costage.protocol.tls import create_client_context
 from costage.protocol.tokens import DEFAULT_LIFETIME, TokenIssuer
 from costage.protocol.user_api import Locations
 from costage.store.follower import StateFollower
@@ -78,6 +84,11 @@ class JobRunner:
         self._follower = follower
         self._issuer = issuer
         self._pool = pool
+        # Heads use the link rate that their job has booked, before the job does.
+        link_rate = max((link.rate for link in config.links), default=0.0)
+        claims = Claims(process.name, math.inf, RequestClass.RESERVED_READ, rate=link_rate, is_service=True)
+        capability = load_authority(config.security_directory).issue_capability(claims)
+        self._head_pool = ConnectionPool(process.site, capability, create_client_context(config.security_directory))
         self._handle_step = handle_step
         self._locate_paths = locate_paths
         self._backend, root = create_backend(config.get_site(process.site))
@@ -108,7 +119,8 @@ class JobRunner:
         return job_id in self._active
 
     async def run_forever(self) -> None:
-        async with self._tasks:
+        async with contextlib.AsyncExitStack() as stack, self._tasks:
+            stack.callback(self._head_pool.close)
             self._tasks.create_task(self._synchronize_tracker())
             self._tasks.create_task(self._poll_usable_cpus())
             while True:
@@ -178,6 +190,7 @@ class JobRunner:
         del self._active[job_id], self._stop_delays[job_id]
         self.tracker.handle_exit(job_id, results, interruption, supervisor_error)
         self.has_work.set()
+        await asyncio.to_thread(shutil.rmtree, directory.heads_path, ignore_errors=True)
 
     async def _launch_workers(self, attempt: Attempt, directory: JobDirectory) -> None:
         follower = self._follower
@@ -199,6 +212,8 @@ class JobRunner:
         await asyncio.to_thread(
             directories.create_job_directory, directory, launch, locations, self.issue_job_token(job), account
         )
+        save_head = functools.partial(directories.write_head, directory)
+        self._tasks.create_task(fetch_heads(self._head_pool, locations, job.worker_count, job.rate, save_head))
         await asyncio.to_thread(directories.write_config_snapshot, directory, self._config_path)
         await self._backend.start_supervisors(directory, account, build_allocation(job, shares))
         _logger.info("started attempt %d in %s", attempt.attempt, directory.path, extra={"job_id": job.job_id})
