@@ -50,7 +50,6 @@ class PlanningRound:
         self._lifecycle = lifecycle
         self._supervisor = supervisor
         self._sequencer = sequencer
-        self._backlog = backlog
         self._next_worker_counts: Counter[str] = Counter()
         self._blocked_sites: set[str] = set()
         self.decider = Decider(now, resources, planner, supervisor, backlog)
@@ -185,7 +184,6 @@ class PlanningRound:
     def _reserve_fill_space(self, booking: Booking) -> None:
         resources, job_input, site = self._resources, booking.job_input, booking.site
         slot_limit = resources.policy.fill_space_slots * self._context.config.get_site(site).slots
-        slot_limit *= self._backlog.site_loads.get(site, 1) ** resources.policy.fill_space_exponent
         if self._next_worker_counts[site] < slot_limit and not job_input.sum_cold_size(resources.index):
             self._next_worker_counts[site] += job_input.worker_count
             for plan in self._planner.feasibility.list_idle_plans(job_input):

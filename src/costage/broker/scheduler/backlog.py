@@ -47,8 +47,6 @@ class Backlog:
         self.ready_times: dict[int, float] = {}
         """The planned end of staging, for each job of the model in its order."""
         self.start_times: dict[int, float] = {}
-        self.site_loads: dict[str, float] = {}
-        """The slot time that each site needs for its jobs, relative to the busiest site."""
         self.unserved_ids: set[int] = set()
         """The jobs whose reads were due, but could not be prefetched. They request their recalls themselves."""
         self.is_stalled = False
@@ -231,11 +229,9 @@ class Backlog:
         works = [job.slot_count * job.runtime / max(config.get_site(job.site).slots, 1) for job in jobs]
         for job, work in zip(jobs, works, strict=True):
             loads[job.site] += work
-        max_load = max(loads.values()) or 1.0
-        self.site_loads = {site: load / max_load for site, load in loads.items()}
-        scale = self._resources.policy.load_weight / max_load
+        scale = self._resources.policy.load_weight / max(*loads.values(), 1e-3) ** (_LOAD_EXPONENT + 1)
         return [
-            job._replace(weight=job.weight + scale * work * self.site_loads[job.site] ** _LOAD_EXPONENT)
+            job._replace(weight=job.weight + scale * work * loads[job.site] ** _LOAD_EXPONENT)
             for job, work in zip(jobs, works, strict=True)
         ]
 

@@ -21,8 +21,6 @@ class Policy:
     """Benchmarks turn these two off to measure each mechanism. Without look-ahead, eviction is LRU."""
     fill_space_slots: float = 1.0
     """Recalls leave a site the space for the fills of its next jobs, up to this multiple of its slots."""
-    fill_space_exponent: float = 0.0
-    load_penalty: float = 0.0
     cold_penalty: float = 1.0
     """A job without cached data ranks as if it had arrived this many of its own time limits later."""
     link_price: float = 0.8

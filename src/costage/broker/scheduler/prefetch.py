@@ -209,7 +209,6 @@ class Prefetcher:
             link_time = unsent_sizes[site] / max(capacities.get(Resource("link", tape_site, site), math.inf), 1)
             score = budgets[site] / max(resources.space.estimate_capacity(site), 1)
             score += resources.policy.consumer_bonus * ((site in reader_sites) + (site in reader_sites[:1]) / 5)
-            score -= resources.policy.load_penalty * self._backlog.site_loads.get(site, 0) ** 2
             return score - max(link_time / resources.tape_lead - 1, 0) / 2
 
         return sorted(budgets, key=compute_score, reverse=True)
