@@ -113,3 +113,17 @@ written with zstd, which the design had not been tuned to:
 
 ROOT's local run includes the mount's one import of NumPy. The extra bytes are neighbouring branches that share a page or
 a merged read with a used one. Prefetched bytes that are never read are limited to one window plus a quarter of the bytes read.
+
+## Sequential reads
+
+A direct read of 1 MiB takes about 0.7 ms: 0.35 ms in the reply, in which the kernel pins and fills the program's pages,
+0.17 ms in the program, and the rest in the wake-ups of two requests, since an unaligned buffer spans 257 pages and a request
+has at most 256. Half of the API's rate allows 0.6 to 0.75 ms.
+
+| Design | Result |
+| --- | --- |
+| Receive in the I/O thread, so that it overlaps with the reply (kept) | 0.66 to 0.74 s a GB, against 0.77 to 0.78 s, in three alternating runs on an idle 32-core virtual machine. |
+| The replying thread receives the next block afterwards | The same gain in four runs, with more code. |
+| Poll `/dev/fuse` for 0.5 ms after a reply instead of sleeping (commit 4701c42) | Four runs suggested a gain of 15%. Ten alternating runs of 800 MB gave medians of 0.77 s with it and 0.76 s without, at 15% more CPU time. Reverted. |
+
+One mount carries about 1.7 GB/s in all, also for four readers. Its I/O thread needs 0.57 s a GB, mostly in `recv`.

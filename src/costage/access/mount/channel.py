@@ -4,7 +4,6 @@ import errno
 import logging
 import mmap
 import os
-import select
 import shutil
 import socket
 import subprocess
@@ -22,9 +21,6 @@ from costage.model.tags import Buffer
 
 _MAX_IDLE_THREAD_COUNT = 64
 _SIGNAL_POLL_INTERVAL = 0.1
-_BUSY_POLL_TIME = 0.0005
-_MIN_BURST_LENGTH = 16
-"""After this many requests in quick succession, a thread polls for the next one. Waking takes longer than a reply."""
 _RESTARTABLE_OPCODES = (Opcode.LOOKUP, Opcode.OPEN, Opcode.READ, Opcode.READDIRPLUS)
 _ERROR_NUMBERS: dict[type[Exception], int] = {
     errors.AuthenticationError: errno.EACCES,
@@ -89,8 +85,6 @@ class Channel:
         self._active_requests: dict[int, Request] = {}
         self._lock = threading.Lock()
         self._thread_count = 0
-        self._burst_length = 0
-        self._burst_deadline = 0.0
         self._is_unmounted = threading.Event()
 
     def serve_requests(self) -> None:
@@ -114,10 +108,6 @@ class Channel:
             request = Request._make((*abi.IN_HEADER.unpack_from(buffer), buffer[abi.IN_HEADER.size : size]))
             with self._lock:
                 self._active_requests[threading.get_ident()] = request
-                if time.monotonic() < self._burst_deadline:
-                    self._burst_length = min(self._burst_length + 1, 4 * _MIN_BURST_LENGTH)
-                else:
-                    self._burst_length //= 3
                 if len(self._active_requests) == self._thread_count:
                     self._start_thread()
             self._answer_request(request)
@@ -126,16 +116,6 @@ class Channel:
                 if self._thread_count - len(self._active_requests) > _MAX_IDLE_THREAD_COUNT:
                     self._thread_count -= 1
                     return
-                deadline = self._burst_deadline = time.monotonic() + _BUSY_POLL_TIME
-            if self._burst_length >= _MIN_BURST_LENGTH:
-                self._poll_device(deadline)
-
-    def _poll_device(self, deadline: float) -> None:
-        """Return when a request arrives, another thread takes one, or `deadline` passes."""
-        poller = select.poll()
-        poller.register(self._descriptor, select.POLLIN)
-        while time.monotonic() < deadline == self._burst_deadline and not self._active_requests and not poller.poll(0):
-            pass
 
     def _answer_request(self, request: Request) -> None:
         if (handler := self._handlers.get(request.opcode)) is None:
