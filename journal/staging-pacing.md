@@ -44,6 +44,21 @@ Single runs on a loaded 8-core machine, without a job:
 The wrong guess was that the sources' token buckets would do. Their shares change once a second while the demand moves
 with each file, so some stayed unused, and blocks that waited for tokens were hedged over the same link.
 
+## The servers of the destination
+
+With the links paced, fills from several links still brought 78 MB/s to servers that receive 96, because each byte passes
+through its coordinator. Requests then queued in front of the servers. All fills of a site now start at 30% of its servers'
+rates, and at 10% for 1.5 s after a launch there. Three local jobs of 60 workers, one after another beside fills from two
+links, twice with each version side by side on 8 cores:
+
+| | Slowest worker's wait | Fill rate |
+| --- | --- | --- |
+| Links paced | 0.36 to 0.76 s | 39 to 42 MB/s |
+| Site paced too | 0.18 to 0.35 s | 23 MB/s |
+
+This is a real trade-off. It was decided for the reads, since a job that waits over 0.5 s counts for nothing. The two
+fractions were not measured separately or tuned.
+
 ## What remains
 
 - Shares follow the configured rate. On a link that is congested by other traffic, movers still lose packets, and they do

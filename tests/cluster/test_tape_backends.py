@@ -73,4 +73,4 @@ def test_rest_backend_survives_an_expired_token_and_an_interrupted_download(star
 
     staged_paths, ranges = testbed.run_function("mover-0", run_jobs_beside_the_mover)
     assert staged_paths == PATHS + [MISSING_PATH] * MAX_READ_COUNT
-    assert ranges == [f"bytes={9 * 2**20}-"]
+    assert ranges == [f"bytes={19 * 2**19}-"]  # The end of the last whole block that the spool had.

@@ -75,13 +75,16 @@ def test_launch_limits_servers_at_once_and_movers_until_the_job_ends(site):
     assert sum(site.allocate_rates(2.0, [1e9, 1e9])) == pytest.approx(95e6)
 
 
-def test_fills_start_at_the_rate_that_local_jobs_leave_of_an_incoming_link(site):
+def test_fills_start_at_the_rate_that_local_jobs_leave_of_links_and_servers(site):
     site.state.apply(JobPlan(1, "archive", 50e6, 0, 0.0, 0.0, source_rates={"east": 50e6}))
+    site.state.apply(JobStatus(1, JobState.ADMITTED, site="archive"))
     site.links.update_rates(0.0)
-    assert site.links.compute_fill_rate(0.0, "east") == pytest.approx(95e6)
-    site.state.apply(JobStatus(1, JobState.RUNNING))
+    assert site.links.divide_fill_rate(0.0, ["east"], 1e9) == pytest.approx({"east": 95e6})
+    assert site.links.divide_fill_rate(0.0, ["east", "west"], 100e6) == pytest.approx({"east": 15e6, "west": 15e6})
+    site.state.apply(JobStatus(1, JobState.RUNNING, site="archive"))
     site.links.update_rates(0.0)
-    assert site.links.compute_fill_rate(LAUNCH_DURATION, "east") == pytest.approx(35e6)
+    assert site.links.divide_fill_rate(0.0, ["west"], 100e6) == pytest.approx({"west": 10e6})
+    assert site.links.divide_fill_rate(LAUNCH_DURATION, ["east"], 1e9) == pytest.approx({"east": 35e6})
 
 
 def test_unchanged_limits_are_sent_again_only_after_a_server_restart(site):

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from costage.agent.storage.calls import CallTable
-from costage.agent.storage.links import LinkController
+from costage.agent.storage.links import LinkController, divide_rate
 from costage.agent.storage.replica_index import ReplicaIndex
 from costage.agent.storage.servers import ServerPoller, SiteServer
 from costage.model.config import ClusterConfig
@@ -141,9 +141,12 @@ class CopyScheduler:
         if now >= self._hedge_check_time:
             self._hedge_check_time = now + HEDGE_CHECK_INTERVAL
             self._hedge_copies(now)
-        # Outputs first: they cannot be recalled.
-        for queue in sorted(self._queues.values(), key=lambda queue: (not queue.is_durable, queue.active_count)):
-            self._drain_queue(now, queue)
+        if queues := [queue for queue in self._queues.values() if queue.waiting]:
+            site_rate = sum(server.rate for server in self._poller.servers.values())
+            rates = self._links.divide_fill_rate(now, [queue.source_site for queue in queues], site_rate)
+            # Outputs first: they cannot be recalled.
+            for queue in sorted(queues, key=lambda queue: (not queue.is_durable, queue.active_count)):
+                self._drain_queue(now, queue, rates[queue.source_site])
 
     def _classify_copy(self, now: float, file_id: int) -> None:
         self._without_source.pop(file_id, None)
@@ -188,10 +191,9 @@ class CopyScheduler:
             position += queue.active_count + len(queue.waiting)
         return source.state is not ReplicaState.SEALED, position * source.size / rate + (link.round_trip if link else 0)
 
-    def _drain_queue(self, now: float, queue: _Queue) -> None:
+    def _drain_queue(self, now: float, queue: _Queue, rate: float) -> None:
         per_server = REPAIRS_PER_SERVER if queue.request_class is RequestClass.REPAIR else FILLS_PER_SERVER
-        rate = self._links.compute_fill_rate(now, queue.source_site)
-        queue.credit = min(queue.credit + rate * max(now - queue.credited_at, 1e-9), rate * START_BURST_TIME)
+        queue.credit = min(queue.credit + rate * (now - queue.credited_at), rate * START_BURST_TIME)
         queue.credited_at = now
         while (
             queue.waiting

@@ -1,7 +1,7 @@
 """Computes the unreserved rates of the site's links, and divides the outgoing ones among its servers and movers."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from functools import partial
 from typing import NamedTuple
 
@@ -22,6 +22,9 @@ MIN_SERVER_FRACTION = 0.25
 LAUNCH_DURATION = 1.5
 LAUNCH_FACTOR = 4.0
 """A job's workers start together and fill their read-ahead, so its booking counts this much for `LAUNCH_DURATION`."""
+SITE_RATE_FRACTION = 0.3
+LAUNCH_SITE_RATE_FRACTION = 0.1
+"""All copies together start at these parts of the sum of the servers' rates. Each byte reaches a server 2.2 times."""
 IDLE_WEIGHT = 0.1
 """The part of a link's unreserved rate that is spread evenly, so that an idle server can show its demand."""
 BACKLOG_FRACTION = 0.9
@@ -78,7 +81,10 @@ class LinkController:
         """By mover, the time of its latest request, and its demand by destination site."""
         self._bookings: dict[int, _Booking] = {}
         """By job id, the running jobs that read over a link."""
+        self._launch_end_time = -math.inf
+        """Until then, a job of this site makes its first reads."""
         self._changed_job_ids = set(state.job_plans)
+        self._has_launch = False
         self._sent_limits: dict[str, tuple[str, SetLinkRates]] = {}
         """By server, with its `inventory_id`, which changes when it restarts without the limits."""
         state.observers.append(self._observe_change)
@@ -86,15 +92,23 @@ class LinkController:
     def _observe_change(self, old: Change | None, new: Change | None) -> None:
         if isinstance(record := new or old, JobPlan | JobStatus):
             self._changed_job_ids.add(record.job_id)
+        if isinstance(new, JobStatus) and isinstance(old, JobStatus) and new.site == self._site:
+            self._has_launch |= new.state is JobState.RUNNING and old.state is not JobState.RUNNING
 
     def handle_status(self, now: float, server_name: str, status: ServerStatus) -> None:
         self._samples[server_name] = now, status
 
-    def compute_fill_rate(self, now: float, source: str) -> float:
-        """Return the unreserved rate of the link from `source` to this site."""
-        if source not in self._ceilings:
-            return math.inf
-        return self._compute_budget(self._ceilings[source], self._sum_booked_rate(now, source, self._site))
+    def divide_fill_rate(self, now: float, sources: Iterable[str], site_rate: float) -> dict[str, float]:
+        """Return the rate at which copies from each of `sources` may start. `site_rate` is the sum over the servers."""
+        link_rates = {
+            source: self._compute_budget(self._ceilings[source], self._sum_booked_rate(now, source, self._site))
+            if source in self._ceilings
+            else math.inf
+            for source in sources
+        }
+        fraction = LAUNCH_SITE_RATE_FRACTION if now < self._launch_end_time else SITE_RATE_FRACTION
+        shares = divide_rate(fraction * site_rate, link_rates)
+        return {source: min(shares[source], rate) for source, rate in link_rates.items()}
 
     def allocate_mover_rates(self, now: float, mover: str, demands: Mapping[str, float]) -> dict[str, float]:
         """Return the mover's limit towards each site. On a link that it does not use yet, it gets a new sender's."""
@@ -134,6 +148,8 @@ class LinkController:
 
     def _update_bookings(self, now: float) -> bool:
         """Return whether a job has started to use a link."""
+        if self._has_launch:
+            self._has_launch, self._launch_end_time = False, now + LAUNCH_DURATION
         has_new_booking = False
         for job_id in sorted(self._changed_job_ids):
             plan, status = self._state.job_plans.get(job_id), self._state.job_statuses.get(job_id)
