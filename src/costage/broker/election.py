@@ -99,6 +99,9 @@ class Election:
     async def keep_etcd_leader_local(self) -> None:
         """With the etcd leader at the broker's site, a commit takes one round trip between sites instead of two."""
         members = sorted(self._config.etcd, key=lambda member: member.site != self._broker.site)
+        if self._follower.state.jobs:
+            # A move can drop a proposal, which would delay the first admissions after a failover.
+            await asyncio.sleep(_ETCD_LEADER_CHECK_INTERVAL)
         while members[0].site == self._broker.site:
             for member in members[1:]:
                 with contextlib.suppress(UnavailableError):

@@ -12,6 +12,7 @@ from costage.broker.scheduler.calendars import CalendarSet, Demand, Resource
 from costage.broker.scheduler.job_input import JobInput
 from costage.broker.scheduler.replica_index import Booleans, ReplicaIndex, SiteMasks
 from costage.model.jobs import JobKind
+from costage.model.layout import get_stored_size
 
 _FILL_FRACTIONS = (1.0, 0.95, 0.85, 0.6)
 """Files never spread evenly over servers, so a plan that fills a site may need to leave a margin."""
@@ -115,5 +116,11 @@ class Placer:
 
     def _fits_empty_site(self, booking: Booking, site: str) -> bool:
         contents = select_contents(booking, booking.sources == self._index.site_bits[site])
-        has_layout = bool(self._space.list_layouts(site, booking.has_parity))
-        return has_layout and self._space.fits_empty_site(self._space.compute_demand(site, contents))
+        if not (layouts := self._space.list_layouts(site, booking.has_parity)):
+            return False
+        # A server has at most one block of each stripe. The exact demand would take a third of a submission's time.
+        size_bound = 2 * int(contents.sizes.sum()) + len(contents.sizes) * get_stored_size(1)
+        bounds = {name: size_bound for layout in layouts for name in layout.servers}
+        return self._space.fits_empty_site(bounds) or self._space.fits_empty_site(
+            self._space.compute_demand(site, contents)
+        )
