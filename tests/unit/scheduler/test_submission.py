@@ -108,3 +108,21 @@ def test_new_job_backfills_without_waiting_for_a_round_over_a_long_queue(create_
     long_id, short_id = (model.submit("/data/a", worker_count=2, runtime=runtime) for runtime in (500, 5))
     model.step()
     assert [model.get_job(job_id).state for job_id in (long_id, short_id)] == ["queued", "running"]
+
+
+def test_backfill_after_a_failover_waits_only_for_the_jobs_of_its_site(create_model):
+    model = create_model({"a": 20})
+    for site in ("east", "west"):
+        model.run_job("/data/a", kind=JobKind.STAGE, site=site)
+        model.wait_for_state(model.submit("/data/a", site=site, worker_count=15, runtime=1000), "running")
+    for site in ["east"] * LONG_QUEUE_JOB_COUNT + ["west"]:
+        model.submit("/data/a", site=site, worker_count=20)
+    model.restart_broker()
+    for job_id in model.state.jobs:  # As a standby has done.
+        model.core.scheduler.resources.inputs.get_input(job_id)
+    while not all(model.core.context.is_site_reachable(model.now, site) for site in ("east", "west")):
+        model.step()
+    job_id = model.submit("/data/a", site="west", worker_count=2)
+    for _ in range(4):
+        model.run_tick()
+    assert model.core.scheduler.is_planning and model.get_job(job_id).state == "running"

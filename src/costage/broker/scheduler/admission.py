@@ -1,7 +1,7 @@
 """A planning round: one pass over the queue that admits each job or finds the reason why it waits."""
 
 import math
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Iterator
 
 from costage.broker.scheduler.backlog import Backlog
@@ -52,6 +52,7 @@ class PlanningRound:
         self._sequencer = sequencer
         self._next_worker_counts: Counter[str] = Counter()
         self._blocked_sites: set[str] = set()
+        self._backfill_sites: set[str] = set()
         self.decider = Decider(now, resources, planner, supervisor, backlog)
 
     def iterate_steps(self, previous_claims: SpaceClaims) -> Iterator[float]:
@@ -78,8 +79,13 @@ class PlanningRound:
         resources.space.order.has_look_ahead = resources.policy.has_look_ahead
         yield from (_RANKING_COST for _ in resources.space.order.iterate_queue_update(queue))
         resources.space.invalidate_candidates()
-        for position, job_id in enumerate(job_ids):
-            if self._is_waiting(job_id):
+        positions = deque(range(len(job_ids)))
+        while positions:
+            # A new leader has no complete round to backfill behind, so it first plans the sites at which a job waits.
+            mask = resources.index.build_mask(self._backfill_sites - self._blocked_sites)
+            position = next((each for each in positions if not mask or queue[each][1] & mask), positions[0])
+            positions.remove(position)
+            if self._is_waiting(job_id := job_ids[position]):
                 job_input, version = resources.inputs.get_input(job_id), resources.index.version
                 cost = 1 if self._planner.feasibility.has_plans(job_input) else _PLACEMENT_COST
                 self._plan_job(job_input, len(job_ids) - position)
@@ -94,6 +100,7 @@ class PlanningRound:
         if job_id in self._lifecycle.queued_ids:
             job_input = self._resources.inputs.get_input(job_id)
             if not (is_complete or job_input.job.site in self._blocked_sites):
+                self._backfill_sites.update(self._planner.feasibility.list_sites(job_input.job.site))
                 return False
             self.decider.now = now
             self._plan_job(job_input, 0)

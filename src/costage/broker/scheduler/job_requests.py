@@ -144,7 +144,9 @@ class JobRequests:
             self._context.apply(status)
             self._resources.inputs.add_input(job_input)
             self._lifecycle.assessments[job.job_id] = assessment
-            if assessment.reason.code == "starting" and len(self._lifecycle.queued_ids) > LONG_QUEUE_JOB_COUNT:
+            # A submission that waited for a new leader may arrive just before its agent's first report.
+            may_start = assessment.reason.code in ("starting", "site_unreachable")
+            if may_start and len(self._lifecycle.queued_ids) > LONG_QUEUE_JOB_COUNT:
                 self._queue.backfill_ids.append(job.job_id)
         return self._build_view(job, status, assessment)
 
