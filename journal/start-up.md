@@ -27,6 +27,23 @@ file a thread opens first, so with threads about half of them go unused: up to 3
 A remote first read without a head is near its floor: 0.02 s to open, three round trips (TCP, TLS, request), and the job's
 first requests at the link's rate. For 50 workers that is 0.02 + 0.12 + 0.29 s.
 
+## The whole benchmark
+
+One run each, on 8 cores, with request tracing on. The scheduler, staging and the read path changed between the runs too, and
+the cache shrank from 0.6 to 0.5 of the archive after the second.
+
+| Version | Seed | Faults | On-rate, of 60 | Of those with remote reads | Revoked |
+| --- | --- | --- | --- | --- | --- |
+| Before | 1 | no | 32 | 4 of 23 | 0 |
+| Before | 101 | no | 44 | 9 of 22 | 0 |
+| Request pacing, paced staging, no NumPy | 101 | yes | 50 | 16 of 25 | 0 |
+| Also P-256, probes and sessions | 1 | yes | 52 | 8 of 14 | 0 |
+| Also heads | 101 | no | 53 | 6 of 7 | 0 |
+
+In the last run, six of the seven missed jobs started while the machine was 86 to 95% busy. Their processes took up to
+0.7 s to start their threads, against under 0.1 s on an idle machine. The block servers use the most CPU time: 265 of 700 s.
+With faults, the other cause is a straggler whose ingress queue staging keeps full, so that any request to it takes 0.5 to 1.5 s.
+
 ## Changes of the testbed
 
 These are no gains of the product. Peers and older versions must be measured on the same testbed.
@@ -34,7 +51,7 @@ These are no gains of the product. Peers and older versions must be measured on 
 | Change | Effect |
 | --- | --- |
 | Slow links share one forwarder process. | 87 CPU-s a run, then 37 to 44. |
-| Each service, and each process of a peer, leads its own session. | Linux's autogroup scheduling gave all 60 services together the CPU weight of one job. Switched in mid-run, at equal load, the servers' run-queue wait fell from 70 to 25 s in 13 s. |
+| Each service, and each process of a peer, leads its own session. | Linux's autogroup scheduling gave all 60 services together the CPU weight of one job. Switched in mid-run, at equal load, the servers' run-queue wait fell from 70 to 25 s in 13 s. A job now has the weight of one service, so workers wait longer for a core. |
 
 ## What failed
 

@@ -25,6 +25,7 @@ def main() -> None:
             wait_time = sum(duration for _, duration in outcome.list_waits(START_UP_TIME)) / worker_count
             print(
                 f"link {worker_count * WORKER_RATE / link.rate:.0%} full: slowest worker {rates[-1] / 1e6:.1f} MB/s, "
+                f"longest first read {max(trace.waits[0][1] for trace in outcome.traces):.2f} s, "
                 f"mean wait after the first {START_UP_TIME:g} s {wait_time:.2f} s"
             )
     print(f"slowest worker: {min(rates) / 1e6:.1f} MB/s")
