@@ -145,6 +145,11 @@ class Fetch:
     is_background: bool = False
     """Whether its deadline is so late that it delays no other request at the server, and its delay means nothing."""
 
+    @property
+    def can_probe_site(self) -> bool:
+        """A congested link answers a probe quickly, which must not keep a reader from another site's copy."""
+        return not self.estimate.site.round_trip or len(self.file.replicas) == 1
+
     def add_pending_bytes(self, byte_count: int) -> None:
         self.estimate.site.pending_bytes += byte_count
         if self.is_background:
@@ -163,7 +168,7 @@ class Fetch:
         delay = max(self.compute_delay(now), 0.0)
         if self.is_server_probe:
             estimate.delay = delay
-            if now - estimate.site.replied_at > STALE_TIME:
+            if now - estimate.site.replied_at > STALE_TIME and self.can_probe_site:
                 estimate.site.limit_delay(delay)
         else:
             if not self.is_background:

@@ -315,7 +315,8 @@ class ReadPlanner:
         """A reader that waits for a mute server gets no replies, and so would attribute that to an old site delay."""
         for fetch in part.fetches[:1]:
             site = fetch.estimate.site
-            if site.delay > MIN_HEDGE_DELAY and min(now - site.replied_at, fetch.compute_delay(now)) > STALE_TIME:
+            silent_time = min(now - site.replied_at, fetch.compute_delay(now))
+            if site.delay > MIN_HEDGE_DELAY and silent_time > STALE_TIME and fetch.can_probe_site:
                 for replica in part.read.file.replicas:
                     if replica.layout.site == fetch.server.site and replica.layout.parity_count:
                         for step in self.routes.list_reconstruction_steps(now, part, replica):
