@@ -94,3 +94,4 @@ every page was rejected, because each checkpoint of a small cluster would then d
 The writer's memory fell from 4.4 to 1.9 GB. Not solved: with these outputs in the whole emulated cluster, the cold start took
 190 s, and the workers had not all started when the run was stopped about four minutes later. The cause was not examined. Each agent
 indexes its 16 M replicas in Python dictionaries.
+With the first user's year, 5.8 M outputs at a tenth of the size, jobs start as usual; a broker takes 0.8 GB and an agent 1.1 GB.
