@@ -24,3 +24,7 @@ Seeds 1 to 3:
 - A mover sends parity over the link, which is up to 1.14 of the bytes into a site. The rest was not traced.
 - The job that takes 90% of a cache first had 60 files of 13 MB, and was refused on one of three seeds: a server holds only 100
   blocks here, and such files spread too unevenly. With 12 files of 68 MB it runs on all three. The product did not change.
+
+With the smaller blocks of `small-files.md`, that job has 60 files again and runs on all three seeds. With the paced fills of
+`staging-pacing.md`, 1.08 to 1.12 bytes enter the worst site for each distinct byte. Computing parity at the destination
+would remove most of the rest, at the cost of one more local copy of each byte; it was not built.

@@ -63,3 +63,28 @@ Fills are also paced at 60% of their coordinator's rate, and those up to 32 MiB 
 neither was measured. Pacing and slack cost little: 80 MB in 2 MB files cross a 24 MB/s link in 4.5 to 5.1 s with both, 4.4 to
 5.0 s without pacing, and 4.5 to 4.9 s without slack. A fill costs all servers together 6.6 to 10.8 CPU-s/GB, which includes TLS at both ends and new page cache;
 that is about twice the sum of its terms, and the rest was not profiled.
+
+## The cost of a small piece
+
+Smaller blocks (`small-files.md`) doubled the number of pieces. A paced piece of 256 or 512 KiB cost its server 5.0 to 5.5 ms
+on a loaded machine, of which TLS and hashing were a tenth. The rest was 26 context switches, and Python code that ran
+with cold CPU caches after each. These changes were measured together, side by side with the old code: 3.1 to 3.2 ms and
+16 to 17 switches.
+
+- `SO_RCVLOWAT` wakes the server once for a block, not once for each packet.
+- `WRITE_PIECE` writes and commits a piece of one block in one request and one thread switch.
+- A plain thread pool replaces `ThreadPoolExecutor` and `wrap_future`, and strings replace `pathlib` in a commit.
+
+Not measured alone: a committed piece stays open for its first read, and the scrubber wakes once a second instead of three
+times a piece. A mover reports four times a second instead of ten, and probes its spool only after an error; its CPU time
+on 2 MB files fell from 13.3 to 18.8 CPU-s/GB to between 9.8 and 11.1. In the main benchmark the servers still take about
+260 CPU-seconds, against 229 with large blocks (single runs).
+
+A mover now creates a spool file at its first chunk, while the drive streams. The gaps between reads in the main benchmark
+fell from 1.8 to 1.45 s a drive (one run each). Letting the simulated drive read ahead across files would hide the rest, but
+would change the hardware and not the product.
+
+With 4 MB files one mover reaches 328 to 349 MB/s, against 298 to 338 for the old code in alternating runs: no clear gain,
+and below the target. Its drive thread is busy nearly all the time, with no dominant term: writing 15%, hashing and tags 20%,
+opening files 12%, the ledger 5%, the simulated drive a quarter. Each of its system calls also waits for the GIL, which the
+sending thread holds. A separate sending process is the next thing to try.

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from costage.agent.storage.calls import CallTable
-from costage.agent.storage.links import LinkController, divide_rate
+from costage.agent.storage.links import LinkController
 from costage.agent.storage.replica_index import ReplicaIndex
 from costage.agent.storage.servers import ServerPoller, SiteServer
 from costage.model.config import ClusterConfig
