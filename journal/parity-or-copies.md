@@ -19,7 +19,10 @@ Copies give each read a choice of two queues. The design's queueing model predic
 models sequential readers only. At 50% load, 8+1 keeps all three patterns under 2% (60 s runs).
 
 8+1 stays the default. Two copies hold 44% less data, and tape is the scarcest resource, so a smaller cache means more
-recalls and fewer admitted jobs; that cost in goodput was not measured. `data_count` in a site's configuration selects copies.
+recalls and fewer admitted jobs. Simulated on the main benchmark's workload, goodput falls from 70.6% to 54.9% of the
+bound, and 51% of the jobs read remotely instead of 7%
+(`python -m benchmarks.scheduling default data_count=1 --topologies tape --seeds 3 --first-seed 101`).
+`data_count` in a site's configuration selects copies. `prefetching.md` has the later remedy for small files.
 
 ## Block size
 
