@@ -45,5 +45,9 @@ The changes without a figure of their own were measured only together.
 | Read-ahead leaves a congested link at once, and connections to the new site open together. | With the previous change: sequential readers never wait, and the others recover in 0.6 to 1.9 s. |
 | A reader with a local copy stays during the first 10 s, and while the local network is the bottleneck. | On separate machines, workers that started together overloaded their site and then opened TLS connections to three others. Behind a client interface at 85% load, the slowest wait fell from 1.05-1.07 s to 0.37-0.53 s (three runs). |
 
+Probes of a silent site (`bugs-read-path.md`) at first also cleared a link's delay. In one run of `congested_link` with
+them, a sparse reader still waited 7.8 s after the fault. We suspect that they sent it back to the drained link, and have
+not confirmed it. They now apply to a link only if the file has no other replica.
+
 Ranking servers by the queue depth in their replies was dropped for healthy servers: with deadlines, most of that queue is
 read-ahead that an urgent read overtakes.
