@@ -6,7 +6,7 @@ import pytest
 
 from costage.model.errors import QuotaExceededError
 from costage.worker.errors import ShareError
-from costage.worker.outputs import save_outputs
+from costage.worker.outputs import detect_overwrites, save_outputs
 
 NAMES = [f"{index:02d}.root" for index in range(24)]
 
@@ -42,3 +42,12 @@ def test_one_failed_save_fails_the_share(save_with_upload, error_type):
 
     with pytest.raises(ShareError, match=r"17\.root: injected"):
         save_with_upload(upload)
+
+
+def test_a_later_run_may_append_to_an_output_but_not_replace_it(tmp_path):
+    runs = detect_overwrites([["analysis", name] for name in "abcd"], tmp_path, ["*.txt"])
+    for content in ("first", "first, second", "third, with more bytes"):
+        next(runs)
+        (tmp_path / "sums.txt").write_text(content)
+    with pytest.raises(ShareError, match=r"overwrote sums\.txt"):
+        next(runs)

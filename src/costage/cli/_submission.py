@@ -1,6 +1,5 @@
 """The parameters that `run`, `submit` and `stage` share."""
 
-import glob
 from collections.abc import Callable, Sequence
 from typing import Any
 
@@ -13,7 +12,6 @@ from costage.cli._output import print_json, print_message
 from costage.client.client import Client
 from costage.client.jobs import Job
 from costage.model.jobs import JobKind, JobState, RevokePolicy
-from costage.model.shares import list_placeholders
 from costage.model.units import format_duration, format_rate
 from costage.protocol.job_api import JobView
 
@@ -89,9 +87,6 @@ def submit_job(dataset: Sequence[str], files_from: str | None, worker_command: l
     if not worker_command:
         raise click.UsageError("missing COMMAND: put it after '--', as in /data/run1 -- ./analysis {files}")
     job = Client().submit(collect_dataset(dataset, files_from), worker_command, **options)
-    for pattern in options["output"] if "file" in list_placeholders(worker_command) else ():
-        if not glob.has_magic(pattern):
-            print_message(f"warning: the command runs once a file, and each run may overwrite the output {pattern}")
     if not options["dry_run"]:
         report_submission(job.last_status, options)
     return job

@@ -1,11 +1,12 @@
 """The private working directory of a share with `--output`, and the saving of its matches."""
 
 import glob
+import hashlib
 import importlib
 import os
 import shutil
 import threading
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from fnmatch import fnmatchcase
 from pathlib import Path
 
@@ -14,6 +15,7 @@ from costage.worker.errors import ShareError
 _PARALLEL_SAVE_COUNT = 8
 """The save of a small output takes several round trips between sites."""
 _PRELOAD_DELAY = 3.0
+_HASH_CHUNK_SIZE = 2**20
 
 
 def import_arguments(
@@ -51,15 +53,48 @@ def _import_file(argument: str, submit_directory: Path, private_directory: Path)
     return argument
 
 
+def _match_files(directory: Path, pattern: str) -> set[Path]:
+    if os.path.isabs(pattern) or ".." in Path(pattern).parts:
+        raise ShareError("output_missing", f"--output {pattern!r} leaves the worker's directory")
+    matches = [directory / name for name in glob.glob(pattern, root_dir=directory, recursive=True)]
+    return {path for match in matches for path in (match, *match.rglob("*")) if path.is_file()}
+
+
+def _hash_prefix(path: Path, size: int) -> bytes:
+    digest = hashlib.sha256()
+    with path.open("rb") as file:
+        while chunk := file.read(min(size - file.tell(), _HASH_CHUNK_SIZE)):
+            digest.update(chunk)
+    return digest.digest()
+
+
+def detect_overwrites(commands: list[list[str]], directory: Path, output_globs: Sequence[str]) -> Iterator[list[str]]:
+    """Yield each command to be run, and raise if it replaced an earlier one's output. It may append to one."""
+    versions: dict[Path, tuple[int, int, bytes]] = {}
+    for command in commands:
+        yield command
+        if len(commands) == 1:
+            return
+        for path in {path for pattern in output_globs for path in _match_files(directory, pattern)}:
+            status = path.stat()
+            if path in versions:
+                change_time, size, digest = versions[path]
+                if (change_time, size) == (status.st_ctime_ns, status.st_size):
+                    continue
+                if _hash_prefix(path, size) != digest:
+                    raise ShareError(
+                        "output_overwritten",
+                        f"the command runs once a file, and overwrote {path.relative_to(directory)} of an earlier run: "
+                        "name each output after its input, or use {files}",
+                    )
+            versions[path] = status.st_ctime_ns, status.st_size, _hash_prefix(path, status.st_size)
+
+
 def find_outputs(directory: Path, output_globs: Sequence[str]) -> list[str]:
     """Return the relative paths of the matching files, and of the files below matching directories."""
     paths: set[Path] = set()
     for pattern in output_globs:
-        if os.path.isabs(pattern) or ".." in Path(pattern).parts:
-            raise ShareError("output_missing", f"--output {pattern!r} leaves the worker's directory")
-        matches = [directory / name for name in glob.glob(pattern, root_dir=directory, recursive=True)]
-        files = {path for match in matches for path in (match, *match.rglob("*")) if path.is_file()}
-        if not files:
+        if not (files := _match_files(directory, pattern)):
             raise ShareError("output_missing", f"no file matches --output {pattern!r}")
         paths |= files
     return sorted(str(path.relative_to(directory)) for path in paths)

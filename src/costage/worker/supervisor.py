@@ -10,7 +10,7 @@ import shutil
 import signal
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 import msgspec
@@ -22,7 +22,7 @@ from costage.worker.errors import ShareError
 from costage.worker.job_directory import JobDirectory, Launch, Share, ShareResult
 from costage.worker.log import BoundedLog
 from costage.worker.mount import Mount
-from costage.worker.outputs import import_arguments, preload_client, save_outputs
+from costage.worker.outputs import detect_overwrites, import_arguments, preload_client, save_outputs
 from costage.worker.processes import DRAIN_TIMEOUT, ProcessSet
 
 _POLL_INTERVAL = 0.2
@@ -135,7 +135,8 @@ class Supervisor:
         private_directory.mkdir()
         command = import_arguments(launch.command, submit_directory, private_directory, launch.output_globs)
         if commands := self._expand_commands(share, command):
-            self._run_commands(share, commands, private_directory)
+            checked_commands = detect_overwrites(commands, private_directory, launch.output_globs)
+            self._run_commands(share, checked_commands, private_directory)
             save_outputs(private_directory, launch.output_globs, f"{launch.output_directory}/{share.index}")
         shutil.rmtree(private_directory, ignore_errors=True)
 
@@ -147,7 +148,7 @@ class Supervisor:
             _write_lines(list_path, mounted_paths)
         return expand_commands(command, share.index, mounted_paths, str(list_path))
 
-    def _run_commands(self, share: Share, commands: list[list[str]], directory: Path) -> None:
+    def _run_commands(self, share: Share, commands: Iterable[list[str]], directory: Path) -> None:
         list_path, incident_path = self._get_share_path(share, "files"), self._get_share_path(share, "incidents")
         _write_lines(list_path, share.paths)
         environment = self._launch.environment | {
