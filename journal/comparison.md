@@ -62,3 +62,15 @@ reach about 54%.
 
 Two changes were tried in that model, on 8 seeds. Half as much cache again, which is what dropping parity would free, gave 69%.
 Dispatching cartridges by pending bytes and age, instead of by age, gave 62% and was dropped.
+
+## With the tape plan
+
+After `tape-plan.md`, with the cache at half of the archive, on 8 cores each of a 32-core virtual machine. A star marks a
+run during which the host was contended; ratios are given only between like runs. The other exponents were not repeated.
+
+| Seed | costage | XCache | Stage-then-run |
+| --- | --- | --- | --- |
+| 201 | 143, 167* | 195 (1.37x) | output lost |
+| 202 | 136, 165* | 224 (1.65x) | 188 (1.38x) |
+| 203 | 147, 169* | 240* (1.42x) | 210* (1.24x) |
+| 204 | 144, 153 | 230* | 206* |

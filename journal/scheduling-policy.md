@@ -1,5 +1,7 @@
 # The scheduling policy
 
+`tape-plan.md` replaces the search and the prefetching of this entry.
+
 Problem: in the cluster model, the baseline reached 55% of the bound on seed 1. Its drives were idle for 47 of 150 s,
 because admitted jobs pinned second replicas long before they started, and it made 40 mounts of 26 cartridges.
 
