@@ -56,7 +56,7 @@ class Backlog:
         self._model_time = -math.inf
         self._has_new_job = False
         self._cartridge_count = 0
-        """Of the files that the jobs lack. A new job waits for the next model only if they exceed the drives."""
+        """The cartridges of the files that the jobs lack."""
         self._remaining_move_count = self._failed_move_count = 0
 
     def set_queue(self, fair_ids: list[int], first_ids: list[int]) -> None:
@@ -80,7 +80,9 @@ class Backlog:
             return True
         if job_id in self.ready_times:
             return self.is_stalled
-        if self._has_new_job and job_id in self._fair_ids and self._cartridge_count > len(tape.free_times):
+        # A new job that claimed cache space now would evict the files of the jobs before it.
+        is_contended = bool(self.read_order) or self._cartridge_count > len(tape.free_times)
+        if is_contended and self._has_new_job and job_id in self._fair_ids:
             return False
         return tape.next_free_time <= now + self._resources.tape_lead / 2
 

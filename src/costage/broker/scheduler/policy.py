@@ -1,4 +1,4 @@
-"""The scheduler's tuning parameters. `journal/scheduling-policy.md` has the measurements behind each default."""
+"""The scheduler's tuning parameters. `journal/{scheduling-policy,tape-plan}.md` have the measurements behind them."""
 
 from dataclasses import dataclass
 

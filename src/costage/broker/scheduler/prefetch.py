@@ -21,6 +21,8 @@ from costage.protocol.service_api import REPORT_INTERVAL
 
 _FEED_INTERVAL = 0.25
 _MAX_CACHE_FRACTION = 0.6
+_MAX_PASS_FRACTION = 0.05
+"""The part of all caches that one drive gets before the others' turn, lest it fill them with parts of datasets."""
 _MAX_TICK_WORK = 15.0
 _CHUNK_LEAD_COUNT = 0.6
 """The read time of one request, as a fraction of `Resources.tape_lead`."""
@@ -75,6 +77,8 @@ class Prefetcher:
         for chunk in self._recent_chunks:
             _add_load(tape, chunk.select_files(np.flatnonzero(self._index.pending[chunk.file_ids])))
         self._finish_cartridges(now, tape, claims)
+        max_size = _MAX_PASS_FRACTION * sum(map(resources.space.estimate_capacity, self._index.site_bits))
+        fed_sizes: Counter[str] = Counter()
         for group in sorted(self._backlog.read_order, key=self._get_priority, reverse=True):
             if tape.next_free_time > horizon:
                 break
@@ -85,7 +89,11 @@ class Prefetcher:
             group = self._select_cold_files(group)
             if not (inputs := self._list_served_jobs(now, group)):
                 continue
+            if fed_sizes[cartridge] > max_size:
+                _add_load(tape, group)
+                continue
             if self._recall_chunk(now, group, inputs, claims, is_mounted):
+                fed_sizes[cartridge] += int(group.sizes.sum())
                 _add_load(tape, group)
                 resources.tape.planned_cartridges[tape.movers[tape.drive_indexes[cartridge]]] = cartridge
                 self._backlog.unserved_ids.difference_update(item.job.job_id for item in inputs)
