@@ -53,11 +53,11 @@ bytes from 1.84 and 1.55 to 1.14 times the requested ones.
 
 On real servers the first version did nothing for sparse readers on 8 cores. CPU saturation looked like a network queue,
 which paused prefetching, which kept the request rate at its highest. Inside a site, 4 MiB of prefetches are now always
-allowed. The first file still needs more than 8 cores, so the sparse rows are measured on 16.
+allowed. The sparse rows were then measured on 16 cores, so this change's own gain on 8 is unknown.
 
 ## What remains: the first three seconds
 
-All later waits are zero. The 400 first requests alone take 0.22 s of all servers, and 0.44 s of the busiest. Then
+Under the virtual clock, later waits are almost zero. The 400 first requests alone take 0.22 s of all servers, and 0.44 s of the busiest. Then
 reconstructions fetch up to 4 s ahead, so the site is 98% busy until their operands are used. None of these shortened the
 slowest total wait of 1.29 s (sequential), 1.07 s (random, each byte once) or 0.87 s (random) by enough to keep:
 

@@ -47,7 +47,7 @@ The changes without a figure of their own were measured only together.
 
 Probes of a silent site (`bugs-read-path.md`) at first also cleared a link's delay. In one run of `congested_link` with
 them, a sparse reader still waited 7.8 s after the fault. We suspect that they sent it back to the drained link, and have
-not confirmed it. They now apply to a link only if the file has no other replica.
+not confirmed it. They now apply to a link only if the file has no other replica; one run since then gave 0.6 s.
 
 Ranking servers by the queue depth in their replies was dropped for healthy servers: with deadlines, most of that queue is
 read-ahead that an urgent read overtakes.
