@@ -54,13 +54,13 @@ These reports were errors of the checks:
 
 The sweep at 12088da took under five minutes on two 8-core virtual machines. Its first 4,000 seeds injected 36,000 faults
 into 18,600 admissions, 30,500 saves and 91,000 verified reads. Seeds 8181 and 9000 were the drain with undetected
-corruption above. Seeds 3572 and 3993 are the last bug in `bugs-simulation.md`.
+corruption above. Seeds 3572 and 3993 are the overrun with pinned inputs in `bugs-simulation.md`.
 
 At 2c32c94, most failures were a new IndexError in the retry of a job whose inputs had all been removed. In seed 1679, a
-restarted and partitioned agent deleted a piece that was surplus only in its stale layout. That deletion now waits until
-the agent has caught up once; an agent that falls behind later is not covered.
+restarted and partitioned agent deleted a piece that was surplus only in its stale layout. That deletion now needs a
+current state (`restriping.md`).
 
-Three seeds still fail at c4bfe4f. None loses an output or returns wrong data.
+Three seeds still failed at c4bfe4f. None lost an output or returned wrong data.
 
 | Seed | Check | Cause |
 | --- | --- | --- |
@@ -69,23 +69,28 @@ Three seeds still fail at c4bfe4f. None loses an output or returns wrong data.
 | 8120 | unrepaired piece | A server is full, partly with the unaccounted blocks of moved cells, so three repairs never finish. |
 
 Those sweeps ran with two checks that we had relaxed after seeds failed them, so their counts are too low. Both failures
-were real, and both checks are strict again. The 10,000 seeds have not been run since.
+were real, and both checks are strict again.
 
 | Seeds | Check | Cause |
 | --- | --- | --- |
 | 9000 | unsafe deletion | A drain removes the parity beside a corrupt block that nothing has read yet, which leaves an output at one site. |
 | 314 and 1007, of the first 1,200 | missing cause | A mover's ledger was lost with its disk, and the permitted second recall is logged without a cause. |
 
+`restriping.md` has the fixes of 9000, 9928 and 8120, and `bugs-tape.md` those of 314, 1007 and 5764. Convergence now also
+forbids surplus blocks and unfinished restripes.
+
+While the scheduler and the layout changed, 4,000 seeds ran on successive commits. Three failed, all with one KeyError in
+the new plan search. Another 2,200 seeds with `--faults` weighted towards drains found nothing; the one further drain bug
+came from an ordinary seed of CI.
+
+Each change of a core draws new runs, so the mutation tests search for a seed. The rarest mutations show in one seed of
+ten, and `repeated recall` once showed in none of 40. It now also evicts (3 of 6 seeds), and the search covers 150 seeds.
+
 ## Limits that remain
 
-- A drain does not verify the blocks that stay. Where a row has no spare server, it removes the parity that would have
-  repaired a corrupt block, and the repair then needs another site's copy.
 - The recall window is measured on the active broker's clock. A failover to a broker whose clock is ahead shortens it
   by the difference, and the check allows that.
-- Two lost servers in one stripe make a replica damaged, even if a former server of that stripe still has one of the
-  blocks (2 of about 5,000 seeds). A row with two lost servers keeps its cells, so the repair has nowhere to write.
-  The check accepts this.
-- A server that loses some of a file's cells and keeps others still stores the old blocks, unaccounted, until the
-  replica is deleted. Freeing them needs a deletion of single blocks.
+- Two lost servers in one stripe still make a replica damaged despite a block on a former server, if the agent has not
+  reported that block by then or the restripe makes no progress. The check accepts this where a fault took a block.
 - At a site with at most nine servers, a row has no spare server, so it stays without parity after a loss until a
-  server joins.
+  server joins or the lost one is drained.
