@@ -55,7 +55,8 @@ was rejected: a burst comes from one site, and the standbys would still do the w
 
 The load of the shared cores varied more than most changes gain, so their own gains come from profiles of the broker: handshakes
 had 10% and the catalog 26%; decompressing pages then had 11%. Feasibility's exact demand for each server had a third of
-the remaining time of a request, and is now skipped for a job that would fit on any one server.
+the remaining time of a request, and is now skipped for a job that would fit on any one server. That did not move the tail:
+three runs side by side gave 0.70 to 1.20 s, with a median acknowledgement of 0.18 s. The cause of the tail was not measured.
 
 Lookups were never slow. The p99 of 2 to 2.7 s was measured in emulators that opened 1,280 TLS connections each on a saturated
 machine; they use as much CPU time as the agents. With idle cores it is 0.4 to 0.5 s, and 0.17 to 0.25 s from a separate process.
@@ -70,7 +71,7 @@ queue, gives 0.3 to 0.5 s.
 
 On idle cores, failover still took 4.7 to 7.8 s. The submission was acknowledged 0.2 s after the takeover, but the job could not be
 planned before the jobs ahead of it at its site, and the new leader's first round reached those late. That round now
-plans the site of a waiting job first. Taking over as soon as the leader's port refuses connections would save 2 s more; it was
+plans the site of a waiting job first: 4.8 to 4.9 s, in three runs side by side on that machine. Taking over as soon as the leader's port refuses connections would save 2 s more; it was
 rejected, because a firewall can give the same answer while the leader still holds its lease.
 
 ## A year of outputs
