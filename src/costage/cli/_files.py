@@ -9,7 +9,7 @@ from click.shell_completion import CompletionItem
 
 from costage.client.client import Client
 from costage.client.session import Session
-from costage.model.errors import CostageError, PathNotFoundError
+from costage.model.errors import CostageError, PathNotFoundError, UsageError
 from costage.model.paths import normalize_path
 from costage.protocol.user_api import Entry, ListDirectory
 
@@ -19,17 +19,23 @@ COMPLETION_TIMEOUT = 2.0
 def _match_glob(client: Client, pattern: str) -> list[Entry]:
     from costage.access.filesystem import CostageFileSystem  # Deferred: it imports the data path.
 
-    paths = set(CostageFileSystem().glob(pattern))
+    try:
+        paths = set(CostageFileSystem().glob(pattern))
+    except ValueError as error:
+        raise UsageError(f"{pattern}: {error}") from None
+    # In a shell `[^1]` excludes 1, but in fsspec it matches 1.
+    if "[^" in pattern and any("[^" not in path for path in paths):
+        raise UsageError(f"{pattern}: write [!...] instead of [^...] to exclude characters")
     directories = sorted({posixpath.dirname(path) for path in paths})
     return [entry for directory in directories for entry in client.list_directory(directory) if entry.path in paths]
 
 
 def expand_paths(client: Client, paths: Iterable[str]) -> Iterator[Entry]:
     """Yield the entry of each path, or the matches of each glob. An existing name is never a glob."""
-    for path in map(normalize_path, paths):
-        if not glob.has_magic(path):
+    for argument in paths:
+        if not glob.has_magic(path := normalize_path(argument)):
             yield client.stat(path)
-        elif entries := _match_glob(client, path):
+        elif entries := _match_glob(client, path + "/" * argument.endswith("/")):
             yield from entries
         else:
             raise PathNotFoundError(f"{path}: no file matches the pattern")

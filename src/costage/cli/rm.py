@@ -20,8 +20,8 @@ def command(paths: tuple[str, ...], recursive: bool) -> None:
     client = Client()
     identity = client.get_identity()
     file_paths = []
-    for path in map(normalize_path, paths):
-        identity.require_write(path, modify=True)
+    for path in paths:
+        identity.require_write(normalize_path(path), modify=True)
         for entry in expand_paths(client, [path]):
             if entry.is_directory and not recursive:
                 raise PathIsDirectoryError(f"{entry.path} is a directory: use --recursive to remove its files")
