@@ -24,6 +24,7 @@
 | `costage run` could print "running" after the final state, from its second thread. | Reading the tests for races | The reporter ignores it. |
 | `stat` could show a file only on tape just after `stage --wait`: the broker reports the job, and a lagging agent the file. | Reading the tests for races | The agent catches up before it passes on a completed staging job. |
 | `costage rm -r 'DIRECTORY/*/'` also removed the files beside the subdirectories, and `[^1]` matched only what a shell excludes. | Comparing the code with fsspec's glob | The glob keeps its final slash, and `[^` is refused. |
+| After fsspec's `put` raised, its other uploads continued, and could replace a version that the caller saved next. | Reading the code | An error waits for the started transfers. |
 
 One limit remains: a worker of `Client.reserve` that can reach no agent until after the release raises its error, but
 cannot change the reservation's final state.

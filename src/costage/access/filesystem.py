@@ -86,8 +86,9 @@ def _transfer_files(transfer_file: Callable[..., None], pairs: _Pairs, callback:
         # Of several sources with one target, the last must win.
         if 1 < len(pairs) == len({target for _, target in pairs}):
             executor = ThreadPoolExecutor(PARALLEL_TRANSFER_COUNT)
+            # After an error, a running transfer could replace what the caller writes next, so it is awaited.
             # Ctrl-C must return also while other transfers wait for tape.
-            stack.callback(executor.shutdown, wait=False, cancel_futures=True)
+            stack.push(lambda _, error, __: executor.shutdown(wait=isinstance(error, Exception), cancel_futures=True))
             results = executor.map(transfer_pair, pairs)
         for _ in results:
             callback.relative_update()
