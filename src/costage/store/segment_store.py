@@ -51,6 +51,7 @@ class SegmentStore:
         self._is_changed = asyncio.Event()
         self._scrubbed_id = ""
         self._page_segment_ids: set[str] = set()
+        self._is_checkpoint_known = False
         create_directory(directory)
 
     def write_segment(self, data: bytes) -> str:
@@ -90,6 +91,7 @@ class SegmentStore:
 
     def retain_page_segments(self, segment_ids: Collection[str]) -> None:
         """Keep a copy of the segments of the latest checkpoint."""
+        self._is_checkpoint_known = True
         if self._page_segment_ids != set(segment_ids):
             self._page_segment_ids = set(segment_ids)
             self.request_update()
@@ -134,6 +136,8 @@ class SegmentStore:
         )
         for segment_id in segment_ids - (paths.keys() - {self._scrubbed_id}):
             await self.ensure_segment(segment_id)
+        if not self._is_checkpoint_known:
+            return  # An agent that starts while etcd is down cannot tell which files hold pages.
         for name in paths.keys() - segment_ids:
             with contextlib.suppress(FileNotFoundError):
                 if time.time() - paths[name].stat().st_mtime > UNREFERENCED_FILE_RETENTION:

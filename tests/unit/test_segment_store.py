@@ -1,0 +1,38 @@
+import asyncio
+import os
+
+import pytest
+
+from costage.model.state import ClusterState
+from costage.store.catalog import Catalog
+from costage.store.peers import PeerClient
+from costage.store.segment_store import SegmentStore
+
+
+@pytest.fixture
+def segments(tmp_path):
+    return SegmentStore(tmp_path, "east", PeerClient(None, []))
+
+
+async def run_maintenance_pass(segments):
+    pass_count = 0
+
+    def handle_pass_start():
+        nonlocal pass_count
+        if (pass_count := pass_count + 1) == 2:
+            raise asyncio.CancelledError
+        segments.request_update()
+
+    with pytest.raises(asyncio.CancelledError):
+        await segments.maintain_catalog(Catalog(), ClusterState(), handle_pass_start)
+
+
+async def test_no_segment_is_deleted_before_the_checkpoint_is_known(segments, tmp_path):
+    page_id, unreferenced_id = map(segments.write_segment, [b"pages", b"unreferenced"])
+    for path in tmp_path.iterdir():
+        os.utime(path, (0, 0))
+    await run_maintenance_pass(segments)
+    assert set(os.listdir(tmp_path)) == {page_id, unreferenced_id}
+    segments.retain_page_segments([page_id])
+    await run_maintenance_pass(segments)
+    assert os.listdir(tmp_path) == [page_id]
