@@ -36,3 +36,12 @@ async def test_no_segment_is_deleted_before_the_checkpoint_is_known(segments, tm
     segments.retain_page_segments([page_id])
     await run_maintenance_pass(segments)
     assert os.listdir(tmp_path) == [page_id]
+
+
+async def test_retention_of_a_page_segment_starts_when_it_is_replaced(segments, tmp_path):
+    old_id, new_id = map(segments.write_segment, [b"old", b"new"])
+    os.utime(tmp_path / old_id, (0, 0))
+    for segment_id in (old_id, new_id):
+        segments.retain_page_segments([segment_id])
+        await run_maintenance_pass(segments)
+    assert set(os.listdir(tmp_path)) == {old_id, new_id}

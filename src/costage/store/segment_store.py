@@ -93,6 +93,10 @@ class SegmentStore:
         """Keep a copy of the segments of the latest checkpoint."""
         self._is_checkpoint_known = True
         if self._page_segment_ids != set(segment_ids):
+            for segment_id in self._page_segment_ids.difference(segment_ids):
+                # The retention starts now, because a backup or a follower may be loading the previous checkpoint.
+                with contextlib.suppress(OSError):
+                    os.utime(self._directory / segment_id)
             self._page_segment_ids = set(segment_ids)
             self.request_update()
 
