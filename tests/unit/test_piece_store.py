@@ -236,6 +236,15 @@ def test_quarantine_holds_on_a_read_only_disk(store):
     assert read_listed_blocks(store) == BLOCKS
 
 
+def test_deleting_blocks_drops_the_unsaved_quarantine_of_the_replaced_file(store):
+    write_blocks(store, BLOCKS)
+    flip_byte(get_path(store), KEY, 1)
+    with fail_calls(errno.EROFS):
+        store.verify_piece(KEY)
+    store.delete_blocks(KEY, [0])
+    assert read_listed_blocks(store) == BLOCKS[2:]
+
+
 async def test_scrubber_finds_flipped_replaced_and_removed_pieces_at_its_rate(store):
     keys = [PieceKey(content_id, 1) for content_id in range(4)]
     for key in keys:

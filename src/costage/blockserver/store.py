@@ -178,6 +178,7 @@ class PieceStore:
                 for block in filter(None, map(piece.read_block, kept_numbers)):
                     incoming.append_block(block)
                 self._update_piece(key, self._publish_piece(write, incoming, piece.read_record()).get_size())
+                self._unsaved_quarantine.pop(key, None)  # Its offsets refer to the replaced file.
                 if len(incoming.blocks) < len(kept_numbers):
                     self.inventory.report_damage(key)
             else:
