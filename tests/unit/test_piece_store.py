@@ -245,6 +245,25 @@ def test_deleting_blocks_drops_the_unsaved_quarantine_of_the_replaced_file(store
     assert read_listed_blocks(store) == BLOCKS[2:]
 
 
+def test_deleting_blocks_erases_no_kept_block_after_a_transient_read_error(store):
+    write_blocks(store, BLOCKS)
+    failing_offsets = [store.open_piece(KEY).blocks[2][0]]
+
+    def fail_first_read(name, descriptor, length, offset):
+        if failing_offsets and offset <= failing_offsets[0] < offset + length:
+            raise OSError(errno.EIO, f"cannot read offset {failing_offsets.pop()}")
+
+    with intercept_calls(fail_first_read, ["pread"]):
+        store.delete_blocks(KEY, [0])
+    assert not failing_offsets
+    store.delete_blocks(KEY, [0])
+    assert read_listed_blocks(store) == BLOCKS[1:]
+    flip_byte(get_path(store), KEY, 2)
+    store.delete_blocks(KEY, [1])
+    assert store.inventory.list_damage(0)[0] == [KEY]
+    check_accounting(store)
+
+
 async def test_scrubber_finds_flipped_replaced_and_removed_pieces_at_its_rate(store):
     keys = [PieceKey(content_id, 1) for content_id in range(4)]
     for key in keys:

@@ -169,21 +169,26 @@ class PieceStore:
             raise _convert_error(error, "delete pieces") from error
 
     def delete_blocks(self, key: PieceKey, block_numbers: Sequence[int]) -> None:
-        """Atomically replace a piece with a copy that lacks `block_numbers`, or unlink it if no block remains."""
-        write = PendingWrite(key)
+        """Atomically replace a piece with a copy that lacks `block_numbers`, or unlink it if no block remains.
+
+        If a kept block is unreadable, the piece is verified instead, because the read error may be transient.
+        """
+        write, is_readable = PendingWrite(key), True
         with contextlib.suppress(BlockMissingError), self._guard_write(write), self._lock_piece(key):
             piece = self._load_piece(key)
             if kept_numbers := sorted(piece.blocks.keys() - block_numbers, key=piece.blocks.__getitem__):
                 incoming = self._open_incoming(write)
                 for block in filter(None, map(piece.read_block, kept_numbers)):
                     incoming.append_block(block)
+                if not (is_readable := len(incoming.blocks) == len(kept_numbers)):
+                    raise BlockMissingError(f"a kept block of piece {key} is unreadable")
                 self._update_piece(key, self._publish_piece(write, incoming, piece.read_record()).get_size())
                 self._unsaved_quarantine.pop(key, None)  # Its offsets refer to the replaced file.
-                if len(incoming.blocks) < len(kept_numbers):
-                    self.inventory.report_damage(key)
             else:
                 (self._pieces_directory / str(key)).unlink()
                 self._update_piece(key, None)
+        if not is_readable:
+            self.verify_piece(key)
 
     def check_block(self, piece: PieceFile, number: int) -> bool:
         """Return whether a block is intact. If it is not, quarantine all corrupt blocks of its piece."""
