@@ -18,3 +18,12 @@ The cluster tests of flipped, swapped, shifted and truncated blocks, and of empt
 | XRootD's environment had an older xxhash, which took 87 µs a block for the benchmark's check and held the GIL. Both systems now load the same build. | costage |
 | The check compared bytes with a 2 MB pool, at 0.1 CPU-s/GB, which xrdcp does not pay. It now compares 128-bit digests. | xrdcp |
 | Warm runs followed cold ones without reading the files again. | neither; runs differed by 5x |
+
+## Deletion of surplus blocks
+
+Both were found by reading the code, and confirmed in `tests/unit/test_piece_store.py`.
+
+- A transient read error during the rewrite of a piece erased an intact block.
+- Quarantined offsets that were held only in memory outlasted the rewrite, and hid intact blocks of the new file.
+
+The rewrite still erases blocks that were quarantined before it, so only a repair restores those.

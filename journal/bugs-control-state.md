@@ -50,3 +50,10 @@ A CI log had `returning to standby: etcd refused its write of /costage/log/leade
 the epoch was of the same second: a broker had lost the first election, not a term. The delay by rank counted from the last
 heartbeat, so it had passed for all brokers by the time the agents answered, and the first leader was random. It now also
 counts from the moment a broker becomes ready, and a lost election is logged as information.
+
+## Page segments deleted too early
+
+Both were found by reading the code, and confirmed in `tests/unit/test_segment_store.py`.
+
+- An agent that started while etcd was down knew no checkpoint, and deleted its copies of the page segments older than 7 days.
+- The retention of a replaced page segment counted from its creation, so an old one was deleted at once.
