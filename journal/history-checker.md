@@ -108,6 +108,8 @@ These runs used commit 2c32c94 and all five interfaces. The five defects were al
 | **Lost control state.** A broker that restarted while etcd was unreachable loaded an agent's snapshot, and so did not know which pages had changed since etcd's checkpoint. Its next checkpoint omitted them and trimmed their deltas. Removed outputs came back, and a missing job record crashed every broker that loaded the state, for good. | `stale_output` and `blocked_operation` on 15 machines. The first symptom came after 14 minutes, since brokers that never reloaded still had the right state. | Brokers load only from etcd, and a checkpoint refuses a state that is based on a later position. |
 | **Lost etcd quorum.** A member that restarted on a full disk took etcd's exit for damage, removed itself and deleted its intact data. Ten seconds later another site was destroyed, which left one of two voters. | `blocked_operation`, seed 38 | The launcher exits instead, unless it can allocate 128 MiB. Seed 38 then kept its quorum. |
 | **A read blocked for ever.** A piece was truncated and then reappeared. The server told the agent that it had the block, but served reads from its cached, empty index. With a second block lost, the replica was neither readable nor judged damaged, so no recall started. | `blocked_read`, seed 19 | The server reopens a piece whose index on the disk differs. |
+| **A false seal.** After the block servers had lost power, a mover's stale connections all failed while its last stripe waited for the link pacer. With no piece left to commit, the writer ended without an error, which its caller took for a seal. The mover deleted its spool file, and the file was recalled again. Outputs use no pacer. | `repeated_recall`, 15 machines, seed 51 | The writer cannot return unsealed. |
+| Workers that waited 9 s, read the rest of their data and then stopped reading got no starvation notice: windows were evaluated only inside reads. | `starved_without_notice`, the same run | A timer evaluates them too. |
 | A starved job on the mount got its only notice, SIGTERM, after 2.1 to 2.8 s: the agent first waited 2 s for reads to raise an error, which mounted reads never do. | `starved_without_notice`, seed 16 and 15 machines | The job's supervisor sends the signal itself. |
 | After an agent lost its disk, its jobs were reported failed but ran on: 6 workers in 5 slots. | `oversubscribed_slots`, seed 16 and 15 machines | The supervisor stops when its directory disappears. |
 | A mover that returned with an empty or old disk read files again and logged no cause. | `unlogged_recall`, seeds 14 and 15 | Orders from before a restart get the cause `copies_lost`. |

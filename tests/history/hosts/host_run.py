@@ -36,6 +36,7 @@ LOCAL_KINDS = (
     "destroy",
 )
 FAULT_INTERVAL = 10.0
+MIN_SETUP_TIME = 15.0
 
 
 class HostRun:
@@ -155,6 +156,8 @@ class HostRun:
 
     def run_until_killed(self):
         scenario, heartbeat_path = self._scenario, self._directory / f"{self._host}.heartbeat"
+        if not heartbeat_path.exists() and scenario.start < time.time() + MIN_SETUP_TIME:
+            raise SystemExit(f"--start must be at least {MIN_SETUP_TIME:g} s away, to create the archive first")
         linux.become_subreaper()  # Jobs outlive their agent, and must still be found when the site is destroyed.
         for name in self._names:
             self._start_service(name)
