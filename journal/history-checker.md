@@ -101,6 +101,26 @@ These runs used commit 2c32c94 and all five interfaces. The five defects were al
   readers until its seal commits, so promise 5 allows this delay. The rule assumes that a copy is published within 5 s,
   and was left that strict: expect this report again under long chains of faults.
 
+### After the small blocks and the link pacer
+
+These runs use the extended load and the narrower exemptions described below. Those on 15 machines have seed 51, and the
+same seeds for power losses and partitions.
+
+| Run | Minutes | Faults | Verified reads | Acknowledged writes | Jobs | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 15 machines, commit 3c5a2ad | 19 | 271 | 47,066 | 6,589 | 297 | **Failed:** 7 `repeated_recall`, 3 `starved_without_notice`. Stopped once both bugs were fixed. |
+| 15 machines, commit 4f81185 | 8 | 128 | 19,199 | 2,760 | 138 | Discarded: the load began before the archive was registered, which gave 64 reports. `run` now refuses such a start. |
+| 15 machines, commit 0a2a51e | 30.5 | 454 | 73,111 | 10,136 | 465 | **One `repeated_recall`**, a false report |
+| Testbed, seed 61, commit fab372f | 4 | 44 | 8,203 | 902 | 60 | No violation. All five defects were caught again. |
+
+The full run had 271 power losses of machines and 27 partitions, and 267 writes were acknowledged less than 1 s before a
+power loss. The disks were audited 3.5 minutes after the load. Then the active broker's site was destroyed, and all 1,188
+outputs were read back.
+
+The disk record explains its one report. A `swap` exchanged two blocks in one piece of the file, and a power loss killed the
+injector before the undo. 36 s after the swap, with the blocks still exchanged, the server with the stripe's parity was erased.
+The only replica was therefore lost, but the rule assumed that the swap had ended at the restart.
+
 ## Bugs
 
 | Bug | Found by | Fix |

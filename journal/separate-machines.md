@@ -60,6 +60,20 @@ machines also have no rate caps, so the two effects are not separated. Seed 3, a
 link, gave 56.5% of the bound. Two earlier runs were lost because our script stopped the cluster after 160 s. The machine that
 we destroyed at 43 s was meant to die at peak load, but fell into a gap between two waves of jobs.
 
+We repeated it at commit fab372f on 90 machines, since 102 could not be started: `server_counts=[23,21,20,20]`, four cores
+for each site's control processes and workers, and caps on all links and on the straggler. A server machine at `east` was
+destroyed as soon as the running jobs had 340 workers. That count includes jobs that are launching or saving outputs, so
+seed 1 missed the peak again. The caps and sizes differ, so the figures do not compare with those above.
+
+| Seed | Of the bound | On-rate | Revoked | Workers reading at the loss; peak | Their worst wait | Worst wait of the run |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 45.6% | 51 of 60 | 1 | 197; 368 | 0.30 s | 5.8 s |
+| 2 | 61.5% | 52 of 60 | 1 | 358; 389 | 0.39 s | 9.6 s |
+
+The loss hardly delayed the running workers. But five sparse jobs that started later at `east` missed their rate, all reading
+locally, and two were revoked as starved. We suspect the CPU cost of reconstructing sparse reads from parity with up to 30
+workers in a process, and have not measured it.
+
 ## Bugs found
 
 - A client without `COSTAGE_SITE` waited for ever: block servers refused its empty site name. No test ran outside a site.
