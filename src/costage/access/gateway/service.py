@@ -96,7 +96,10 @@ def _create_runner(authenticator: _Authenticator, routes: list[web.RouteDef]) ->
 
 async def _expire_requests(store: StageRequestStore) -> None:
     while True:
-        await asyncio.to_thread(store.remove_expired_requests)
+        try:
+            await asyncio.to_thread(store.remove_expired_requests)
+        except Exception:
+            _logger.exception("cannot remove expired stage requests; retrying in %g s", _EXPIRY_INTERVAL)
         await asyncio.sleep(_EXPIRY_INTERVAL)
 
 
