@@ -1,10 +1,11 @@
-"""Which outputs `costage rm` removes for a quoted glob."""
+"""Which outputs `costage rm` and fsspec's `rm` remove for a glob."""
 
 from unittest.mock import Mock
 
 import pytest
 from click.testing import CliRunner
 
+from costage.access.filesystem import CostageFileSystem
 from costage.cli import rm
 from costage.model.errors import PathNotFoundError, UsageError
 from costage.protocol.user_api import Entry
@@ -14,7 +15,7 @@ FILE_NAMES = ["run1.root", "run2.root", "name[^1]", "scratch/part.root"]
 
 
 @pytest.fixture
-def run_rm(monkeypatch):
+def client(monkeypatch):
     entries = {f"{ROOT}/{name}": Entry(f"{ROOT}/{name}") for name in FILE_NAMES}
     entries |= {path: Entry(path, is_directory=True) for path in (ROOT, f"{ROOT}/scratch")}
 
@@ -29,7 +30,11 @@ def run_rm(monkeypatch):
     client = Mock(stat=stat_path, list_directory=list_directory)
     for module in ("costage.cli.rm", "costage.access.filesystem"):
         monkeypatch.setattr(f"{module}.Client", Mock(return_value=client))
+    return client
 
+
+@pytest.fixture
+def run_rm(client):
     def run_command(pattern):
         error = CliRunner().invoke(rm.command, ["-r", f"{ROOT}/{pattern}"]).exception
         return sorted(call.args[0].removeprefix(f"{ROOT}/") for call in client.remove_output.call_args_list), error
@@ -56,3 +61,10 @@ def test_rm_refuses_an_unsupported_pattern(run_rm, pattern):
     assert removed_names == []
     assert isinstance(error, UsageError)
     assert pattern in str(error)
+
+
+def test_fsspec_rm_with_a_final_slash_removes_only_directories(client):
+    with pytest.raises(FileNotFoundError):
+        CostageFileSystem().rm(f"{ROOT}/run*/", recursive=True)
+    CostageFileSystem().rm(f"{ROOT}/*/", recursive=True)
+    client.remove_output.assert_called_once_with(f"{ROOT}/scratch/part.root")

@@ -221,11 +221,19 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
 
     def expand_path(self, path: Any, recursive: bool = False, maxdepth: int | None = None, **options: Any) -> list[str]:
         """Never expand an existing name: as a glob, `a[1]` would read, move or remove `a1`."""
-        paths = set(map(self._strip_protocol, [path] if isinstance(path, str | os.PathLike) else path))
-        names = {name for name in paths if _is_literal_name(self, name)}
-        matches: set[str] = set()
-        if not names or paths - names:
-            matches.update(super().expand_path(sorted(paths - names), recursive, maxdepth, **options))
+        names: list[str] = []
+        patterns: list[str] = []
+        for item in [path] if isinstance(path, str | os.PathLike) else path:
+            if _is_literal_name(self, name := self._strip_protocol(item)):
+                names.append(name)
+            elif glob.has_magic(name) and os.fspath(item).endswith("/"):
+                # fsspec would drop the final slash, and so match files as well as directories.
+                names += self.glob(f"{name}/", maxdepth)
+            else:
+                patterns.append(name)
+        if not names and not patterns:
+            raise PathNotFoundError(f"nothing matches {path}")
+        matches = set(super().expand_path(patterns, recursive, maxdepth, **options) if patterns else ())
         for name in names:
             matches.update(self.find(name, maxdepth, options.get("withdirs", True)) if recursive else [name])
         return sorted(matches)
