@@ -110,8 +110,9 @@ same seeds for power losses and partitions.
 | --- | --- | --- | --- | --- | --- | --- |
 | 15 machines, commit 3c5a2ad | 19 | 271 | 47,066 | 6,589 | 297 | **Failed:** 7 `repeated_recall`, 3 `starved_without_notice`. Stopped once both bugs were fixed. |
 | 15 machines, commit 4f81185 | 8 | 128 | 19,199 | 2,760 | 138 | Discarded: the load began before the archive was registered, which gave 64 reports. `run` now refuses such a start. |
-| 15 machines, commit 0a2a51e | 30.5 | 454 | 73,111 | 10,136 | 465 | **One `repeated_recall`**, a false report |
+| 15 machines, commit 0a2a51e | 30.5 | 454 | 73,111 | 10,136 | 465 | **One `repeated_recall`**, a false report; none under the corrected rule |
 | Testbed, seed 61, commit fab372f | 4 | 44 | 8,203 | 902 | 60 | No violation. All five defects were caught again. |
+| Testbed, seed 62, low thresholds, the same source | 1.3 | 14 | 4,616 | 412 | 27 | No violation |
 
 The full run had 271 power losses of machines and 27 partitions, and 267 writes were acknowledged less than 1 s before a
 power loss. The disks were audited 3.5 minutes after the load. Then the active broker's site was destroyed, and all 1,188
@@ -120,6 +121,10 @@ outputs were read back.
 The disk record explains its one report. A `swap` exchanged two blocks in one piece of the file, and a power loss killed the
 injector before the undo. 36 s after the swap, with the blocks still exchanged, the server with the stripe's parity was erased.
 The only replica was therefore lost, but the rule assumed that the swap had ended at the restart.
+
+A first correction let such a swap last for ever. A second model rejected it, because it would also excuse a repaired piece.
+The swap now lasts until the observer sees the piece change. The recall rules report nothing in the same record with that
+correction, and still all seven recalls of the failed run. The full run was not repeated.
 
 ## Bugs
 

@@ -375,3 +375,20 @@ def test_read_after_the_loss_of_the_job_directory(history, error, expected_rules
     history.add_fault("erase", 11, 20, "agent-east")
     history.add_event("read", 11, 12, process="worker", path=PATH, error=error)
     assert history.find_rules() == expected_rules
+
+
+@pytest.mark.parametrize(
+    ("undone_at", "is_repaired", "expected_rules"),
+    [(20, False, {"repeated_recall"}), (None, False, set()), (None, True, {"repeated_recall"})],
+)
+def test_swap_lasts_until_its_undo_or_a_repair(history, undone_at, is_repaired, expected_rules):
+    history.add_recall(1)
+    history.add_copy(PATH, "east", 3)
+    history.add_copy(PATH, "west", 3, 41)
+    history.add_fault("corrupt-disk", 10, 20, "server-east-0")
+    history.events[-1].update(arguments=["server-east-0", "--mode=swap"], undone_at=undone_at)
+    if is_repaired:
+        history.add_copy(PATH, "east", 30)
+    history.add_fault("erase", 40, 45, "server-west-0")
+    history.add_recall(50, "copies_lost")
+    assert history.find_rules() == expected_rules

@@ -78,6 +78,15 @@ def _has_failed(history, reads, repeat_time):
     return bool(history.list_faults(start, end, ("fail-drive", "full-disk"), mover))
 
 
+def _find_swap_end(history, fault, path):
+    """If a power loss prevented the undo, the blocks stay exchanged until the restarted observer sees a change."""
+    if fault.undone_at:
+        return fault.end
+    time = history.disks.find_scan_end(fault.end)
+    blocks = [block for block in history.disks.list_blocks(path, time, time) if block.server in fault.targets]
+    return min((block.end for block in blocks if block.start <= fault.end), default=fault.end)
+
+
 def _has_lost_copies(history, reads, end):
     path, start = reads[0].path, reads[0].time
     blocks = history.disks.list_blocks(path, start, end)
@@ -91,7 +100,7 @@ def _has_lost_copies(history, reads, end):
         server = fault.targets[0]
         has_pair = not is_observable or len({block.indexes for block in blocks if block.server == server}) > 1
         if "--mode=swap" in fault.arguments and has_pair:
-            lost_intervals[server].append((fault.start, fault.end))
+            lost_intervals[server].append((fault.start, _find_swap_end(history, fault, path)))
 
     def has_copy(time):
         usable_blocks = [
