@@ -51,6 +51,7 @@ These reports were errors of the checks:
 | The eviction fixes (commit 12088da) | 10,000 | 4 |
 | The scheduler, drain and scale work (2c32c94) | 10,002 | 18 |
 | The two fixes below (c4bfe4f) | 10,000 | 3 |
+| Restriping and the mover fixes, with strict checks (fab372f) | 10,000 | 0 |
 
 The sweep at 12088da took under five minutes on two 8-core virtual machines. Its first 4,000 seeds injected 36,000 faults
 into 18,600 admissions, 30,500 saves and 91,000 verified reads. Seeds 8181 and 9000 were the drain with undetected
@@ -79,9 +80,12 @@ were real, and both checks are strict again.
 `restriping.md` has the fixes of 9000, 9928 and 8120, and `bugs-tape.md` those of 314, 1007 and 5764. Convergence now also
 forbids surplus blocks and unfinished restripes.
 
-While the scheduler and the layout changed, 4,000 seeds ran on successive commits. Three failed, all with one KeyError in
+While the scheduler and the layout changed, 4,200 seeds ran on successive commits. Three failed, all with one KeyError in
 the new plan search. Another 2,200 seeds with `--faults` weighted towards drains found nothing; the one further drain bug
 came from an ordinary seed of CI.
+
+At fab372f, seeds 0 to 9,999 all pass under these checks, in 14 minutes on 6 cores. They injected 90,040 faults into
+46,444 admissions, 75,475 saves and 227,986 verified reads, and drained 2,682 servers.
 
 Each change of a core draws new runs, so the mutation tests search for a seed. The rarest mutations show in one seed of
 ten, and `repeated recall` once showed in none of 40. It now also evicts (3 of 6 seeds), and the search covers 150 seeds.
