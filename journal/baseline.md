@@ -30,3 +30,18 @@ The workload was rescaled after the tag (`benchmark-scale.md`). To compare, copy
 | 203 | 4.6, 12.6, 11.8 | 39.8, 52.9, 51.6 |
 
 The gain is in jobs that stay on rate. The makespans overlap, and turnaround did not improve.
+
+## Against ab8d182
+
+The same method, with the cache at half of the archive. The copied `workload.py` must lose its `data_count` argument, and the
+baseline needs its own virtual environment: the present client does not match its servers. Each version keeps its own
+simulated tape. A star marks a run during which the host was heavily contended.
+
+| Seed | Baseline, MB/s | ab8d182, MB/s | Its makespans | Without faults, MB/s |
+| --- | --- | --- | --- | --- |
+| 301 | 0.9*, 2.5, 5.6 | 65.4, 52.9, 54.7 | 150, 172, 167 s | 62.5 |
+| 302 | 0.0*, 7.4, 5.6 | 62.1, 50.1, 66.4 | 128, 133, 121 s | 59.0 |
+| 303 | 0.0*, 2.5, 7.7 | 57.1, 53.3, 52.9 | 162, 161, 178 s | 66.2 |
+
+Three baseline runs had a failed or unfinished job. Its second run of seed 301 took 293 s and outlasted an interrupt at 275 s.
+With seed 303, ab8d182 runs for 33 to 54 s after the last tape read.

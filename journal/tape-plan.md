@@ -57,6 +57,9 @@ unseen seeds 101 to 116, with the mean p95 and maximum turnaround in seconds:
 The first real run took 158 s where the model took 135 s, with 67 mounts (`bugs-scheduler.md`). The model had no latency for
 deletions and seals. It now has 0.7 s, and job overheads of 1.2 to 2.6 s, which cost it about 3 points. The same seed then took 145 s.
 
+The cap on the rate of a site's fills (`SITE_RATE_FRACTION`) was suspected of lengthening the makespan. In twelve alternating
+runs each, on seeds 201 to 204, it gave 62.1% of the bound and 142 s, against 61.2% and 142 s without it. It stays.
+
 ## What remains
 
 - Four times the cache gives 4 points in the model. The search prices space, but does not simulate a full site or a link.
