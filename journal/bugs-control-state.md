@@ -57,3 +57,11 @@ Both were found by reading the code, and confirmed in `tests/unit/test_segment_s
 
 - An agent that started while etcd was down knew no checkpoint, and deleted its copies of the page segments older than 7 days.
 - The retention of a replaced page segment counted from its creation, so an old one was deleted at once.
+
+## Two intact members refused to form a quorum
+
+Found by `test_old_etcd_disk_forms_no_quorum_with_a_member_that_is_behind`, in one of three runs of the whole suite. After
+all control processes were killed, both restarted members reported delta 93, an agent had 94, and neither voted. A committed
+delta must be in one of those two logs. The launcher took the last position in the log, but the log also holds refused
+transactions, and a lost election or a late retry names an earlier delta. It now takes the highest sequence number. The
+cause is inferred from the logs and the code, because the test had deleted the disks.

@@ -86,8 +86,9 @@ def test_vote_without_a_quorum(member_count, own_sequence, others, agent_sequenc
     assert expected_reason in reason and bool(reason) == bool(expected_reason)
 
 
-def test_disk_position_ignores_a_torn_record(tmp_path):
-    values = [encode_value(Position(1, sequence)) for sequence in (7, 8, 9)]
+@pytest.mark.parametrize("sequences", [(7, 8, 9), (8, 7, 9)])
+def test_disk_position_ignores_a_torn_record_and_a_stale_transaction(tmp_path, sequences):
+    values = [encode_value(Position(1, sequence)) for sequence in sequences]
     records = [b"\x0a\x11/costage/log/head\x12%c%b" % (len(value), value) for value in values]
     (tmp_path / WAL_PATH).parent.mkdir(parents=True)
     (tmp_path / WAL_PATH).write_bytes(records[0] + records[1])

@@ -2,7 +2,7 @@
 
 import contextlib
 import mmap
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from pathlib import Path
 
 import msgspec
@@ -26,19 +26,24 @@ class MemberStatus(msgspec.Struct, frozen=True):
     """A serving member tells only what it has applied. Its log may also hold the next delta."""
 
 
+def _iterate_positions(path: Path) -> Iterator[Position]:
+    """Yield the position of each transaction in a write-ahead log file, from the last to the first."""
+    if not (offset := path.stat().st_size):
+        return
+    with path.open("rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as content:
+        while (offset := content.rfind(_HEAD_PUT_PREFIX, 0, offset)) >= 0:
+            start = offset + len(_HEAD_PUT_PREFIX) + 1
+            # A power loss may have torn the last record.
+            with contextlib.suppress(IndexError, IntegrityError, ProtocolError):
+                yield decode_value(content[start : start + content[start - 1]], Position)
+
+
 def read_disk_position(data_directory: Path) -> Position:
     """Return the latest delta in a member's write-ahead log. etcd itself answers no read before it has had a quorum."""
-    for path in sorted(data_directory.glob("member/wal/*.wal"), reverse=True):
-        if not (offset := path.stat().st_size):
-            continue
-        with path.open("rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as content:
-            while (offset := content.rfind(_HEAD_PUT_PREFIX, 0, offset)) >= 0:
-                start = offset + len(_HEAD_PUT_PREFIX) + 1
-                # A power loss may have torn the last record.
-                with contextlib.suppress(IndexError, IntegrityError, ProtocolError):
-                    position: Position = decode_value(content[start : start + content[start - 1]], Position)
-                    return position
-    return Position()
+    paths = sorted(data_directory.glob("member/wal/*.wal"), reverse=True)
+    # The log also holds refused transactions, such as a lost election, which name an earlier delta.
+    positions = (position for path in paths for position in _iterate_positions(path))
+    return max(positions, key=lambda position: position.sequence, default=Position())
 
 
 def explain_unsafe_vote(
