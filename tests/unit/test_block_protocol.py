@@ -17,7 +17,7 @@ from costage.model.layout import BLOCK_SIZE
 from costage.model.records import Capability
 from costage.protocol import block
 from costage.protocol.block import HELLO, MAGIC, REPLY_HEADER, VERSION, ConnectionFailedError, Operation, PieceKey
-from costage.protocol.block_admin import CopyServer
+from costage.protocol.block_admin import CopyServer, DeleteBlocks, DeletePieces, ListInventory, VerifyPiece
 from costage.protocol.capabilities import CapabilityAuthority, compute_proof
 from costage.transfer.connection import BlockConnection
 from tests.block_servers import BlockServers, create_block, read_block, write_piece
@@ -173,6 +173,16 @@ def test_reads_beyond_the_queue_limit_are_refused(run, cluster):
         return error
 
     assert isinstance(run(collect_errors()), block.ServerBusyError)
+
+
+@pytest.mark.parametrize("key", [PieceKey(0, -6549), PieceKey(-1, 1)], ids=str)
+def test_management_request_with_negative_key_is_refused(run, cluster, key):
+    async def send_request(request):
+        await cluster.get_connection("a").send_request(Operation.MANAGE, [msgspec.msgpack.encode(request)])
+
+    for request in (VerifyPiece(key), ListInventory(key), DeletePieces([KEY, key]), DeleteBlocks([(key, [0])])):
+        with pytest.raises(ProtocolError, match="malformed management request"):
+            run(send_request(request))
 
 
 INTEGERS = st.integers(-2, 2) | st.integers(-(2**63), 2**63 - 1)

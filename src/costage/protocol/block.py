@@ -6,7 +6,9 @@ import itertools
 import socket
 import struct
 from collections.abc import Sequence
-from typing import NamedTuple
+from typing import Annotated, NamedTuple
+
+import msgspec
 
 from costage.model.errors import (
     AccessDeniedError,
@@ -88,9 +90,13 @@ BODY_LENGTHS: dict[int, range] = {
 }
 
 
+UInt64 = Annotated[int, msgspec.Meta(ge=0)]
+"""msgpack itself has no integer above 2**64 - 1."""
+
+
 class PieceKey(NamedTuple):
-    content_id: int
-    generation: int
+    content_id: UInt64
+    generation: UInt64
 
     def __str__(self) -> str:
         return f"{self.content_id:016x}-{self.generation}"

@@ -5,7 +5,7 @@ from typing import Annotated
 import msgspec
 
 from costage.model.layout import Layout
-from costage.protocol.block import PieceKey
+from costage.protocol.block import PieceKey, UInt64
 from costage.protocol.capabilities import RequestClass
 
 MAX_PIECES_PER_REQUEST = 1000
@@ -61,7 +61,7 @@ class InventoryPage(msgspec.Struct, frozen=True):
 
 
 class CopyReplica(msgspec.Struct, frozen=True):
-    generation: int
+    generation: UInt64
     layout: Layout
 
 
@@ -116,8 +116,8 @@ class SetLinkRates(_Request, frozen=True):
 class CopyFile(_Request, frozen=True):
     """Store the blocks that `destination` lacks. For a repair, list `destination` among the `sources` too."""
 
-    content_id: int
-    size: int
+    content_id: UInt64
+    size: UInt64
     sources: list[CopyReplica]
     destination: CopyReplica
     servers: list[CopyServer]
