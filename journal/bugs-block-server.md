@@ -21,9 +21,11 @@ The cluster tests of flipped, swapped, shifted and truncated blocks, and of empt
 
 ## Deletion of surplus blocks
 
-Both were found by reading the code, and confirmed in `tests/unit/test_piece_store.py`.
+All were found by reading the code, and confirmed in `tests/unit/test_piece_store.py`.
 
 - A transient read error during the rewrite of a piece erased an intact block.
 - Quarantined offsets that were held only in memory outlasted the rewrite, and hid intact blocks of the new file.
-
-The rewrite still erases blocks that were quarantined before it, so only a repair restores those.
+- The rewrite erased blocks that an earlier read error had quarantined, although the next scrub would have restored them. A
+  former holder whose blocks were all quarantined lost its whole piece. With a second block of the stripe missing, that lost
+  the replica. The rewrite now scans quarantined space first, and leaves a piece alone while any of it is unreadable. So a
+  permanently bad sector keeps that piece's surplus blocks until the replica is deleted.

@@ -264,6 +264,25 @@ def test_deleting_blocks_erases_no_kept_block_after_a_transient_read_error(store
     check_accounting(store)
 
 
+@pytest.mark.parametrize("deleted_numbers", [[], [0]])
+@pytest.mark.parametrize("is_error_persistent", [False, True])
+def test_deleting_blocks_erases_no_intact_quarantined_block(store, deleted_numbers, is_error_persistent):
+    write_blocks(store, BLOCKS)
+    data_offsets = [offset for offset, _ in store.open_piece(KEY).blocks.values()]
+
+    def fail_data_reads(name, descriptor, length, offset):
+        if any(offset <= data_offset < offset + length for data_offset in data_offsets):
+            raise OSError(errno.EIO, f"cannot read offset {offset}")
+
+    with intercept_calls(fail_data_reads, ["pread"]):
+        assert store.verify_piece(KEY) == []
+        if is_error_persistent:
+            store.delete_blocks(KEY, deleted_numbers)
+    store.delete_blocks(KEY, deleted_numbers)
+    assert read_listed_blocks(store) == BLOCKS[len(deleted_numbers) :]
+    check_accounting(store)
+
+
 async def test_scrubber_finds_flipped_replaced_and_removed_pieces_at_its_rate(store):
     keys = [PieceKey(content_id, 1) for content_id in range(4)]
     for key in keys:

@@ -46,6 +46,8 @@ class PieceFile:
         """The data offset and length of each block, by number."""
         self.end_offset = PIECE_HEADER.size
         """The end of the last block, where the index starts."""
+        self.has_read_error = False
+        """Whether the disk has refused a read of a block, which may therefore still be intact."""
         self._advice = os.POSIX_FADV_NORMAL
 
     def __del__(self) -> None:
@@ -140,20 +142,21 @@ class PieceFile:
 
     def _read_block_header(self, data_offset: int) -> tuple[int, int]:
         """Return the number and length of the block at `data_offset`; the length is 0 if there is none."""
-        try:
-            header = os.pread(self.descriptor, BLOCK_HEADER.size, data_offset - _BLOCK_PREFIX_SIZE)
-            magic, length, number = BLOCK_HEADER.unpack(header)
-        except (OSError, struct.error):
-            return 0, 0
+        header = self._read_content(BLOCK_HEADER.size, data_offset - _BLOCK_PREFIX_SIZE)
+        magic, length, number = BLOCK_HEADER.unpack(header.ljust(BLOCK_HEADER.size, b"\0"))
         return number, length if magic == _BLOCK_MAGIC and length <= BLOCK_SIZE else 0
 
     def _read_block(self, number: int, offset: int, length: int) -> TaggedBlock | None:
-        try:
-            content = os.pread(self.descriptor, TAGS_SIZE + length, offset - TAGS_SIZE)
-        except OSError:
-            return None
+        content = self._read_content(TAGS_SIZE + length, offset - TAGS_SIZE)
         block = TaggedBlock(number, memoryview(content)[TAGS_SIZE:], content[:TAGS_SIZE])
-        return block if verify_block(self.key.content_id, block) else None
+        return block if content and verify_block(self.key.content_id, block) else None
+
+    def _read_content(self, length: int, offset: int) -> bytes:
+        try:
+            return os.pread(self.descriptor, length, offset)
+        except OSError:
+            self.has_read_error = True
+            return b""
 
     def _compute_hash(self, content: bytes) -> int:
         return xxh3_64_intdigest(content, self.key.content_id)

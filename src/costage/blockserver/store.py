@@ -171,11 +171,16 @@ class PieceStore:
     def delete_blocks(self, key: PieceKey, block_numbers: Sequence[int]) -> None:
         """Atomically replace a piece with a copy that lacks `block_numbers`, or unlink it if no block remains.
 
-        If a kept block is unreadable, the piece is verified instead, because the read error may be transient.
+        A read error may be transient, so quarantined blocks are kept unless they are read and found corrupt. If a kept
+        block is unreadable, the piece is verified instead.
         """
         write, is_readable = PendingWrite(key), True
         with contextlib.suppress(BlockMissingError), self._guard_write(write), self._lock_piece(key):
             piece = self._load_piece(key)
+            if piece.has_quarantined_space():
+                piece.scan_blocks()
+                if piece.has_read_error:
+                    return
             if kept_numbers := sorted(piece.blocks.keys() - block_numbers, key=piece.blocks.__getitem__):
                 incoming = self._open_incoming(write)
                 for block in filter(None, map(piece.read_block, kept_numbers)):
