@@ -208,7 +208,10 @@ def test_only_a_missing_file_looks_missing_and_each_error_names_its_cause(testbe
 
 
 @pytest.mark.parametrize("is_complete", [False, True])
-def test_copies_and_renames_are_complete_only_if_the_source_is(testbed, is_complete):
+def test_copies_and_renames_are_complete_only_if_the_source_is(testbed, tmp_path, is_complete):
+    def expect_refusal_if_incomplete():
+        return contextlib.nullcontext() if is_complete else pytest.raises(costage.ConflictError, match="is incomplete")
+
     def copy_and_rename():
         filesystem, gateway = fsspec.filesystem("costage"), GatewayConnection()
         with costage.open(f"{root}/source", "wb") as file:
@@ -224,14 +227,26 @@ def test_copies_and_renames_are_complete_only_if_the_source_is(testbed, is_compl
         subprocess.run(["sh", "-ec", script], cwd=f"{testbed.directory}/mount{root}", check=True)
         warning = subprocess.run(["costage", "cat", f"{root}/source"], capture_output=True, check=True).stderr
         assert (b"is incomplete" not in warning) == is_complete
+        script = f"""
+            {"" if is_complete else "!"} costage get -r {root} default
+            costage get -r --allow-incomplete {root} all
+            costage put all/source {root}/put
+        """
+        subprocess.run(["sh", "-ec", script], cwd=tmp_path, check=True)
+        assert (tmp_path / "default").exists() == is_complete
+        with contextlib.nullcontext() if is_complete else pytest.warns(RuntimeWarning, match="is incomplete"):
+            filesystem.get(f"{root}/source", tmp_path / "download")
+        filesystem.put(tmp_path / "download", f"{root}/upload")
         costage.Client().stage(f"{root}/source", dry_run=True)
-        with contextlib.nullcontext() if is_complete else pytest.raises(costage.ConflictError, match="is incomplete"):
+        with expect_refusal_if_incomplete():
             costage.Client().stage(root, dry_run=True)
+        with expect_refusal_if_incomplete():
+            filesystem.get(root, tmp_path / "recursive", recursive=True)
         return {Path(entry.path).name: entry.is_complete for entry in costage.Client().list_directory(root)}
 
     root = f"/outputs/demo/copies-{is_complete}"
-    expected = dict.fromkeys(["source", "fsspec", "https", "cp", "cat"], is_complete) | {"summary": True}
-    assert testbed.run_function("east", copy_and_rename) == expected
+    expected = dict.fromkeys(["source", "fsspec", "https", "cp", "cat", "put", "upload"], is_complete)
+    assert testbed.run_function("east", copy_and_rename) == expected | {"summary": True}
 
 
 SKIPPING_ANALYSIS = """

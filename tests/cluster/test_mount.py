@@ -230,7 +230,7 @@ def test_open_sees_the_latest_acknowledged_version(testbed, mount):
     testbed.run_function("east", read_versions)
 
 
-def test_open_sees_changes_made_during_a_listing(testbed, mount):
+def test_stat_and_open_see_changes_made_during_a_listing(testbed, mount):
     def change_listed_outputs():
         filesystem, root = fsspec.filesystem("costage"), "/outputs/demo/listed"
         filesystem.pipe({f"{root}/{name}": b"" for name in ("read", "appended", "removed")})
@@ -239,6 +239,7 @@ def test_open_sees_changes_made_during_a_listing(testbed, mount):
             next(listing)
             filesystem.pipe({f"{root}/read": b"new", f"{root}/appended": b"new"})
             filesystem.rm(f"{root}/removed")
+            assert Path("read").stat().st_size == 3 and not Path("removed").exists()
             assert Path("read").read_bytes() == b"new"
             for name in ("appended", "removed"):
                 with open(name, "a") as file:

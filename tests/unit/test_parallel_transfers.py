@@ -2,17 +2,37 @@
 
 import threading
 import time
-from unittest.mock import Mock
+from unittest.mock import MagicMock
 
 import pytest
+from fsspec.callbacks import Callback
 
 from costage.access import filesystem
-from costage.model.errors import QuotaExceededError
+from costage.model.errors import QuotaExceededError, UnavailableError
+from costage.protocol.user_api import Entry
 
 UPLOAD_DURATION = 0.2
 
 
-def test_failed_put_leaves_no_upload_running(monkeypatch, tmp_path):
+class InterruptingCallback(Callback):
+    """Raises KeyboardInterrupt in the calling thread, as Ctrl-C does, once all transfers have reached `barrier`."""
+
+    def __init__(self, barrier):
+        super().__init__()
+        self.barrier = barrier
+
+    def absolute_update(self, value):
+        self.barrier.wait()
+        raise KeyboardInterrupt
+
+
+@pytest.fixture
+def client(monkeypatch):
+    monkeypatch.setattr(filesystem, "Client", MagicMock())
+    return filesystem.Client()
+
+
+def test_failed_put_leaves_no_upload_running(client, monkeypatch, tmp_path):
     """A late upload would replace the version that the caller saves after the error."""
     has_started, saved_paths = threading.Event(), []
 
@@ -24,9 +44,52 @@ def test_failed_put_leaves_no_upload_running(monkeypatch, tmp_path):
         time.sleep(UPLOAD_DURATION)
         saved_paths.append(path)
 
-    monkeypatch.setattr(filesystem, "Client", Mock())
     monkeypatch.setattr(filesystem, "upload_file", upload_file)
     (source := tmp_path / "source").touch()
     with pytest.raises(QuotaExceededError):
         filesystem.CostageFileSystem().put([str(source)] * 2, ["/outputs/demo/refused", "/outputs/demo/slow"])
     assert saved_paths == ["/outputs/demo/slow"]
+
+
+def test_interrupted_put_aborts_the_uploads_that_wait_for_an_outage(client, monkeypatch, tmp_path):
+    barrier, last_requests = threading.Barrier(3), {}
+
+    def refuse_request(request, timeout):
+        if threading.get_ident() not in last_requests:
+            barrier.wait()
+        last_requests[threading.get_ident()] = type(request).__name__
+        raise UnavailableError("no agent is reachable")
+
+    client.session.call = refuse_request
+    (source := tmp_path / "source").write_text("content")
+    with pytest.raises(KeyboardInterrupt):
+        filesystem.CostageFileSystem().put(
+            [str(source)] * 2, ["/outputs/demo/a", "/outputs/demo/b"], callback=InterruptingCallback(barrier)
+        )
+    assert list(last_requests.values()) == ["AbortUpload"] * 2
+
+
+@pytest.mark.parametrize("content", [b"", b"content"])
+def test_interrupted_get_writes_nothing_when_its_recalls_finish(client, tmp_path, content):
+    barrier, is_recalled, threads = threading.Barrier(3), threading.Event(), []
+
+    def wait_for_recall(ranges):
+        threads.append(threading.current_thread())
+        barrier.wait()
+        is_recalled.wait()
+
+    def open_file(path, timeout):
+        file = MagicMock(size=len(content), read_ranges=wait_for_recall, read=MagicMock(side_effect=[content, b""]))
+        file.__enter__.return_value = file
+        return file
+
+    client.stat, client.open = lambda path: Entry(path, size=len(content)), open_file
+    with pytest.raises(KeyboardInterrupt):
+        filesystem.CostageFileSystem().get(
+            ["/data/a", "/data/b"], [f"{tmp_path}/a", f"{tmp_path}/b"], callback=InterruptingCallback(barrier)
+        )
+    is_recalled.set()
+    for thread in threads:
+        thread.join()
+    assert [thread.daemon for thread in threads] == [True, True]
+    assert not list(tmp_path.iterdir())

@@ -1,13 +1,11 @@
 """The fsspec file system for `costage://` URLs."""
 
-import contextlib
 import glob
 import os
 import posixpath
 import warnings
 from collections import OrderedDict, defaultdict
-from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable
 from datetime import UTC, datetime
 from functools import partial
 from pathlib import Path
@@ -20,8 +18,9 @@ from fsspec.utils import isfilelike, stringify_path
 
 from costage.access.entries import get_modification_time
 from costage.client.client import Client
-from costage.client.copying import copy_file, describe_incomplete_output, download_file
+from costage.client.copying import Copy, copy_file, describe_incomplete_output, download_file
 from costage.client.output import upload_file
+from costage.client.transfers import DOWNLOAD_CANCEL_TIMEOUT, UPLOAD_CANCEL_TIMEOUT, ProgressCallback, run_transfers
 from costage.model.errors import AccessDeniedError, ConflictError, PathIsDirectoryError, PathNotFoundError, UsageError
 from costage.model.paths import URL_PREFIX, is_output_path, is_within, normalize_path
 from costage.protocol.user_api import Entry
@@ -73,25 +72,22 @@ def _resolve_target(
     return source, target
 
 
-def _transfer_files(transfer_file: Callable[..., None], pairs: _Pairs, callback: Callback) -> None:
-    """Transfer in parallel, since each small file takes several round trips between sites."""
+def _transfer_files(
+    transfer_file: Callable[..., None], pairs: _Pairs, callback: Callback, cancel_timeout: float
+) -> None:
+    def transfer_pair(source: str, target: str, on_progress: ProgressCallback) -> None:
+        def report_progress(byte_count: int) -> None:
+            file_callback.relative_update(byte_count)
+            on_progress(byte_count)
 
-    def transfer_pair(pair: tuple[str, str]) -> None:
-        with callback.branched(*pair) as file_callback:
-            transfer_file(*pair, callback=file_callback)
+        with callback.branched(source, target) as file_callback:
+            transfer_file(source, target, callback=file_callback, on_progress=report_progress)
 
     callback.set_size(len(pairs))
-    with contextlib.ExitStack() as stack:
-        results: Iterator[None] = map(transfer_pair, pairs)
-        # Of several sources with one target, the last must win.
-        if 1 < len(pairs) == len({target for _, target in pairs}):
-            executor = ThreadPoolExecutor(PARALLEL_TRANSFER_COUNT)
-            # After an error, a running transfer could replace what the caller writes next, so it is awaited.
-            # Ctrl-C must return also while other transfers wait for tape.
-            stack.push(lambda _, error, __: executor.shutdown(wait=isinstance(error, Exception), cancel_futures=True))
-            results = executor.map(transfer_pair, pairs)
-        for _ in results:
-            callback.relative_update()
+    # Of several sources with one target, the last must win.
+    thread_count = PARALLEL_TRANSFER_COUNT if len(pairs) == len({target for _, target in pairs}) else 1
+    transfers = [partial(transfer_pair, *pair) for pair in pairs]
+    run_transfers(transfers, thread_count, lambda file_count, _: callback.absolute_update(file_count), cancel_timeout)
 
 
 def _check_collisions(moves: _Pairs) -> None:
@@ -245,11 +241,19 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
         recursive: bool = False,
         callback: Callback = DEFAULT_CALLBACK,
         maxdepth: int | None = None,
+        allow_incomplete: bool = False,
         **options: Any,
     ) -> None:
+        """An incomplete output is refused, unless `rpath` names it or `allow_incomplete` is set."""
+
+        def download_path(path: str, local_path: str, **callbacks: Any) -> None:
+            is_allowed = allow_incomplete or path in named_paths
+            self.get_file(path, local_path, allow_incomplete=is_allowed, **callbacks, **options)
+
+        named_paths = set(map(self._strip_protocol, [rpath] if isinstance(rpath, str | os.PathLike) else rpath))
         pairs: _Pairs = []
         super().get(*_resolve_target(self, rpath, LocalFileSystem(), lpath), recursive, maxdepth=maxdepth, pairs=pairs)
-        _transfer_files(partial(self.get_file, **options), pairs, callback)
+        _transfer_files(download_path, pairs, callback, DOWNLOAD_CANCEL_TIMEOUT)
 
     def put(
         self,
@@ -269,7 +273,7 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
             lpath = escape_name(lpath) if isinstance(lpath, str) else list(map(escape_name, lpath))
         pairs: _Pairs = []
         super().put(lpath, rpath, recursive, maxdepth=maxdepth, pairs=pairs)
-        _transfer_files(partial(self.put_file, **options), pairs, callback)
+        _transfer_files(partial(self.put_file, **options), pairs, callback, UPLOAD_CANCEL_TIMEOUT)
 
     def copy(self, path1: Any, path2: Any, *arguments: Any, **options: Any) -> None:
         super().copy(*_resolve_target(self, path1, self, path2), *arguments, **options)
@@ -278,14 +282,17 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
         if "pairs" in options:
             options["pairs"].append((rpath, lpath))
             return
-        info = self.info(rpath)
-        if not info["is_complete"]:
-            warnings.warn(describe_incomplete_output(info["name"]), RuntimeWarning, stacklevel=2)
-        if lpath is None or isfilelike(lpath) or "outfile" in options or info["type"] == "directory":
+        entry = self._client.stat(self._strip_protocol(rpath))
+        allow_incomplete = options.pop("allow_incomplete", True)
+        on_progress = options.pop("on_progress", callback.relative_update)
+        if allow_incomplete and not entry.is_complete:
+            warnings.warn(describe_incomplete_output(entry.path), RuntimeWarning, stacklevel=2)
+        if lpath is None or isfilelike(lpath) or "outfile" in options or entry.is_directory:
             super().get_file(rpath, lpath, callback, **options)
             return
-        callback.set_size(info["size"])
-        download_file(self._client, info["name"], Path(lpath), callback.relative_update, self._wait_timeout)
+        callback.set_size(entry.size)
+        copy = Copy(entry, Path(lpath))
+        download_file(self._client, copy, on_progress, allow_incomplete=allow_incomplete, timeout=self._wait_timeout)
 
     def put_file(
         self, lpath: str, rpath: str, callback: Callback = DEFAULT_CALLBACK, mode: str = "overwrite", **options: Any
@@ -303,7 +310,7 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
             self._strip_protocol(rpath),
             overwrite=mode == "overwrite",
             timeout=self._wait_timeout,
-            on_progress=callback.relative_update,
+            on_progress=options.get("on_progress", callback.relative_update),
         )
 
     def pipe_file(self, path: str, value: bytes, mode: str = "overwrite", **options: Any) -> None:

@@ -10,6 +10,8 @@ from costage.cli._files import complete_any_path, expand_paths
 from costage.cli._output import print_message
 from costage.client.client import Client
 from costage.client.copying import describe_incomplete_output, download_file, plan_download, request_recalls
+from costage.model.errors import ConflictError
+from costage.model.paths import normalize_path
 from costage.model.units import parse_duration
 
 WAIT_NOTICE_INTERVAL = 10.0
@@ -30,24 +32,32 @@ class _WaitNoticeFilter(logging.Filter):
 @click.argument("arguments", metavar="PATH... [LOCAL]", nargs=-1, required=True, shell_complete=complete_any_path)
 @click.option("-r", "-R", "--recursive", is_flag=True, help="Copy all files below a directory.")
 @click.option("-n", "--no-clobber", is_flag=True, help="Skip existing local files; resumes an interrupted copy.")
+@click.option("--allow-incomplete", is_flag=True, help="Copy incomplete outputs of a directory or glob too.")
 @click.option("--timeout", metavar="DURATION", help="Fail if data is unavailable for this long. Default: wait.")
-def command(arguments: tuple[str, ...], recursive: bool, no_clobber: bool, timeout: str | None) -> None:
+def command(
+    arguments: tuple[str, ...], recursive: bool, no_clobber: bool, allow_incomplete: bool, timeout: str | None
+) -> None:
     """Copy files to the local disk, as cp does. PATH may be a quoted glob. After a single PATH, LOCAL is optional.
 
-    A local file appears, or is replaced, only when all of it has been verified.
+    A local file appears, or is replaced, only when all of it has been verified. The copy of an incomplete output has
+    the sticky bit, and put keeps it incomplete.
     """
     timeout_seconds = None if timeout is None else parse_duration(timeout)
     client = Client()
     *paths, local = arguments if len(arguments) > 1 else (*arguments, ".")
     copies = plan_download(client, list(expand_paths(client, paths)), local, recursive=recursive)
     copies = [copy for copy in copies if not (no_clobber and copy.local_path.exists())]
-    for copy in copies:
-        if not copy.entry.is_complete:
-            print_message(describe_incomplete_output(copy.entry.path))
+    named_paths = set(map(normalize_path, paths))
+    for path in (copy.entry.path for copy in copies if not copy.entry.is_complete):
+        if not (allow_incomplete or path in named_paths):
+            raise ConflictError(f"{describe_incomplete_output(path)}; remove it, or use --allow-incomplete")
+        print_message(describe_incomplete_output(path))
     if len(copies) > 1:
         logging.getLogger("costage.client.locations").addFilter(_WaitNoticeFilter())
         request_recalls(client, copies)
     run_copies(
         copies,
-        lambda copy, on_progress: download_file(client, copy.entry.path, copy.local_path, on_progress, timeout_seconds),
+        lambda copy, on_progress: download_file(
+            client, copy, on_progress, allow_incomplete=not copy.entry.is_complete, timeout=timeout_seconds
+        ),
     )

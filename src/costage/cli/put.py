@@ -20,7 +20,8 @@ from costage.client.output import upload_file
 def command(sources: tuple[Path, ...], path: str, recursive: bool, overwrite: bool) -> None:
     """Save local files under /outputs/USER/. LOCAL may be - for standard input.
 
-    When the command succeeds, every file is on disk at two sites.
+    When the command succeeds, every file is on disk at two sites. A file with the sticky bit, which get sets on the
+    copy of an incomplete output, is saved as incomplete.
     """
     client, local = Client(), sources[0]
     if len(sources) == 1 and (str(local) == "-" or local.is_fifo() or local.is_char_device()):

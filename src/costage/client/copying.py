@@ -6,13 +6,17 @@ import shutil
 import stat
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
-from typing import BinaryIO, NamedTuple
+from typing import TYPE_CHECKING, BinaryIO, NamedTuple
 
 from costage.client.client import Client
+from costage.client.transfers import ProgressCallback
 from costage.model.durable import create_directory, sync_directory
-from costage.model.errors import PathExistsError, PathIsDirectoryError, PathNotFoundError, UsageError
-from costage.model.paths import normalize_path
+from costage.model.errors import ConflictError, PathExistsError, PathIsDirectoryError, PathNotFoundError, UsageError
+from costage.model.paths import is_output_path, normalize_path
 from costage.protocol.user_api import MAX_LOCATE_PATH_COUNT, Entry, LocateFiles
+
+if TYPE_CHECKING:
+    from costage.client.reading import InputFile
 
 COPY_BUFFER_SIZE = 4 * 2**20
 
@@ -26,16 +30,21 @@ def describe_incomplete_output(path: str) -> str:
     return f"{path} is incomplete: its writer has not closed it"
 
 
+def _open_entry(client: Client, entry: Entry, timeout: float | None) -> "tuple[InputFile, Entry]":
+    """Open `entry.path`. Return the file with the entry of its version, which may have replaced `entry`."""
+    while True:
+        source = client.open(entry.path, timeout=timeout)
+        if not is_output_path(entry.path) or entry.saved_at == (entry := client.stat(entry.path)).saved_at:
+            return source, entry
+        source.close()
+
+
 def copy_file(client: Client, path: str, new_path: str, *, overwrite: bool, timeout: float | None = None) -> None:
     """Save the content of `path` as the output `new_path`. The copy of an incomplete output is incomplete."""
     with client.open(new_path, "wb" if overwrite else "xb", timeout=timeout) as target:
-        while True:
-            entry = client.stat(path)
-            with client.open(path, timeout=timeout) as source:
-                # Otherwise `entry` may describe another version than `source`.
-                if client.stat(path).saved_at == entry.saved_at:
-                    shutil.copyfileobj(source, target, COPY_BUFFER_SIZE)
-                    break
+        source, entry = _open_entry(client, client.stat(path), timeout)
+        with source:
+            shutil.copyfileobj(source, target, COPY_BUFFER_SIZE)
         if not entry.is_complete:
             target.fsync()
             target.abort()
@@ -75,9 +84,12 @@ def request_recalls(client: Client, copies: list[Copy]) -> None:
 
 
 def download_file(
-    client: Client, path: str, local_path: Path, on_progress: Callable[[int], None], timeout: float | None = None
+    client: Client, copy: Copy, on_progress: ProgressCallback, *, allow_incomplete: bool, timeout: float | None = None
 ) -> None:
-    """Copy one file. `local_path` changes only after every byte has been verified and written."""
+    """Copy one file. The local path changes only after every byte has been verified and written.
+
+    The copy of an incomplete output gets the sticky bit, which keeps it incomplete when it is saved again.
+    """
 
     def copy_content(target: BinaryIO) -> None:
         while data := source.read(COPY_BUFFER_SIZE):
@@ -85,7 +97,10 @@ def download_file(
             on_progress(len(data))
         target.flush()
 
-    with client.open(path, timeout=timeout) as source:
+    (source, entry), local_path = _open_entry(client, copy.entry, timeout), copy.local_path
+    with source:
+        if not (entry.is_complete or allow_incomplete):
+            raise ConflictError(f"{describe_incomplete_output(entry.path)}; remove it, or name it as a source")
         if local_path.exists() and not local_path.is_file():
             # A rename would replace a pipe, or a device such as /dev/null.
             with local_path.open("wb") as target:
@@ -101,8 +116,13 @@ def download_file(
                 if local_path.exists():
                     os.fchmod(target.fileno(), stat.S_IMODE(local_path.stat().st_mode) & 0o777)
                 copy_content(target)
+                if not entry.is_complete:
+                    os.fchmod(target.fileno(), os.fstat(target.fileno()).st_mode | stat.S_ISVTX)
                 # The user may remove the output next, which leaves this file as the only copy.
                 os.fsync(target.fileno())
+            if not (entry.is_complete or temporary_path.stat().st_mode & stat.S_ISVTX):
+                raise ConflictError(f"{entry.path} is incomplete, and {local_path.parent} cannot store the sticky bit")
+            on_progress(0)
             temporary_path.replace(local_path)
             sync_directory(local_path.parent)
         finally:

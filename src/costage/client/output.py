@@ -4,6 +4,7 @@ import dis
 import io
 import os
 import shutil
+import stat
 import sys
 import tempfile
 import warnings
@@ -171,14 +172,19 @@ def upload_file(
     timeout: float | None = None,
     on_progress: Callable[[int], object] | None = None,
 ) -> Output:
-    """Save a local file at two sites. `on_progress` receives each further byte count."""
+    """Save a local file at two sites. `on_progress` receives each further byte count.
+
+    A file with the sticky bit, which marks an incomplete output on the mount and after a download, stays incomplete.
+    """
     uploader = Uploader(session, normalize_path(path), overwrite=overwrite, timeout=timeout, on_progress=on_progress)
     with open(local_path, "rb") as source:
+        status = os.fstat(source.fileno())
+        is_complete = not status.st_mode & stat.S_ISVTX
         # A pipe has no size, and a file in /proc reports 0.
-        if source.seekable() and os.fstat(source.fileno()).st_size:
-            return uploader.save_file(source.fileno())
+        if source.seekable() and status.st_size:
+            return uploader.save_file(source.fileno(), is_complete=is_complete)
         uploader.prepare_upload()
         with tempfile.TemporaryFile(prefix="costage-") as spool:
             shutil.copyfileobj(source, spool)
             spool.flush()
-            return uploader.save_file(spool.fileno())
+            return uploader.save_file(spool.fileno(), is_complete=is_complete)

@@ -169,6 +169,9 @@ class Uploader:
 
     def _send_request(self, request: Request[ReplyT]) -> ReplyT:
         while True:
+            # The callback cancels a save by raising, so it precedes each attempt, that of the commit included.
+            if self._on_progress:
+                self._on_progress(0)
             try:
                 return self._session.call(request, timeout=min(_NOTICE_DELAY, self._get_remaining_time()))
             except UnavailableError as error:

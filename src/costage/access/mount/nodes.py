@@ -17,7 +17,7 @@ from costage.model.records import Output
 from costage.protocol.user_api import Entry
 
 _ARCHIVE_CACHE_TIME = 3600
-_OUTPUT_DIRECTORY_CACHE_TIME = 5
+_OUTPUT_DIRECTORY_CACHE_TIME = 1
 _PREFERRED_IO_SIZE = 1 << 12
 """Python's buffer size for the file. A larger one would multiply the bytes of sparse reads."""
 

@@ -17,6 +17,7 @@ from costage.access.mount.cache_policy import CachePolicy
 from costage.access.mount.channel import Channel, Handler, Reply, Request, open_device
 from costage.access.mount.files import OpenFiles
 from costage.access.mount.nodes import NodeTable
+from costage.access.mount.processes import get_program_name
 from costage.access.mount.tree import Tree
 from costage.client.client import Client
 from costage.model.paths import OUTPUT_ROOT, normalize_path
@@ -25,13 +26,14 @@ from costage.protocol.user_api import Entry
 _MAX_BACKGROUND_REQUEST_COUNT = 1024
 """Page faults are background requests. At the default of 12, a few cold files would block those of all others."""
 _MAX_NAME_LENGTH = 255
-_LISTING_CACHE_TIME = 10.0
+_LISTING_PROGRAMS = ("ls", "du", "tree")
+"""Their whole run is one listing, so its result stays valid for them. Other programs may have learned of a change."""
 
 
 class _Listing(NamedTuple):
     entries: list[Entry]
-    thread_id: int
-    expires_at: float
+    thread_id: int | None
+    """The thread whose lookups `entries` may answer."""
 
 
 def serve_mount(
@@ -118,7 +120,7 @@ class _Operations:
         """Answer a thread from the listing that it has open. `ls -l` would otherwise consult etcd for each output."""
         node = self._nodes.find_node(path)
         if node and not node.is_discarded and (listing := self._listings.get(node.listing_id)):
-            return node.entry if listing.thread_id == thread_id and time.monotonic() < listing.expires_at else None
+            return node.entry if listing.thread_id == thread_id else None
         return None
 
     def _forget_node(self, request: Request) -> None:
@@ -155,7 +157,8 @@ class _Operations:
         directory = self._nodes.get_node(request.node_id)
         if first_index == 0 or handle_id not in self._listings:
             entries = [Entry("."), Entry(".."), *self._tree.list_directory(directory.path)]
-            self._listings[handle_id] = _Listing(entries, request.thread_id, time.monotonic() + _LISTING_CACHE_TIME)
+            is_listing_program = get_program_name(request.thread_id) in _LISTING_PROGRAMS
+            self._listings[handle_id] = _Listing(entries, request.thread_id if is_listing_program else None)
         entries, records = self._listings[handle_id].entries, []
         for index in range(first_index, len(entries)):
             name = posixpath.basename(entries[index].path).encode()

@@ -35,6 +35,10 @@ def get_process_id(thread_id: int) -> int:
     return int(_read_fields(f"/proc/{thread_id}/status").get(b"Tgid", thread_id))
 
 
+def get_program_name(thread_id: int) -> str:
+    return os.fsdecode(_read_file(f"/proc/{thread_id}/comm")).strip()
+
+
 def has_termination_signal(thread_id: int) -> bool:
     """Return whether a signal that asks the thread to stop is pending. The kernel turns each fatal one into SIGKILL."""
     status = _read_fields(f"/proc/{thread_id}/status")
