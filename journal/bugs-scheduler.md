@@ -16,6 +16,8 @@
 | Files in a mover's spool counted as drive work, so a congested link made idle drives look busy. | Reading the code. | The estimate leaves them out. |
 | Drives left cartridges in mid-read and mounted them again: 67 mounts of 30 cartridges. Recalls that waited for evictions were invisible to the dispatcher. | The tape log of the main benchmark. The model deleted instantly. | Each planned mount is bound to a drive, and the model has the latency. |
 | A started job displaced a waiting one in the planned order, and the next search crashed the broker. It lasted from 37a7acc to 9f6c9ac. | The cluster model, and 2 of 600 simulator seeds. | Only waiting jobs are permuted. A test now runs the main workload on the model. |
+| After a failover, or when a silent site returned, the first round protected no job, so a long job could backfill ahead of the first. | Reading the code, then a model test. | A round that lacks the previous reasons protects the first job that it finds waiting at each site. |
+| A user's small jobs kept using the recall quota, so that user's large job waited forever. | Reading promise 3 against the code, then a model test. | Each user's first job that needs tape claims its part of the quota. |
 
 One test was wrong. It cut a site off in the first second of a worker's life and expected the notice 7 s later, but
 starvation is defined over 10 s. It now cuts the site off after 5 s, with the same limit.

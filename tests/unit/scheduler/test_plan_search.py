@@ -1,9 +1,12 @@
 """The mechanisms that reorder or anticipate work."""
 
+import random
+
 import pytest
 
 from benchmarks.goodput.report import build_report
 from benchmarks.goodput.workload import Parameters, generate_workload
+from benchmarks.recalls import thrash
 from benchmarks.scheduling.runner import simulate_workload
 from benchmarks.sizing.scenarios import SCENARIOS, resize_cluster
 from benchmarks.sizing.simulation import simulate_load
@@ -89,6 +92,11 @@ def test_deferred_eviction_spares_a_replica_that_has_become_the_last(create_mode
     model.advance(20)
     assert victims and not space.deferred_victims
     assert all(model.state.files.get_replica(victim.file_id, "east") == victim for victim in victims)
+
+
+def test_one_drive_does_not_fill_a_small_cache_with_parts_of_datasets():
+    report = build_report(simulate_workload(thrash.generate_workload(2.0, 8, 10, random.Random(1))))
+    assert (report.state_counts, report.tape.amplification) == ({"completed": 10}, 1)
 
 
 def test_main_workload_completes_without_a_violation():

@@ -180,7 +180,7 @@ class PlanningRound:
         if decision.reason.code == "cache":
             self._claim_space(booking, decision.urgency)
         elif decision.reason.is_start_shortage and booking.expected_start < math.inf:
-            if booking.job.job_id in self._sequencer.protected_ids:
+            if self._sequencer.is_protected(booking.job.job_id):
                 self.decider.heads.setdefault(booking.site, decision)
             if booking.is_staged and booking.site not in self._blocked_sites:
                 self._blocked_sites.add(booking.site)

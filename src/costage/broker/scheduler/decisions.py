@@ -131,9 +131,9 @@ class Decider:
             return Reason(
                 "tape", f"{prefix}; 0 of {len(config.movers)} movers are reachable with a working drive"
             ), math.inf
-        cold_size, user = job_input.sum_cold_size(self._resources.index), job_input.job.user
-        if (quota_time := resources.quotas.find_user_time(now, user, cold_size)) > now:
-            return Reason("recall_quota", resources.quotas.describe_excess(user, cold_size)), quota_time
+        cold_size, job = job_input.sum_cold_size(self._resources.index), job_input.job
+        if (quota_time := resources.quotas.find_job_time(now, job, cold_size)) > now:
+            return Reason("recall_quota", resources.quotas.describe_job_excess(job, cold_size)), quota_time
         if is_cold.any() and not self._backlog.may_request_recalls(now, job_input.job.job_id, tape):
             queued_size = format_size(sum(queue.size for queue in resources.tape.list_queues()))
             return Reason("tape", f"{prefix}; {len(tape.free_times)} drives have {queued_size} on order"), now

@@ -185,7 +185,7 @@ class Prefetcher:
         space, output_sizes = self._resources.space, self._resources.context.space.output_sizes
         if not job_input.allows_prefetch or self._lifecycle.find_input_failure(job_input):
             return False
-        if self._resources.quotas.find_user_time(now, job_input.job.user, job_input.sum_cold_size(self._index)) > now:
+        if self._resources.quotas.find_job_time(now, job_input.job, job_input.sum_cold_size(self._index)) > now:
             return False
         return any(
             all(

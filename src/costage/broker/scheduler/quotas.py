@@ -3,7 +3,7 @@
 import math
 
 from costage.broker.context import BrokerContext
-from costage.model.jobs import RecallCharge
+from costage.model.jobs import Job, RecallCharge
 from costage.model.units import format_duration, format_size
 
 _PERIODS_PER_WINDOW = 12
@@ -13,6 +13,8 @@ class RecallQuotas:
     def __init__(self, context: BrokerContext) -> None:
         self._context = context
         self._charges = context.state.recall_charges
+        self.claims: dict[str, tuple[int, int]] = {}
+        """By user, the id and the cold bytes of the first job that needs tape. Later jobs leave it that quota."""
 
     def charge_recall(self, now: float, user: str, size: int, best_effort_site: str | None = None) -> None:
         window = self._context.config.recall_window
@@ -38,6 +40,21 @@ class RecallQuotas:
         """Return when the quota of `user` admits `size` more bytes; infinity if it never does."""
         quota = self.get_quota(user)
         return now if not size or quota == math.inf else _find_time(now, self._list_user_charges(user), quota - size)
+
+    def _get_claimed_size(self, job: Job) -> int:
+        job_id, size = self.claims.get(job.user, (job.job_id, 0))
+        return size * (job_id != job.job_id)
+
+    def find_job_time(self, now: float, job: Job, size: int) -> float:
+        """Like `find_user_time`, but `job` also leaves the quota that an earlier job has claimed."""
+        claimed_size = min(self._get_claimed_size(job), max(self.get_quota(job.user) - size, 0))
+        return self.find_user_time(now, job.user, size and size + int(claimed_size))
+
+    def describe_job_excess(self, job: Job, size: int) -> str:
+        text = self.describe_excess(job.user, size)
+        if claimed_size := self._get_claimed_size(job):
+            text += f", and job {self.claims[job.user][0]} needs {format_size(claimed_size)} first"
+        return text
 
     def find_best_effort_time(self, now: float, site: str, size: int, limit: float) -> float:
         """Return when `size` more bytes are within `limit`. A larger file is admitted when it is the only one."""
