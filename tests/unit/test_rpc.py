@@ -6,6 +6,7 @@ import sys
 
 import pytest
 
+from costage.model.config import split_address
 from costage.model.errors import (
     AuthenticationError,
     CostageError,
@@ -15,6 +16,7 @@ from costage.model.errors import (
     UnavailableError,
 )
 from costage.model.identity import Identity
+from costage.protocol import rpc_base
 from costage.protocol.pki import create_security_directory
 from costage.protocol.rpc_async import AsyncRpcClient, BrokerClient
 from costage.protocol.rpc_base import MAX_USER_REQUEST_SIZE, BrokerRequest, Request, list_request_types
@@ -159,3 +161,23 @@ async def test_channel_refuses_a_user_token(start_server, tmp_path, token):
     with pytest.raises(AuthenticationError, match="service token"):
         await client.call(address, Discard())
     await client.close()
+
+
+async def test_upload_outlasts_the_channel_heartbeat(start_server, async_client, monkeypatch):
+    """The client closes a channel after 1.5 s of silence, and the upload takes at least 2.4 s."""
+    monkeypatch.setattr(rpc_base, "CHANNEL_HEARTBEAT_INTERVAL", 1.0)
+    _, address = await start_server(handle_as_leader)
+
+    async def forward_slowly(reader, writer):
+        with contextlib.closing(writer), contextlib.suppress(OSError):
+            while data := await reader.read(4096):
+                writer.write(data)
+                await asyncio.sleep(0.1)
+
+    async def serve_connection(reader, writer):
+        server_reader, server_writer = await asyncio.open_connection(*split_address(address))
+        await asyncio.gather(forward_slowly(reader, server_writer), forward_slowly(server_reader, writer))
+
+    with contextlib.closing(await asyncio.start_server(serve_connection, "127.0.0.1")) as proxy:
+        text, proxy_address = "x" * 100_000, f"127.0.0.1:{proxy.sockets[0].getsockname()[1]}"
+        assert await async_client.call(proxy_address, Echo(text), timeout=60) == ("alice", text)

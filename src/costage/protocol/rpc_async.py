@@ -43,7 +43,7 @@ class _Channel:
                 socket = await session.ws_connect(
                     f"wss://{address}{rpc_base.CHANNEL_PATH}",
                     headers=rpc_base.build_headers(token),
-                    heartbeat=2 * CONNECT_TIMEOUT,
+                    heartbeat=rpc_base.CHANNEL_HEARTBEAT_INTERVAL,
                     max_msg_size=rpc_base.MAX_MESSAGE_SIZE,
                     timeout=aiohttp.ClientWSTimeout(ws_close=0.01),
                 )

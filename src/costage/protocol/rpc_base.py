@@ -21,6 +21,8 @@ from costage.model.identity import Identity
 PATH_PREFIX = "/v1/"
 CHANNEL_PATH = f"{PATH_PREFIX}channel"
 CONNECT_TIMEOUT = 3.0
+CHANNEL_HEARTBEAT_INTERVAL = 6.0
+"""The silence after which a client pings. It closes the channel if the silence lasts half as long again."""
 CONTENT_TYPE = "application/msgpack"
 REQUEST_ID_HEADER = "X-Request-Id"
 MAX_POLL_TIMEOUT = 60.0

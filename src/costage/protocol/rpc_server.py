@@ -126,12 +126,23 @@ class RpcServer:
                 while (frame := await channel.receive()).type is web.WSMsgType.BINARY:
                     self._start_task(answer_request(rpc_base.decode_message(frame.data, rpc_base.ChannelRequest)))
 
+        async def send_pongs() -> None:
+            # The client's ping waits behind its upload, however long that takes.
+            with contextlib.suppress(OSError):
+                while True:
+                    await asyncio.sleep(rpc_base.CHANNEL_HEARTBEAT_INTERVAL / 2)
+                    await channel.pong()
+
         try:
             await channel.prepare(http_request)
             rpc_base.set_acknowledgement_timeout(channel.get_extra_info("socket"))
         except OSError:
             return web.Response(status=503)
-        await self._start_task(read_requests())
+        pong_task = self._start_task(send_pongs())
+        try:
+            await self._start_task(read_requests())
+        finally:
+            pong_task.cancel()
         return channel
 
     def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
