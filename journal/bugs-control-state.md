@@ -65,3 +65,19 @@ all control processes were killed, both restarted members reported delta 93, an 
 delta must be in one of those two logs. The launcher took the last position in the log, but the log also holds refused
 transactions, and a lost election or a late retry names an earlier delta. It now takes the highest sequence number. The
 cause is inferred from the logs and the code, because the test had deleted the disks.
+
+A review against the source of etcd 3.4.16 (`etcdserver/raft.go`, `wal/wal.go`) confirmed that a follower syncs an entry
+before it acknowledges it, and that conditions are evaluated only afterwards. It found five more ways to refuse a quorum.
+
+| Case | Fix |
+| --- | --- |
+| The fix above was incomplete. A fenced leader's late retry has the sequence number of its successor's first delta, but an earlier epoch, and won the tie. The same test provokes this. | Positions are ordered by epoch first. |
+| The log lacks the latest delta after a Raft snapshot was received, or after five log files of checkpoint pages. Idleness alone, our first suspicion, does not do it: an active broker commits every 10 s, and without one the log does not grow. | The backend is searched too. |
+| A member that was catching up reported the position from before its start, or none, although it acknowledged entries. | It serves its status throughout, and reads its disk again every 5 s. |
+| A member with a damaged disk and an uncommitted delta made both intact ones outdated, so only one voted. | After etcd exits, the member is absent for 8 s. |
+| A member that has just become etcd serves nothing until it has had a quorum. If its only partner dies in that second, a third member that is behind waits for ever. | Not fixed: it takes a restart of that member, or the partner's return. A launcher that stays as etcd's parent would cost a Python process for each member. |
+
+## A long upload lost its channel
+
+Found by reading, and reproduced through a slow proxy. A client's WebSocket ping waits behind its own upload, so any request
+that took over 9 s to send closed the channel, on every retry. Servers now send a pong every 3 s unasked.

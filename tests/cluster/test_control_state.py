@@ -10,6 +10,7 @@ from costage.protocol.job_api import ListJobs
 from costage.protocol.rpc_sync import RpcClient
 from costage.protocol.token_discovery import discover_token
 from costage.protocol.user_api import RemoveOutput
+from costage.store.voting import read_disk_position
 from costage.testbed import ArchiveFile, Server, Site, Tape, Topology, wait_until
 from costage.testbed.tape_content import generate_content
 from tests.output_load import (
@@ -81,6 +82,14 @@ def test_etcd_members_and_agents_return_with_an_old_or_empty_disk(testbed):
     stop_and_check_writers(testbed, writers)
     faults.restart_process("etcd-archive")
     wait_for_etcd_member(testbed, "archive")
+
+
+@pytest.mark.parametrize("subdirectory", ["member/wal", "member/snap"])
+def test_etcd_log_and_backend_each_give_the_disk_position(testbed, tmp_path, subdirectory):
+    head = get_log_status(testbed, "east").head
+    (tmp_path / "member").mkdir()
+    (tmp_path / subdirectory).symlink_to(f"{testbed.get_process('etcd-east').data_directory}/{subdirectory}")
+    wait_until(lambda: not read_disk_position(tmp_path).precedes(head), timeout=60)
 
 
 def test_old_etcd_disk_forms_no_quorum_with_a_member_that_is_behind(testbed):

@@ -1,5 +1,7 @@
 """When the launcher lets a member vote, and what it does with the member's data when etcd exits during its start."""
 
+import asyncio
+import contextlib
 import errno
 import os
 from pathlib import Path
@@ -11,7 +13,7 @@ import pytest
 from costage.model.config import ProcessConfig
 from costage.model.errors import UnavailableError
 from costage.protocol.store_api import Position
-from costage.store import service
+from costage.store import service, voting
 from costage.store.codec import encode_value
 from costage.store.voting import MemberStatus, explain_unsafe_vote, read_disk_position
 
@@ -34,8 +36,8 @@ def launcher(tmp_path, others, monkeypatch):
     )
     launcher = service.MemberLauncher(SimpleNamespace(etcd=[member]), member, others, Path("etcd"))
     monkeypatch.setattr(service, "_bind_address", Mock())
-    monkeypatch.setattr(launcher, "_restore_quorum", AsyncMock(return_value=False))
-    monkeypatch.setattr(launcher, "_catch_up", AsyncMock(side_effect=[False, True]))
+    launcher._restore_quorum, launcher._catch_up = AsyncMock(return_value=False), AsyncMock(side_effect=[False, True])
+    launcher._serve_document = lambda *arguments: contextlib.nullcontext()
     return launcher
 
 
@@ -86,11 +88,47 @@ def test_vote_without_a_quorum(member_count, own_sequence, others, agent_sequenc
     assert expected_reason in reason and bool(reason) == bool(expected_reason)
 
 
-@pytest.mark.parametrize("sequences", [(7, 8, 9), (8, 7, 9)])
-def test_disk_position_ignores_a_torn_record_and_a_stale_transaction(tmp_path, sequences):
-    values = [encode_value(Position(1, sequence)) for sequence in sequences]
-    records = [b"\x0a\x11/costage/log/head\x12%c%b" % (len(value), value) for value in values]
+def encode_head_put(epoch, sequence):
+    value = encode_value(Position(epoch, sequence))
+    return b"\x0a\x11/costage/log/head\x12%c%b" % (len(value), value)
+
+
+@pytest.mark.parametrize("refused_position", [(2, 7), (1, 8), (1, 9)])
+def test_disk_position_ignores_a_torn_record_and_a_refused_transaction(tmp_path, refused_position):
     (tmp_path / WAL_PATH).parent.mkdir(parents=True)
-    (tmp_path / WAL_PATH).write_bytes(records[0] + records[1])
-    (tmp_path / WAL_PATH).with_stem("1").write_bytes(records[2][:-3] + bytes(100))
-    assert read_disk_position(tmp_path) == Position(1, 8)
+    padding = bytes(voting._CHUNK_SIZE - 25)
+    (tmp_path / WAL_PATH).write_bytes(padding + encode_head_put(2, 8) + encode_head_put(*refused_position))
+    (tmp_path / WAL_PATH).with_stem("1").write_bytes(encode_head_put(2, 9)[:-3] + bytes(100))
+    assert read_disk_position(tmp_path) == Position(2, 8)
+
+
+@pytest.fixture
+def published_statuses(launcher, monkeypatch):
+    """Remove the others' quorum, let the member vote, and record its status whenever the launcher sleeps."""
+    statuses, getters, sleep = [], [], asyncio.sleep
+
+    async def record_status(delay):
+        statuses.extend(get_status() for get_status in getters)
+        await sleep(0.001)
+
+    del launcher._restore_quorum
+    launcher._serve_document = lambda address, path, get_status: contextlib.nullcontext(getters.append(get_status))
+    launcher._commit_barrier, launcher._fetch_follower_positions = AsyncMock(return_value=False), AsyncMock()
+    monkeypatch.setattr(asyncio, "sleep", record_status)
+    return statuses
+
+
+async def test_member_whose_etcd_exits_appears_absent(launcher, published_statuses):
+    await launcher.prepare_disk()
+    assert None in published_statuses and published_statuses[-1].is_voting
+
+
+async def test_status_follows_the_entries_that_etcd_receives_before_it_serves(launcher, published_statuses, tmp_path):
+    async def receive_entry():
+        (tmp_path / WAL_PATH).write_bytes(encode_head_put(1, 5))
+        while published_statuses[-1].position != Position(1, 5):
+            await asyncio.sleep(0)
+        return True
+
+    launcher._catch_up = receive_entry
+    await asyncio.wait_for(launcher.prepare_disk(), 60)

@@ -17,7 +17,6 @@ from typing import Any, cast
 import aiohttp
 import msgspec
 from aiohttp import web
-from msgspec.structs import replace
 
 from costage.model.config import ClusterConfig, EtcdConfig, ProcessConfig, load_config, split_address
 from costage.model.errors import UnavailableError, UsageError
@@ -34,6 +33,9 @@ _STATUS_PATH = "/v1/member-status"
 _QUORUM_TIMEOUT = 20.0
 _VOTE_RETRY_INTERVAL = 0.25
 _POLL_INTERVAL = 0.05
+_DISK_READ_INTERVAL = 5.0
+_RESTART_DELAY = 8.0
+"""Covers two checks by each other launcher, with the timeouts of their requests."""
 _PR_SET_PDEATHSIG = 1
 _MIN_FREE_SIZE = 128 * 1024 * 1024
 """etcd preallocates two write-ahead log files of 64 MB."""
@@ -65,6 +67,9 @@ class MemberLauncher:
         self._peer_url = f"https://{member.peer_address}"
         self._initial_cluster = {other.name: f"https://{other.peer_address}" for other in config.etcd}
         self._cluster_state = "existing"
+        self._disk_position = Position()
+        self._is_voting = False
+        self._has_etcd_failed = False
 
     def build_command(self, client_address: str) -> list[str]:
         security_directory = Path(self._config.security_directory)
@@ -107,8 +112,9 @@ class MemberLauncher:
         _bind_address(self._member.address)
         _bind_address(self._member.peer_address)
         if any(self._directory.glob("member/wal/*.wal")):
-            if await self._restore_quorum() or await self._catch_up(self._member.address):
-                return
+            async with self._serve_status():
+                if await self._restore_quorum() or await self._catch_up():
+                    return
             # etcd also exits on a full or read-only disk, whose data is intact and must not be deleted.
             self._require_free_space()
             _logger.warning("the data in %s is old or damaged", self._directory)
@@ -118,7 +124,7 @@ class MemberLauncher:
         while True:
             try:
                 await self._rejoin_as_learner()
-                if await self._catch_up(self._member.address):
+                if await self._catch_up():
                     return
             except UnavailableError as error:
                 _logger.warning("cannot rejoin yet: %s", error)
@@ -174,30 +180,52 @@ class MemberLauncher:
         )
         return {follower: position for follower, position in zip(followers, positions, strict=True) if position}
 
-    async def _restore_quorum(self) -> bool:
-        """Wait until there is a quorum, and return whether it took this member's vote.
+    def _get_status(self) -> MemberStatus:
+        return MemberStatus(self._member.name, self._disk_position, self._is_voting)
 
-        Meanwhile the launcher holds the member's client address, where it tells the other launchers what its disk has.
-        """
-        status = MemberStatus(self._member.name, read_disk_position(self._directory))
+    @contextlib.asynccontextmanager
+    async def _serve_status(self) -> AsyncIterator[None]:
+        """Hold the member's client address, and tell the other launchers there what its disk has."""
+
+        async def update_position() -> None:
+            # etcd may acknowledge entries and then lose its quorum before it has caught up.
+            while True:
+                await asyncio.sleep(_DISK_READ_INTERVAL)
+                if self._is_voting:
+                    self._disk_position = await asyncio.to_thread(read_disk_position, self._directory)
+
+        self._disk_position = read_disk_position(self._directory)
+        async with self._serve_document(
+            self._member.address, _STATUS_PATH, lambda: None if self._has_etcd_failed else self._get_status()
+        ):
+            updating = asyncio.create_task(update_position())
+            try:
+                yield
+            finally:
+                updating.cancel()
+
+    async def _restore_quorum(self) -> bool:
+        """Wait until there is a quorum, and return whether it took this member's vote."""
         logged_reason = ""
-        async with self._serve_document(self._member.address, _STATUS_PATH, lambda: status):
-            while not await self._commit_barrier():
-                positions, others = await asyncio.gather(
-                    self._fetch_follower_positions(), asyncio.gather(*map(self._fetch_status, self._other_members))
-                )
-                reason = explain_unsafe_vote(self._config, status, list(filter(None, others)), positions)
-                # A launcher announces its vote and then checks again, so that two cannot miss each other's.
-                if status.is_voting and not reason:
-                    host = self._member.address.rpartition(":")[0]
-                    if await self._catch_up(f"{host}:{_bind_address(f'{host}:0')}"):
-                        return True
-                    self._require_free_space()
-                    reason = "etcd has exited"
-                status = replace(status, is_voting=not reason)
-                if reason and reason != logged_reason:
-                    _logger.warning("not voting yet: %s", logged_reason := reason)
-                await asyncio.sleep(_VOTE_RETRY_INTERVAL if reason else 0)
+        while not await self._commit_barrier():
+            positions, others = await asyncio.gather(
+                self._fetch_follower_positions(), asyncio.gather(*map(self._fetch_status, self._other_members))
+            )
+            reason = explain_unsafe_vote(self._config, self._get_status(), list(filter(None, others)), positions)
+            # A launcher announces its vote and then checks again, so that two cannot miss each other's.
+            if self._is_voting and not reason:
+                if await self._catch_up():
+                    return True
+                self._require_free_space()
+                # As an absent member, so that the others do not wait for an uncommitted delta on a damaged disk.
+                self._has_etcd_failed = True
+                await asyncio.sleep(_RESTART_DELAY)
+                self._has_etcd_failed, reason = False, "etcd has exited"
+            self._is_voting = not reason
+            if reason and reason != logged_reason:
+                _logger.warning("not voting yet: %s", logged_reason := reason)
+            await asyncio.sleep(_VOTE_RETRY_INTERVAL if reason else 0)
+        self._is_voting = True
         return False
 
     async def _commit_barrier(self) -> bool:
@@ -265,11 +293,13 @@ class MemberLauncher:
             for member in reply.members
         }
 
-    async def _catch_up(self, client_address: str) -> bool:
-        """Run etcd until it is a voter that has caught up, or until it exits.
+    async def _catch_up(self) -> bool:
+        """Run etcd on a private client port until it is a voter that has caught up, or until it exits.
 
         Raft exits when the leader remembers an acknowledgement that the disk has lost.
         """
+        host = self._member.address.rpartition(":")[0]
+        client_address = f"{host}:{_bind_address(f'{host}:0')}"
         set_process_option = ctypes.CDLL(None).prctl
         process = await asyncio.create_subprocess_exec(
             *self.build_command(client_address),

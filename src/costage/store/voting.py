@@ -1,8 +1,9 @@
 """Decides whether an etcd member may vote when the other members have no quorum from which it could catch up."""
 
 import contextlib
-import mmap
-from collections.abc import Collection, Iterator, Mapping
+import operator
+import re
+from collections.abc import Collection, Mapping
 from pathlib import Path
 
 import msgspec
@@ -13,8 +14,15 @@ from costage.protocol.store_api import Position
 from costage.store.codec import decode_value
 from costage.store.log import HEAD_KEY
 
-_HEAD_PUT_PREFIX = b"\x0a%c%b\x12" % (len(HEAD_KEY), HEAD_KEY)
-"""A protobuf `PutRequest` of `HEAD_KEY`, up to the length byte of its value."""
+_HEAD_PATTERN = re.compile(
+    re.escape(b"\x0a%c%b" % (len(HEAD_KEY), HEAD_KEY)) + rb"(?:\x12|(?:[\x10\x18\x20][\x80-\xff]*.){3}\x2a)(.)",
+    re.DOTALL,
+)
+"""A protobuf `PutRequest` or `KeyValue` of `HEAD_KEY`, up to the length byte of its value."""
+_MAX_RECORD_SIZE = 256
+_CHUNK_SIZE = 4 * 2**20
+
+_get_order_key = operator.attrgetter("epoch", "sequence")
 
 
 class MemberStatus(msgspec.Struct, frozen=True):
@@ -26,24 +34,28 @@ class MemberStatus(msgspec.Struct, frozen=True):
     """A serving member tells only what it has applied. Its log may also hold the next delta."""
 
 
-def _iterate_positions(path: Path) -> Iterator[Position]:
-    """Yield the position of each transaction in a write-ahead log file, from the last to the first."""
-    if not (offset := path.stat().st_size):
-        return
-    with path.open("rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as content:
-        while (offset := content.rfind(_HEAD_PUT_PREFIX, 0, offset)) >= 0:
-            start = offset + len(_HEAD_PUT_PREFIX) + 1
-            # A power loss may have torn the last record.
-            with contextlib.suppress(IndexError, IntegrityError, ProtocolError):
-                yield decode_value(content[start : start + content[start - 1]], Position)
+def _read_positions(path: Path) -> list[Position]:
+    """Return each value of `HEAD_KEY` in a file of etcd, which a running etcd may truncate or remove meanwhile."""
+    positions, content = [], b""
+    with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
+        while chunk := file.read(_CHUNK_SIZE):
+            content = content[-_MAX_RECORD_SIZE:] + chunk
+            for match in _HEAD_PATTERN.finditer(content):
+                # A power loss may have torn the last record.
+                with contextlib.suppress(IntegrityError, ProtocolError):
+                    positions.append(decode_value(content[match.end() : match.end() + match[1][0]], Position))
+    return positions
 
 
 def read_disk_position(data_directory: Path) -> Position:
-    """Return the latest delta in a member's write-ahead log. etcd itself answers no read before it has had a quorum."""
-    paths = sorted(data_directory.glob("member/wal/*.wal"), reverse=True)
-    # The log also holds refused transactions, such as a lost election, which name an earlier delta.
-    positions = (position for path in paths for position in _iterate_positions(path))
-    return max(positions, key=lambda position: position.sequence, default=Position())
+    """Return the latest delta on a member's disk. etcd itself answers no read before it has had a quorum.
+
+    Only the backend has the deltas of a received Raft snapshot, and those of purged write-ahead log files.
+    """
+    paths = [*data_directory.glob("member/wal/*.wal"), data_directory / "member/snap/db"]
+    # The log also holds refused transactions: a lost election names an earlier delta, a fenced leader an earlier epoch.
+    positions = (position for path in paths for position in _read_positions(path))
+    return max(positions, key=_get_order_key, default=Position())
 
 
 def explain_unsafe_vote(
@@ -57,7 +69,7 @@ def explain_unsafe_vote(
     `others` are the other members that answer, and `follower_positions` are those of the agents and brokers that do.
     """
     positions = {member: member.position for member in [own, *others] if member.position is not None}
-    latest = max(positions.values(), key=lambda position: (position.epoch, position.sequence))
+    latest = max(positions.values(), key=_get_order_key)
     if absent_count := len(config.etcd) - 1 - len(others):
         prefix = f"{absent_count} of {len(config.etcd)} members do not answer"
         site_count = len({process.site for process in (*config.agents, *config.brokers)})
