@@ -1,5 +1,6 @@
 """Models of the links, drives and sites around the broker. They follow the protocols, but move no bytes."""
 
+import math
 from collections import Counter, deque
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
@@ -22,6 +23,7 @@ class Transfer:
     link: LinkKey
     remaining_size: float
     on_completion: Callable[[], None]
+    is_fill: bool = False
 
 
 class NetworkModel:
@@ -32,6 +34,10 @@ class NetworkModel:
         self.rates |= {sites: link.rate for link in config.links for sites in (link.sites, link.sites[::-1])}
         self.congestion: dict[LinkKey, float] = {}
         """The remaining fraction of a link's rate."""
+        self.fill_rates = {site.name: math.inf for site in config.sites}
+        """The limit on all fills into a site."""
+        self.efficiency = 1.0
+        """The part of a link's unreserved rate that transfers use."""
         self.transfers: list[Transfer] = []
         self.received_sizes: Counter[str] = Counter()
         self.saturated_links: set[LinkKey] = set()
@@ -55,15 +61,20 @@ class NetworkModel:
         for link, rate in read_rates.items():
             self.received_sizes[link[1]] += int(min(rate, self.get_rate(link)) * duration)
         transfers, self.transfers = self.transfers, []
+        fill_budgets = {site: rate * duration for site, rate in self.fill_rates.items()}
         for transfer in transfers:
             link = transfer.link
-            size = min(max(budgets.setdefault(link, self.get_rate(link) * duration), 0), transfer.remaining_size)
-            budgets[link] -= size
+            link_size = self.efficiency * max(budgets.setdefault(link, self.get_rate(link) * duration), 0)
+            if (size := min(link_size, transfer.remaining_size)) == link_size:
+                self.saturated_links.add(link)
+            if transfer.is_fill:
+                size = min(size, fill_budgets[link[1]])
+                fill_budgets[link[1]] -= size
+            budgets[link] -= size / self.efficiency
             transfer.remaining_size -= size
             self.received_sizes[link[1]] += int(size) * (link[0] != link[1])
             if transfer.remaining_size > 0:
                 self.transfers.append(transfer)
-                self.saturated_links.add(link)
             else:
                 self.call_later(transfer.on_completion)
         self._time += duration
@@ -195,7 +206,7 @@ class SiteModel:
 
     def _start_fill(self, replica: Replica, source: str) -> None:
         key = ReplicaKey(replica.file_id, replica.generation)
-        self._network.transfers.append(Transfer((source, self.name), replica.size, lambda: self._sealed.append(key)))
+        self._network.transfers.append(Transfer((source, self.name), replica.size, lambda: self._sealed.append(key), is_fill=True))
 
     def launch_job(self, now: float, plan: JobPlan, runtime: float) -> JobRun:
         read_rates: dict[LinkKey, float] = {}

@@ -8,6 +8,7 @@ from benchmarks.goodput.record import JobResult, RunRecord, Sample
 from benchmarks.goodput.worker import WorkerResult
 from benchmarks.goodput.workload import Fault, Job, Workload
 from benchmarks.scheduling.cluster_model import ClusterModel, build_model_config
+from costage.agent.storage.links import SITE_RATE_FRACTION
 from costage.broker.scheduler.policy import Policy
 from costage.model.jobs import JobSpec, JobState
 from costage.protocol.job_api import GetJob
@@ -15,6 +16,7 @@ from costage.protocol.job_api import GetJob
 JOB_OVERHEADS = (1.2, 2.6)
 """The range of the time for which a job holds its slots beyond its processing: launch, start-up and saving outputs."""
 STORAGE_LATENCY = 0.7
+LINK_EFFICIENCY = 0.85
 FAILOVER_TIME = 3.0
 TIMEOUT_FACTOR = 30
 """A run that takes this many nominal durations is stuck."""
@@ -74,7 +76,10 @@ def _update_result(model: ClusterModel, result: JobResult) -> None:
 
 def simulate_workload(workload: Workload, policy: Policy | None = None, **config_values: Any) -> RunRecord:
     model = ClusterModel(build_model_config(workload.topology, **config_values), workload.files, policy)
-    model.network.latency = STORAGE_LATENCY
+    model.network.latency, model.network.efficiency = STORAGE_LATENCY, LINK_EFFICIENCY
+    for site in workload.topology.sites:
+        server_rate = sum(server.rate for server in model.config.servers if server.site == site.name)
+        model.network.fill_rates[site.name] = LINK_EFFICIENCY * SITE_RATE_FRACTION * server_rate
     start_time, arrivals = model.now, deque(workload.jobs)
     events = [
         (time, time == fault.start_time, fault)
