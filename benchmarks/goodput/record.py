@@ -26,6 +26,8 @@ class JobResult(msgspec.Struct):
     launch_time: float | None = None
     remote_fraction: float = 0.0
     """With `launch_time`, as the broker reports them. They explain a run, and enter no figure."""
+    has_remote_start: bool = False
+    """A worker's first file is remote. Only the cluster model records this."""
 
 
 class Sample(msgspec.Struct, frozen=True):

@@ -206,7 +206,9 @@ class SiteModel:
 
     def _start_fill(self, replica: Replica, source: str) -> None:
         key = ReplicaKey(replica.file_id, replica.generation)
-        self._network.transfers.append(Transfer((source, self.name), replica.size, lambda: self._sealed.append(key), is_fill=True))
+        self._network.transfers.append(
+            Transfer((source, self.name), replica.size, lambda: self._sealed.append(key), is_fill=True)
+        )
 
     def launch_job(self, now: float, plan: JobPlan, runtime: float) -> JobRun:
         read_rates: dict[LinkKey, float] = {}

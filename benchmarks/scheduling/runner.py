@@ -63,8 +63,10 @@ def _update_result(model: ClusterModel, result: JobResult) -> None:
         result.admit_time = model.now
         result.admitted_estimated_start = model.call(GetJob(str(result.job_id))).estimated_start
     if status.state is JobState.RUNNING:
-        file_count = len(model.state.jobs[result.job_id].file_ids)
-        result.remote_fraction = len(model.state.job_plans[result.job_id].remote_sources) / file_count
+        job_input = model.core.scheduler.resources.inputs.get_input(result.job_id)
+        remote_ids = model.state.job_plans[result.job_id].remote_sources.keys()
+        result.remote_fraction = len(remote_ids) / len(job_input.file_ids)
+        result.has_remote_start = not remote_ids.isdisjoint(job_input.file_ids[~job_input.is_read_later].tolist())
     if status.state.is_final:
         result.end_time, result.are_outputs_saved = model.now, True
         if run := model.runs.get(result.job_id):

@@ -22,9 +22,6 @@ _MAX_CARTRIDGE_COUNT = 500
 _MODEL_INTERVAL = 2.0
 _ARRIVAL_MODEL_INTERVAL = 0.5
 """The time between two models of the cluster while jobs arrive."""
-_DELIVERY_TIME = 1.0
-"""From the end of a tape read until the file is sealed."""
-_LOAD_EXPONENT = 3
 _SLICE_WORK = 30_000
 """The moves of one slice, times the jobs and reads that each move simulates."""
 _FAILED_MOVES_PER_ITEM = 6
@@ -53,7 +50,7 @@ class Backlog:
         """No planned read has space, and every drive is idle."""
         self._search: plan_search.PlanSearch | None = None
         self._cold_groups: list[FileGroup] = []
-        self._model_time = -math.inf
+        self._model_time = self._arrival_time = -math.inf
         self._has_new_job = False
         self._cartridge_count = 0
         """The cartridges of the files that the jobs lack."""
@@ -128,6 +125,8 @@ class Backlog:
     def _start_search(self, now: float) -> None:
         policy = self._resources.policy
         self._remaining_move_count = int(policy.search_moves * min((now - self._model_time) / _MODEL_INTERVAL, 1))
+        if self._has_new_job:
+            self._arrival_time = now
         self._model_time, self._has_new_job, self._failed_move_count = now, False, 0
         inputs, tape = self._list_inputs(), self._resources.tape.build_estimate(now)
         if not inputs or tape.next_free_time == math.inf:
@@ -195,10 +194,34 @@ class Backlog:
             self._build_sites(now),
             config.tape.mount_time,
             config.tape.seek_time,
-            _DELIVERY_TIME,
+            policy.delivery_time,
             config.recall_window,
-            policy.drive_weight / len(drives),
+            policy.drive_weight * self._get_arrival_factor() / len(drives),
+            self._build_shared_groups(inputs, groups, capacity),
         )
+
+    def _get_arrival_factor(self) -> float:
+        is_recent = self._model_time < self._arrival_time + 2 * self._resources.tape_lead
+        return self._resources.policy.arrival_factor if is_recent else 1.0
+
+    def _build_shared_groups(
+        self, inputs: list[JobInput], groups: list[FileGroup], capacity: float
+    ) -> list[plan_search.SharedGroup]:
+        policy, weights = self._resources.policy, defaultdict[tuple[int, ...], float](float)
+        indexes = {job_input.job.job_id: index for index, job_input in enumerate(inputs)}
+        for group in groups:
+            fraction, site_indexes = int(group.sizes.sum()) / capacity, defaultdict(list)
+            for job_id in sorted(group.job_ids):
+                site_indexes[self._assessments[job_id].site].append(indexes[job_id])
+            for members in site_indexes.values():
+                weights[tuple(members)] += (policy.sharing_weight + policy.duplicate_weight) * fraction
+            weights[tuple(indexes[job_id] for job_id in sorted(group.job_ids))] -= policy.duplicate_weight * fraction
+        predict_runtime = self._resources.runtimes.predict_runtime
+        return [
+            plan_search.SharedGroup(members, 1.6 * predict_runtime(inputs[members[0]]), weight)
+            for members, weight in weights.items()
+            if len(members) > 1 and weight
+        ]
 
     def _build_jobs(
         self, now: float, inputs: list[JobInput], tape: TapeEstimate, byte_weight: float
@@ -212,6 +235,12 @@ class Backlog:
             if job_input.sum_cold_size(resources.index):
                 is_recalling = resources.index.is_recalling[job_input.file_ids]
                 ready_at = tape.estimate_end(job_input.sum_by_cartridge(is_recalling), {})
+            fill_time, index, site = 0.0, resources.index, str(assessment.site)
+            if resources.policy.models_fills and job_input.sum_cold_size(index):
+                held = index.sealed[job_input.file_ids] | index.incomplete[job_input.file_ids]
+                is_remote = (held > 0) & (held & index.site_bits[site] == 0)
+                fill_time = resources.estimate_fill_time(site, int(job_input.sizes[is_remote].sum())) / 2
+                ready_at = max(ready_at, now + fill_time)
             pinned_size = job.total_size * (job.job_id in resources.table.bookings)
             jobs.append(
                 plan_search.ModelJob(
@@ -221,6 +250,7 @@ class Backlog:
                     ready_time=max(ready_at - now, 0),
                     weight=scale * weight + byte_weight * pinned_size,
                     is_first=job.job_id in self._first_ids,
+                    fill_time=fill_time,
                 )
             )
         return self._add_load_weights(jobs)
@@ -228,12 +258,19 @@ class Backlog:
     def _add_load_weights(self, jobs: list[plan_search.ModelJob]) -> list[plan_search.ModelJob]:
         """Favor early work at the busiest sites. A plan that leaves them no slack loses a run time to any delay."""
         config, loads = self._resources.context.config, defaultdict[str, float](float)
-        works = [job.slot_count * job.runtime / max(config.get_site(job.site).slots, 1) for job in jobs]
+        policy = self._resources.policy
+        shares = [job.slot_count / max(config.get_site(job.site).slots, 1) for job in jobs]
+        works = [
+            job.runtime * min(share * (1 + policy.packing_weight * share), 1)
+            for job, share in zip(jobs, shares, strict=True)
+        ]
         for job, work in zip(jobs, works, strict=True):
             loads[job.site] += work
-        scale = self._resources.policy.load_weight / max(*loads.values(), 1e-3) ** (_LOAD_EXPONENT + 1)
+        scale = (
+            policy.load_weight * self._get_arrival_factor() / max(*loads.values(), 1e-3) ** (policy.load_exponent + 1)
+        )
         return [
-            job._replace(weight=job.weight + scale * work * loads[job.site] ** _LOAD_EXPONENT)
+            job._replace(weight=job.weight + scale * work * loads[job.site] ** policy.load_exponent)
             for job, work in zip(jobs, works, strict=True)
         ]
 

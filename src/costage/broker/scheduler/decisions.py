@@ -163,6 +163,8 @@ class Decider:
         is_early = booking.expected_start - booking.ready_at > (
             policy.recall_lead if booking.job_input.sum_cold_size(self._resources.index) else policy.fill_lead
         ) * (booking.ready_at - now)
+        if policy.follows_start_times and (start := self._backlog.start_times.get(booking.job.job_id)):
+            is_early |= start - now > policy.follows_start_times * (booking.ready_at - now + 1.5)
         shortage = timeline.running.find_shortage(math.inf, math.inf, booking.demand)
         if is_early:
             shortage = self.calendars.find_shortage(booking.ready_at, booking.ready_at + runtime, booking.demand)
@@ -187,6 +189,9 @@ class Decider:
         for plan in self._planner.feasibility.list_idle_plans(booking.job_input):
             if plan.source_rates.keys() == {plan.site} == {site} and now < deadline:
                 missing_size = self.sum_new_footprints(plan)[site] - resources.estimate_budgets(now).get(site, 0)
+                if resources.policy.waits_for_first_files:
+                    is_later = self._planner.find_new_files(plan, site) & booking.job_input.is_read_later
+                    missing_size -= int(booking.job_input.sizes[is_later].sum())
                 time, size = self.get_curve(site).find_release(now, missing_size + self.queued_sizes[site])
                 if size >= max(missing_size, 1) and time <= deadline:
                     booking.job_input.local_deadline = deadline

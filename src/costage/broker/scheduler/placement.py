@@ -52,6 +52,7 @@ class Placer:
         *,
         has_parity: bool = True,
         first_source: str | None = None,
+        streams_later_files: bool = False,
     ) -> Booking | None:
         """Return a plan within `budgets` and `capacities`, or None.
 
@@ -84,7 +85,11 @@ class Placer:
         destinations = sorted(budgets, key=lambda source: (source not in self._mover_sites, -budgets[source]))
         steps = [(use_replicas, site), (add_replicas, site)]
         if job_input.job.spec.kind is not JobKind.STAGE:
-            remote_index = 1 if first_source else 2
+            if streams_later_files and first_source:
+                use_replicas(site)
+                is_streamed = (held & site_bits[first_source] > 0) & job_input.is_read_later
+                sources[select_files(first_source, is_streamed)] = site_bits[first_source]
+            remote_index = 1 if first_source and not streams_later_files else 2
             steps[remote_index:remote_index] = [(use_replicas, source) for source in holders if source != site]
             steps += [(add_replicas, source) for source in destinations if source != site]
         for step, source in steps:

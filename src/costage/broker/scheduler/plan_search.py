@@ -24,6 +24,7 @@ class ModelJob(NamedTuple):
     """The cost of each second until its end."""
     is_first: bool
     """No other job of its site may have priority over it."""
+    fill_time: float = 0.0
 
 
 class Read(NamedTuple):
@@ -42,6 +43,14 @@ class CachedGroup(NamedTuple):
     retention_end: float
     job_indexes: tuple[int, ...]
     weight: float
+
+
+class SharedGroup(NamedTuple):
+    job_indexes: tuple[int, ...]
+    hold_time: float
+    """How long one job holds the files."""
+    weight: float
+    """The cost of each second for which any of the jobs holds them."""
 
 
 class Drive(NamedTuple):
@@ -71,6 +80,7 @@ class Model(NamedTuple):
     recall_window: float
     drive_weight: float
     """The cost of each second of a drive's work."""
+    shared_groups: list[SharedGroup]
 
 
 class TapeSchedule(NamedTuple):
@@ -112,6 +122,7 @@ def simulate_tape(model: Model, read_order: list[int]) -> TapeSchedule:
         for job_index in job_indexes:
             if time > ready_times[job_index]:
                 ready_times[job_index] = time
+    ready_times = [time + job.fill_time for time, job in zip(ready_times, model.jobs, strict=True)]
     return TapeSchedule(list(filter(None, mounts)), end_times, ready_times, sum(free_times))
 
 
@@ -169,6 +180,9 @@ class PlanSearch:
                 if end_times[index] > release_time:
                     release_time = end_times[index]
             cost += weight * (release_time - retention_end)
+        for job_indexes, hold_time, weight in model.shared_groups:
+            for first, second in itertools.pairwise(sorted([end_times[index] for index in job_indexes])):
+                cost += weight * (second - first if second - first < hold_time else hold_time)
         return cost + model.drive_weight * tape.drive_time
 
     def try_move(self, generator: random.Random) -> bool:

@@ -109,7 +109,14 @@ class Planner:
         for first_source in (None, *self._index.list_sites(held[held & self._index.site_bits[site] == 0])):
             self._resources.space.work += 0.1 + len(held) / 1000
             booking = self._placer.place_files(
-                job_input, site, held, budgets, capacities, has_parity=idle_plan.has_parity, first_source=first_source
+                job_input,
+                site,
+                held,
+                budgets,
+                capacities,
+                has_parity=idle_plan.has_parity,
+                first_source=first_source,
+                streams_later_files=bool(self._resources.policy.streams_later_files and job_input.is_read_later.any()),
             )
             if booking and booking.sources.tobytes() not in known_sources:
                 known_sources.add(booking.sources.tobytes())
@@ -154,8 +161,10 @@ class Planner:
         is_shared = self._resources.space.order.find_shared_files(booking.job_input.file_ids[is_remote], booking.site)
         weighted_size = policy.link_price * int(sizes.sum()) + policy.shared_price * int(sizes[is_shared].sum())
         cost = policy.source_price * len(booking.source_rates.keys() - {booking.site})
-        cost += policy.startup_price * self.has_slow_startup(booking, calendars)
-        return cost + weighted_size / max(booking.job.total_size, 1)
+        cost += weighted_size / max(booking.job.total_size, 1)
+        if self.has_slow_startup(booking, calendars):
+            return cost + policy.startup_price
+        return cost * (policy.streams_later_files or 1)
 
     def _compute_space_cost(self, now: float, booking: Booking) -> float:
         """Second replicas cost in proportion to the part of the available space that they take."""

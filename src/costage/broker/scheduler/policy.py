@@ -49,3 +49,20 @@ class Policy:
     """How many jobs may start at a site before its first job, unless that is the first of all sites."""
     startup_price: float = 0.4
     """How many of its run times a short job waits to avoid remote reads, whose start would take it off its rate."""
+    forecast_windows: float = 0.0
+    forecast_overdraft: float = 0.0
+    eager_fill: float = 0.0
+    first_reader_bonus: float = 0.2
+    sharing_weight: float = 0.0
+    duplicate_weight: float = 0.0
+    delivery_time: float = 1.0
+    runtime_margin: float = 1.0
+    packing_weight: float = 0.0
+    load_exponent: float = 3.0
+    arrival_factor: float = 1.0
+    streams_later_files: float = 0.0
+    waits_for_first_files: bool = False
+    models_fills: bool = False
+    follows_start_times: float = 0.0
+    first_start_overtakes: int = 0
+    """The fields from `forecast_windows` on are under comparison, and neutral by default (journal/tape-plan.md)."""
