@@ -16,6 +16,7 @@
 | A failed recall was recorded as a completion. | Its retry was logged as `copies_lost`, and the metrics counted it as completed. | Reading the code | A `FailedRecall` record gives the cause. |
 | Only repairs fetched an output's manifest. | A cached copy that later became durable could not restore the output's name. | Reading the code | Every copy of an output fetches it. |
 | All pieces of a write failed while its last block waited for the new pacer. The writer's task ended without an error, which counted as a seal. | The mover deleted the only copy, and the file was recalled again. | History checker on 15 machines | The writer checks after its first pass, and an unsealed end always raises. |
+| A drive failed after it had delivered a file's last byte, and the mover returned the order. | Another drive read the whole file again. | The main benchmark, seed 302 | A complete file is verified and kept. |
 
 The first 14 cluster tests (restarts of each role, partitions, cancellation, corruption) all passed at their first run.
 Every bug above needs two faults, or a fault that neither crashes nor disconnects anything.

@@ -56,6 +56,19 @@ async def test_interrupted_read_into_a_reused_file_resumes_after_its_own_bytes(t
     await check_content(spool.open_file(files[1]), files[1])
 
 
+async def test_drive_failure_after_the_last_byte_keeps_the_file(tmp_path, library, files, drive):
+    spool = Spool(tmp_path / "spool", CAPACITY)
+
+    def fail_drive_during_last_chunk():
+        if spool.list_sizes() == {1: 3 * BLOCK_SIZE}:
+            library.set_drive_fault(drive.name, "failed")
+
+    spool.recall_file(files[1], drive, fail_drive_during_last_chunk)
+    await check_content(spool.open_file(files[1]), files[1])
+    with pytest.raises(DriveFailedError):
+        drive.check_health()
+
+
 async def test_file_with_a_reader_is_not_reused_and_damage_is_detected(tmp_path, files, drive):
     spool = Spool(tmp_path / "spool", CAPACITY)
     spool.recall_file(files[0], drive, lambda: None)

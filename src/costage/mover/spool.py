@@ -24,7 +24,7 @@ from costage.model.layout import BLOCK_SIZE, get_block_extent, get_block_size
 from costage.model.records import FileInfo
 from costage.model.tags import TAGS_SIZE, TaggedBlock, tag_block, verify_block
 from costage.model.units import format_size
-from costage.tape.drive import TapeDrive, TapeFile, TapeReadError
+from costage.tape.drive import DriveFailedError, TapeDrive, TapeFile, TapeReadError
 
 MAX_DISK_FRACTION = 0.9
 SPARE_FRACTION = 0.05
@@ -173,6 +173,7 @@ class Spool:
         """Complete the spool file from `drive`, and raise `TapeReadError` unless it matches the archive's checksum."""
         data_path, tags_path = self._get_paths(file.content_id)
         is_resumed = data_path.exists() and tags_path.exists()
+        offset = 0
 
         # A new file is created at its first chunk, while the drive streams.
         @functools.cache
@@ -185,14 +186,15 @@ class Spool:
             return data_file, _Digester(file, tags_file)
 
         def write_chunk(chunk: bytes) -> None:
+            nonlocal offset
             report_progress()
             data_file, digester = open_files()
             data_file.write(chunk)
             data_file.flush()
             digester.update(chunk)
+            offset = digester.size
 
         with contextlib.ExitStack() as stack:
-            offset = 0
             for _ in range(tags_path.stat().st_size // TAGS_SIZE if is_resumed else 0):
                 data_file, digester = open_files()
                 digester.update(data_file.read(get_block_size(file.size)))
@@ -200,7 +202,12 @@ class Spool:
                 report_progress()
             if offset < file.size:
                 self._check_free_space(file.size - offset)
-                drive.read_file(convert_to_tape_file(file), offset, write_chunk)
+                try:
+                    drive.read_file(convert_to_tape_file(file), offset, write_chunk)
+                except DriveFailedError:
+                    # A drive that fails after the last byte must not cause a second read.
+                    if offset < file.size:
+                        raise
             open_files()[1].finish_and_verify()
 
     def _create_data_file(self, path: Path, size: int) -> None:
