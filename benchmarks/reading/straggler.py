@@ -25,6 +25,7 @@ POLICIES = {
     "none": ReadPolicy(steering=False, hedging=False),
     "steering": ReadPolicy(hedging=False),
     "hedging": ReadPolicy(steering=False),
+    "parity": ReadPolicy(substitutes=False),
     "both": ReadPolicy(),
 }
 XROOTD_COPY_COUNTS = {"xrootd-1": 1, "xrootd-2": 2}

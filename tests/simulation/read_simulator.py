@@ -128,6 +128,9 @@ class ReadSimulator:
             delay = SILENCE_TIMEOUT if server.fault == "mute" else delay
             self._schedule_event(delay, fetch, self.planner.handle_failure, error)
             return
+        if fetch.is_substitute and fetch.parts[0].block_number not in server.blocks:
+            self._schedule_event(delay, fetch, self.planner.handle_failure, BlockMissingError("no copy yet"))
+            return
         data, tags = bytearray(), b""
         for part in fetch.parts:
             block = server.blocks[part.block_number]

@@ -28,7 +28,8 @@ from costage.protocol import tls
 from costage.protocol.block import MAX_EXTENT_COUNT, MAX_READ_SIZE, PieceKey
 from costage.protocol.heads import HEAD_DIRECTORY_VARIABLE, get_head_path
 from costage.protocol.user_api import LocatedFile, LocateFiles, Locations
-from tests.block_servers import BlockServers, write_piece
+from costage.testbed import wait_until
+from tests.block_servers import BlockServers, flip_byte, write_piece
 from tests.striping import stripe_content
 
 CONTENT = random.Random(1).randbytes(40 * BLOCK_SIZE + 777)
@@ -201,6 +202,30 @@ def test_readers_of_a_small_file_spread_over_relays_and_survive_the_loss_of_its_
     key = keys["/data/hot-and-damaged"]
     session.run_coroutine(session.servers.get_admin(LAYOUT.get_server(key.content_id, 0)).delete_pieces([key]))
     read_as_new_clients("/data/hot-and-damaged", 5)
+
+
+def test_substitute_serves_the_block_of_a_failed_server_and_replaces_a_corrupt_copy(session, monkeypatch):
+    monkeypatch.setattr(session, "key", object())
+    offset, length = 5 * BLOCK_SIZE, 2**16
+    key = session.store_file("/data/substituted", CONTENT[: 17 * BLOCK_SIZE])
+    origin = LAYOUT.get_server(key.content_id, 5)
+    others = set(LAYOUT.servers) - {origin}
+
+    def is_read_without_parity():
+        initial_size = count_sent_bytes(session, others)
+        assert file.read_ranges([(offset, length)]) == [CONTENT[offset : offset + length]]
+        return count_sent_bytes(session, others) - initial_size < 2 * length
+
+    session.run_coroutine(session.servers.stop_server(origin))
+    try:
+        with open_input(session, "/data/substituted") as file:
+            wait_until(is_read_without_parity, timeout=60)
+            (copy_path,) = session.servers.directory.glob(f"*/substitutes/{key}.5")
+            flip_byte(copy_path, key, 5)
+            assert not is_read_without_parity()
+            wait_until(is_read_without_parity, timeout=60)
+    finally:
+        session.start_servers([origin])
 
 
 def test_timeout_names_the_servers_and_the_read_resumes_when_they_return(session):

@@ -123,6 +123,9 @@ class Disk:
     def run(self, function: Callable[[*_Arguments], _Result], *arguments: *_Arguments) -> asyncio.Future[_Result]:
         return self._write_pool.submit(0, function, *arguments)
 
+    def run_read(self, function: Callable[[*_Arguments], _Result], *arguments: *_Arguments) -> asyncio.Future[_Result]:
+        return self._read_pool.submit(0, function, *arguments)
+
     def load_reply(self, reply: ReadReply, priority: int) -> asyncio.Future[None]:
         """Read the reply's bytes into the page cache, before those of replies with a higher `priority` value."""
         return self._read_pool.submit(priority, reply.load_data, self.store, self._read_ahead_size)

@@ -46,6 +46,7 @@ class PieceFile:
         """The data offset and length of each block, by number."""
         self.end_offset = PIECE_HEADER.size
         """The end of the last block, where the index starts."""
+        self.is_in_memory = False
         self.has_read_error = False
         """Whether the disk has refused a read of a block, which may therefore still be intact."""
         self._advice = os.POSIX_FADV_NORMAL

@@ -53,5 +53,6 @@ def _create_piece(key: PieceKey, block: TaggedBlock) -> PieceFile | CostageError
         return IntegrityError(f"block {block.number} of piece {key} does not match its checksum")
     with open(os.memfd_create(str(key)), "rb") as file:
         piece = PieceFile(Path(f"/proc/self/fd/{file.fileno()}"), key)
+    piece.is_in_memory = True
     piece.append_block(block)
     return piece

@@ -71,9 +71,10 @@ class ReadReply:
     def extent_count(self) -> int:
         return len(self._extents) if self._extents else 1
 
-    def use_memory_piece(self, piece: PieceFile) -> None:
+    def use_copy(self, piece: PieceFile) -> None:
+        """Answer from `piece` instead of the store."""
         self._locate_segments(piece)
-        self._is_cached = True
+        self._is_cached = piece.is_in_memory
 
     def load_data(self, store: PieceStore, read_ahead_size: int) -> None:
         """Bring the unsent bytes into the page cache. This waits for the disk."""

@@ -19,6 +19,7 @@ from costage.blockserver.relay import Relay
 from costage.blockserver.scrubber import MAX_SCRUB_RATE, SCRUB_FRACTION, run_scrubber
 from costage.blockserver.session import ServerContext, Session
 from costage.blockserver.store import PieceStore
+from costage.blockserver.substitute import Substitute
 from costage.model.config import ClusterConfig, ServerConfig, load_config, split_address
 from costage.model.durable import create_directory
 from costage.model.errors import UsageError
@@ -77,6 +78,8 @@ async def run_server(
         # A relayed block replaces many reads of it, so it precedes them.
         claims = Claims(server.name, math.inf, RequestClass.RESERVED_READ, rate=server.rate, is_service=True)
         relay = Relay(ConnectionPool(server.site, authority.issue_capability(claims), client_context), peers)
+        repair_capability = authority.issue_service_capability(server.name, RequestClass.REPAIR)
+        substitute = Substitute(disk, ConnectionPool(server.site, repair_capability, client_context), peers)
         manager = Manager(disk, dispatcher, copier)
         tls_context = tls.create_server_context(security_directory)
         tls_context.num_tickets = 0  # No client resumes a session.
@@ -89,10 +92,11 @@ async def run_server(
             disk,
             dispatcher,
             relay,
+            substitute,
             manager.handle_request,
         )
         logger.info("serving %d pieces of disk %s", len(disk.store.inventory), disk.store.disk_id)
-        with contextlib.closing(disk), contextlib.closing(relay):
+        with contextlib.closing(disk), contextlib.closing(relay), contextlib.closing(substitute):
             async with contextlib.aclosing(copier), asyncio.TaskGroup() as tasks:
                 tasks.create_task(run_scrubber(disk, min(server.rate * SCRUB_FRACTION, MAX_SCRUB_RATE)))
                 tasks.create_task(_repeat_call(_DISK_CHECK_INTERVAL, lambda: disk.run(disk.store.check_disk)))
@@ -100,6 +104,7 @@ async def run_server(
                     _repeat_call(_TOMBSTONE_EXPIRY_INTERVAL, lambda: disk.run(disk.store.expire_tombstones))
                 )
                 tasks.create_task(_repeat_call(_FLOW_EXPIRY_INTERVAL, dispatcher.scheduler.expire_flows))
+                tasks.create_task(_repeat_call(_FLOW_EXPIRY_INTERVAL, substitute.evict_copies))
                 await _accept_connections(listener, context, tasks)
 
 

@@ -20,6 +20,7 @@ from costage.blockserver.piece import PieceFile
 from costage.blockserver.relay import Relay
 from costage.blockserver.reply import ReadReply
 from costage.blockserver.store import PendingWrite
+from costage.blockserver.substitute import Substitute
 from costage.model.errors import AccessDeniedError, AuthenticationError, CostageError, ProtocolError
 from costage.model.layout import BLOCK_SIZE
 from costage.model.tags import TAGS_SIZE, TaggedBlock
@@ -31,6 +32,7 @@ from costage.protocol.block import (
     KEEPALIVE_INTERVAL,
     RELAY_BODY,
     REQUEST_HEADER,
+    SUBSTITUTE_PREFIX,
     WRITE_PREFIX,
     BlockMissingError,
     Operation,
@@ -65,6 +67,7 @@ class ServerContext:
     disk: Disk
     dispatcher: Dispatcher
     relay: Relay
+    substitute: Substitute
     handle_management: Callable[[memoryview], Awaitable[bytes]]
 
 
@@ -205,7 +208,7 @@ class Session:
         try:
             if isinstance(piece := await asyncio.shield(relayed_block), CostageError):
                 raise BlockMissingError(f"cannot relay: {piece}")
-            reply.use_memory_piece(piece)
+            reply.use_copy(piece)
             self._outbox.add_read(reply, deadline)
         except CostageError as error:
             self._outbox.send_error(reply.request_id, error)
@@ -241,12 +244,19 @@ class Session:
                 length, origin = RELAY_BODY.unpack(body)
                 origin = origin.rstrip(b"\0").decode(errors="replace")
                 self._relayed_block = self._server.relay.obtain_block(request.key, request.block_number, length, origin)
+            case Operation.SUBSTITUTE:
+                self._authorize_read(request)
+                row = tuple(bytes(body[SUBSTITUTE_PREFIX.size :]).decode(errors="replace").split())
+                self._relayed_block = self._server.substitute.obtain_block(
+                    request.key, request.block_number, SUBSTITUTE_PREFIX.unpack_from(body)[0], row
+                )
             case Operation.CANCEL:
                 self._outbox.cancel_read(request_id)
                 if task := self._cancellable_tasks.get(request_id):
                     task.cancel()
             case Operation.REPORT_CORRUPTION:
                 self._authorize_read(request)
+                self._server.substitute.discard_block(request.key, request.block_number)
                 self._start_task(request_id, lambda: self._disk.run(self._check_block, request))
             case Operation.COMMIT_WRITE:
                 write_id = WRITE_PREFIX.unpack_from(body)[0]

@@ -66,6 +66,7 @@ class Operation(enum.IntEnum):
     MANAGE = 9
     RELAY = 10
     WRITE_PIECE = 11
+    SUBSTITUTE = 12
 
 
 WRITE_PREFIX = struct.Struct("<Q")
@@ -73,6 +74,8 @@ WRITE_PREFIX = struct.Struct("<Q")
 
 RELAY_BODY = struct.Struct("<I64s")
 """The block's length, and the name of the server that stores it."""
+SUBSTITUTE_PREFIX = struct.Struct("<Q")
+"""The file's size. The names of the servers of the block's stripe follow, separated by spaces."""
 
 _BLOCK_BODY_LENGTHS = range(WRITE_PREFIX.size + TAGS_SIZE + 1, WRITE_PREFIX.size + TAGS_SIZE + BLOCK_SIZE + 1)
 BODY_LENGTHS: dict[int, range] = {
@@ -86,6 +89,7 @@ BODY_LENGTHS: dict[int, range] = {
     Operation.COMMIT_WRITE: range(WRITE_PREFIX.size, WRITE_PREFIX.size + MAX_RECORD_SIZE + 1),
     Operation.ABORT_WRITE: range(WRITE_PREFIX.size, WRITE_PREFIX.size + 1),
     Operation.RELAY: range(RELAY_BODY.size, RELAY_BODY.size + 1),
+    Operation.SUBSTITUTE: range(SUBSTITUTE_PREFIX.size, 1024),
     Operation.MANAGE: range(1, MAX_MESSAGE_SIZE + 1),
 }
 

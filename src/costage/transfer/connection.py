@@ -26,6 +26,7 @@ from costage.protocol.block import (
     REPLY_HEADER,
     STATUS_ERRORS,
     STATUS_OK,
+    SUBSTITUTE_PREFIX,
     VERSION,
     WRITE_PREFIX,
     ConnectionFailedError,
@@ -170,6 +171,12 @@ class BlockConnection(asyncio.BufferedProtocol):
         """Make the server answer the next read from its copy of a block that the server `origin` stores."""
         header = encode_request_header(Operation.RELAY, RELAY_BODY.size, next(self._ids), key, block_number, grant)
         self._relay_message = header + RELAY_BODY.pack(length, origin.encode())
+
+    def request_substitute(self, key: PieceKey, grant: bytes, block_number: int, size: int, row: Sequence[str]) -> None:
+        """Make the server answer the next read from its copy of a block, or else rebuild one from `row`."""
+        body = SUBSTITUTE_PREFIX.pack(size) + " ".join(row).encode()
+        header = encode_request_header(Operation.SUBSTITUTE, len(body), next(self._ids), key, block_number, grant)
+        self._relay_message = header + body
 
     def report_corruption(self, key: PieceKey, grant: bytes, block_number: int) -> None:
         """Make the server verify its copy of a block, and quarantine it if it is corrupt."""

@@ -140,6 +140,7 @@ class Fetch:
     length: int = 0
     extent_count: int = 0
     needed_at: float = math.inf
+    is_substitute: bool = False
     is_server_probe: bool = False
     """Whether it reads one page only to measure the server."""
     is_background: bool = False

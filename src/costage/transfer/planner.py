@@ -36,10 +36,11 @@ _CORRUPT_RETRY_DELAY = 2.0
 
 @dataclass(frozen=True)
 class ReadPolicy:
-    """Benchmarks turn these off to measure each mechanism; see `journal/steering-and-hedging.md`."""
+    """Benchmarks turn these off to measure each mechanism; see `journal/{steering-and-hedging,substitutes}.md`."""
 
     steering: bool = True
     hedging: bool = True
+    substitutes: bool = True
 
 
 @dataclass(slots=True)
@@ -131,7 +132,8 @@ class ReadPlanner:
         # No server's reply fails a read: only an agent can say that the user may not read the file.
         if isinstance(error, BlockMissingError | DiskError | IntegrityError | AuthenticationError | AccessDeniedError):
             fetch.estimate.record_reply(now)
-            fetch.file.request_refresh()
+            if not (fetch.is_substitute and isinstance(error, BlockMissingError)):
+                fetch.file.request_refresh()
             self._handle_block_failure(now, fetch, parts, error)
         else:
             fetch.estimate.record_failure(now, error)
@@ -221,6 +223,8 @@ class ReadPlanner:
         routes = self.routes.list_routes(now, part)
         self._probe_failed_servers(now, part, routes)
         self._probe_silent_site(now, part)
+        if self.policy.substitutes and (substitute_route := self.routes.find_substitute_route(now, part)):
+            routes.append(substitute_route)
         remaining_time = min((route.duration for route in routes if route.is_started), default=math.inf)
         best = min((route for route in routes if not route.is_started), key=lambda route: route.cost, default=None)
         if best is None or best.cost >= remaining_time:
@@ -283,6 +287,7 @@ class ReadPlanner:
         key = (part.read, step.server_name, step.generation)
         # Read-ahead parts have different deadlines, and probes different lifetimes.
         can_share = bool(part.runs) and not part.read.window and part.is_needed and not part.read.file.relayed_layout
+        can_share &= not step.is_substitute
         fetch = self._open_fetches.get(key) if can_share else None
         if (
             fetch is None
@@ -293,6 +298,7 @@ class ReadPlanner:
             estimate = self.routes.get_estimate(server)
             fetch = Fetch(part.read.file, server, step.generation, estimate, now, estimate.pending_bytes)
             fetch.is_background = not can_share and needed_at - now > BACKGROUND_SLACK
+            fetch.is_substitute = step.is_substitute
             self._commands.fetches.append(fetch)
             if can_share:
                 self._open_fetches[key] = fetch

@@ -138,6 +138,10 @@ class BlockReader:
         if origin := fetch.file.find_relay_origin(fetch.server.name, number):
             _, length = get_block_extent(fetch.file.size, number)
             connection.request_relay(key, fetch.file.grant, number, length, origin)
+        elif fetch.is_substitute:
+            layout = fetch.file.replicas[0].layout
+            row = layout.get_row(key.content_id, layout.get_stripe_index(number))
+            connection.request_substitute(key, fetch.file.grant, number, fetch.file.size, row)
         if not fetch.extent_count:
             return connection.read_block(key, fetch.file.grant, number, fetch.length, self._handle_reply, fetch, slack)
         extents = [extent for part in fetch.parts for extent in part.list_extents()]

@@ -4,11 +4,11 @@ import math
 from collections.abc import Mapping
 from typing import NamedTuple
 
-from costage.model.layout import Layout
+from costage.model.layout import FILE_SIZE_LIMITS, Layout
 from costage.transfer.connection import ServerEndpoint
 from costage.transfer.estimates import ServerEstimate, SiteEstimate
 from costage.transfer.parts import PageRuns, Part, clip_runs, get_part_length
-from costage.transfer.sources import ReplicaDescription, SourceFile
+from costage.transfer.sources import ReplicaDescription, SourceFile, SourceReplica
 
 STEERING_MARGIN = 0.015
 STEERING_FACTOR = 1.5
@@ -39,6 +39,7 @@ class Step(NamedTuple):
     duration: float
     is_started: bool
     """Whether the input is present or in flight."""
+    is_substitute: bool = False
 
 
 class Route(NamedTuple):
@@ -95,6 +96,26 @@ class RouteFinder:
         if (site := self.find_preferred_site(part.read.file)) and (cost := site.compute_departure_cost(now)):
             return [route._replace(cost=route.cost + cost) if route.replica_index else route for route in routes]
         return routes
+
+    def find_substitute_route(self, now: float, part: Part) -> Route | None:
+        """Return the read from the server that keeps a copy of the block while its own is slow or has failed.
+
+        Sequential readers, and those that prefetch a small file, avoid that server without extra bytes.
+        """
+        file, number = part.read.file, part.block_number
+        if part.read.window or file.size <= FILE_SIZE_LIMITS[-1] or not file.replicas:
+            return None
+        generation, layout = file.replicas[0].generation, file.replicas[0].layout
+        origin = layout.get_server(file.content_id, number)
+        if is_mirrored(file, layout) or not layout.parity_count:
+            return None
+        if origin in file.servers and self.has_healthy_server(file, number):
+            return None
+        others = [name for name in layout.servers if name != origin]
+        name = others[(file.content_id + number) % len(others)]
+        substitute = SourceReplica(generation, Layout(layout.layout_id, layout.site, 1, 0, ((name,),)))
+        step = self.build_step(now, part, substitute, number, part.runs, part)._replace(is_substitute=True)
+        return Route([step], step.duration, step.duration + STEERING_MARGIN, 0)
 
     def describe_delay(self, now: float, part: Part) -> str:
         causes: dict[str, None] = {}
