@@ -37,11 +37,12 @@ def main() -> None:
     parser.add_argument("factors", nargs="+", metavar="NAME=JSON,...", help="a field of Policy and its values")
     parser.add_argument("--duration", type=float, default=600, help="seconds")
     parser.add_argument("--first-seed", type=int, default=1)
+    parser.add_argument("--processes", type=int)
     options = parser.parse_args()
     levels = {name: json.loads(f"[{text}]") for name, text in (factor.split("=") for factor in options.factors)}
     deadline, results = time.monotonic() + options.duration, []
     indexes = range(options.first_seed * RUNS_PER_SEED, (options.first_seed + 100) * RUNS_PER_SEED)
-    with Pool() as pool:
+    with Pool(options.processes) as pool:
         for result in pool.imap_unordered(partial(run_case, levels), indexes):
             results.append(result)
             if time.monotonic() > deadline:

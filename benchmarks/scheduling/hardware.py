@@ -65,9 +65,10 @@ class NetworkModel:
         for transfer in transfers:
             link = transfer.link
             link_size = self.efficiency * max(budgets.setdefault(link, self.get_rate(link) * duration), 0)
-            if (size := min(link_size, transfer.remaining_size)) == link_size:
-                self.saturated_links.add(link)
+            size = min(link_size, transfer.remaining_size)
             if transfer.is_fill:
+                if size == link_size:  # Only block servers observe a link's rate.
+                    self.saturated_links.add(link)
                 size = min(size, fill_budgets[link[1]])
                 fill_budgets[link[1]] -= size
             budgets[link] -= size / self.efficiency

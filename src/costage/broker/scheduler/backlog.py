@@ -3,7 +3,6 @@
 The plan books nothing. `Prefetcher` and the planning rounds follow it as far as space and guarantees allow.
 """
 
-import itertools
 import math
 import random
 from collections import defaultdict
@@ -22,6 +21,9 @@ _MAX_CARTRIDGE_COUNT = 500
 _MODEL_INTERVAL = 2.0
 _ARRIVAL_MODEL_INTERVAL = 0.5
 """The time between two models of the cluster while jobs arrive."""
+_DELIVERY_TIME = 2.0
+"""From the end of a tape read until the file is sealed at every site that waits for it."""
+_LOAD_EXPONENT = 3
 _SLICE_WORK = 30_000
 """The moves of one slice, times the jobs and reads that each move simulates."""
 _FAILED_MOVES_PER_ITEM = 6
@@ -46,11 +48,9 @@ class Backlog:
         self.start_times: dict[int, float] = {}
         self.unserved_ids: set[int] = set()
         """The jobs whose reads were due, but could not be prefetched. They request their recalls themselves."""
-        self.is_stalled = False
-        """No planned read has space, and every drive is idle."""
         self._search: plan_search.PlanSearch | None = None
         self._cold_groups: list[FileGroup] = []
-        self._model_time = self._arrival_time = -math.inf
+        self._model_time = -math.inf
         self._has_new_job = False
         self._cartridge_count = 0
         """The cartridges of the files that the jobs lack."""
@@ -76,7 +76,7 @@ class Backlog:
         if job_id in self._first_ids or job_id in self.unserved_ids:
             return True
         if job_id in self.ready_times:
-            return self.is_stalled
+            return False
         # A new job that claimed cache space now would evict the files of the jobs before it.
         is_contended = bool(self.read_order) or self._cartridge_count > len(tape.free_times)
         if is_contended and self._has_new_job and job_id in self._fair_ids:
@@ -99,7 +99,7 @@ class Backlog:
             self._publish_plan(search, list(self.ready_times))
 
     def _publish_plan(self, search: plan_search.PlanSearch, job_ids: list[int]) -> None:
-        self.read_order = [self._cold_groups[index] for index in itertools.chain(*search.tape.mounts)]
+        self.read_order = [self._cold_groups[index] for index in search.list_reads()]
         ready_times = zip(job_ids, search.tape.ready_times, strict=True)
         self.ready_times = {job_id: self._model_time + time for job_id, time in ready_times}
         self.start_times = start_times = {
@@ -125,8 +125,6 @@ class Backlog:
     def _start_search(self, now: float) -> None:
         policy = self._resources.policy
         self._remaining_move_count = int(policy.search_moves * min((now - self._model_time) / _MODEL_INTERVAL, 1))
-        if self._has_new_job:
-            self._arrival_time = now
         self._model_time, self._has_new_job, self._failed_move_count = now, False, 0
         inputs, tape = self._list_inputs(), self._resources.tape.build_estimate(now)
         if not inputs or tape.next_free_time == math.inf:
@@ -186,23 +184,21 @@ class Backlog:
             plan_search.Drive(time - now, cartridge, positions.get(cartridge or "", -1))
             for time, cartridge in zip(tape.free_times, tape.cartridges, strict=True)
         ]
+        datasets: dict[tuple[int, ...], int] = {}
+        jobs = self._build_jobs(now, inputs, tape, policy.pin_weight / capacity, datasets)
         return plan_search.Model(
-            self._build_jobs(now, inputs, tape, policy.pin_weight / capacity),
+            jobs,
             reads,
             cached_groups,
             drives,
-            self._build_sites(now),
+            self._build_sites(now, jobs, datasets),
             config.tape.mount_time,
             config.tape.seek_time,
-            policy.delivery_time,
+            _DELIVERY_TIME,
             config.recall_window,
-            policy.drive_weight * self._get_arrival_factor() / len(drives),
+            policy.drive_weight / len(drives),
             self._build_shared_groups(inputs, groups, capacity),
         )
-
-    def _get_arrival_factor(self) -> float:
-        is_recent = self._model_time < self._arrival_time + 2 * self._resources.tape_lead
-        return self._resources.policy.arrival_factor if is_recent else 1.0
 
     def _build_shared_groups(
         self, inputs: list[JobInput], groups: list[FileGroup], capacity: float
@@ -223,34 +219,50 @@ class Backlog:
             if len(members) > 1 and weight
         ]
 
+    def _describe_job(
+        self, job_input: JobInput, site: str, runtime: float, datasets: dict[tuple[int, ...], int]
+    ) -> plan_search.ModelJob:
+        job = job_input.job
+        dataset = datasets.setdefault((job.file_ids[0], job.file_ids[-1], job.total_size), len(datasets))
+        size = min(
+            int(self._resources.space.compute_footprints(site, job_input.sizes).sum()), self._get_pin_limit(site)
+        )
+        return plan_search.ModelJob(site, _count_slots(job_input), dataset, size, runtime)
+
+    def _get_pin_limit(self, site: str) -> int:
+        return int(self._resources.policy.pin_fraction * self._resources.space.estimate_capacity(site))
+
     def _build_jobs(
-        self, now: float, inputs: list[JobInput], tape: TapeEstimate, byte_weight: float
+        self,
+        now: float,
+        inputs: list[JobInput],
+        tape: TapeEstimate,
+        byte_weight: float,
+        datasets: dict[tuple[int, ...], int],
     ) -> list[plan_search.ModelJob]:
-        resources, jobs = self._resources, []
+        resources, index, jobs = self._resources, self._resources.index, []
         weights = [1 / math.sqrt(1 + rank) for rank in range(len(inputs))]
         scale = resources.policy.turnaround_weight / sum(weights)
         for job_input, weight in zip(inputs, weights, strict=True):
             job, assessment = job_input.job, self._assessments[job_input.job.job_id]
-            ready_at = assessment.ready_at
-            if job_input.sum_cold_size(resources.index):
-                is_recalling = resources.index.is_recalling[job_input.file_ids]
-                ready_at = tape.estimate_end(job_input.sum_by_cartridge(is_recalling), {})
-            fill_time, index, site = 0.0, resources.index, str(assessment.site)
-            if resources.policy.models_fills and job_input.sum_cold_size(index):
-                held = index.sealed[job_input.file_ids] | index.incomplete[job_input.file_ids]
-                is_remote = (held > 0) & (held & index.site_bits[site] == 0)
-                fill_time = resources.estimate_fill_time(site, int(job_input.sizes[is_remote].sum())) / 2
-                ready_at = max(ready_at, now + fill_time)
-            pinned_size = job.total_size * (job.job_id in resources.table.bookings)
+            site, ready_at, is_admitted = (
+                str(assessment.site),
+                assessment.ready_at,
+                job.job_id in resources.table.bookings,
+            )
+            if job_input.sum_cold_size(index) or not is_admitted:
+                ready_at = tape.estimate_end(job_input.sum_by_cartridge(index.is_recalling[job_input.file_ids]), {})
+                if assessment.reason.code in ("data_unreachable", "recall_quota"):
+                    ready_at = assessment.ready_at
+            is_missing = index.sealed[job_input.file_ids] & index.site_bits[site] == 0
+            runtime = resources.runtimes.predict_runtime(job_input) * bool(job_input.worker_count)
             jobs.append(
-                plan_search.ModelJob(
-                    site=str(assessment.site),
-                    slot_count=_count_slots(job_input),
-                    runtime=resources.runtimes.predict_runtime(job_input) * bool(job_input.worker_count),
+                self._describe_job(job_input, site, runtime, datasets)._replace(
+                    is_admitted=is_admitted,
+                    fill_time=resources.estimate_fill_time(site, int(job_input.sizes[is_missing].sum())),
                     ready_time=max(ready_at - now, 0),
-                    weight=scale * weight + byte_weight * pinned_size,
+                    weight=scale * weight + byte_weight * job.total_size * is_admitted,
                     is_first=job.job_id in self._first_ids,
-                    fill_time=fill_time,
                 )
             )
         return self._add_load_weights(jobs)
@@ -266,21 +278,26 @@ class Backlog:
         ]
         for job, work in zip(jobs, works, strict=True):
             loads[job.site] += work
-        scale = (
-            policy.load_weight * self._get_arrival_factor() / max(*loads.values(), 1e-3) ** (policy.load_exponent + 1)
-        )
+        scale = policy.load_weight / max(*loads.values(), 1e-3) ** (_LOAD_EXPONENT + 1)
         return [
-            job._replace(weight=job.weight + scale * work * loads[job.site] ** policy.load_exponent)
+            job._replace(weight=job.weight + scale * work * loads[job.site] ** _LOAD_EXPONENT)
             for job, work in zip(jobs, works, strict=True)
         ]
 
-    def _build_sites(self, now: float) -> dict[str, plan_search.SiteSlots]:
-        releases = defaultdict(list)
-        for booking, end in self._resources.get_timeline(now).expected_ends.items():
-            releases[booking.site].append((end - now, _count_slots(booking.job_input)))
-        return {
-            site.name: plan_search.SiteSlots(
-                site.slots - sum(count for _, count in releases[site.name]), releases[site.name]
-            )
-            for site in self._resources.context.config.sites
-        }
+    def _build_sites(
+        self, now: float, jobs: list[plan_search.ModelJob], datasets: dict[tuple[int, ...], int]
+    ) -> dict[str, plan_search.Site]:
+        running_jobs = [
+            self._describe_job(booking.job_input, booking.site, end - now, datasets)
+            for booking, end in self._resources.get_timeline(now).expected_ends.items()
+        ]
+        sites = {}
+        for site in self._resources.context.config.sites:
+            running = [job for job in running_jobs if job.site == site.name]
+            free_size, pin_counts = self._get_pin_limit(site.name), [0] * len(datasets)
+            for job in running + [job for job in jobs if job.site == site.name and job.is_admitted]:
+                free_size -= 0 if pin_counts[job.dataset] else job.size
+                pin_counts[job.dataset] += 1
+            free_count = site.slots - sum(job.slot_count for job in running)
+            sites[site.name] = plan_search.Site(free_count, free_size, pin_counts, running)
+        return sites

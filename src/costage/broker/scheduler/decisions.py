@@ -189,9 +189,6 @@ class Decider:
         for plan in self._planner.feasibility.list_idle_plans(booking.job_input):
             if plan.source_rates.keys() == {plan.site} == {site} and now < deadline:
                 missing_size = self.sum_new_footprints(plan)[site] - resources.estimate_budgets(now).get(site, 0)
-                if resources.policy.waits_for_first_files:
-                    is_later = self._planner.find_new_files(plan, site) & booking.job_input.is_read_later
-                    missing_size -= int(booking.job_input.sizes[is_later].sum())
                 time, size = self.get_curve(site).find_release(now, missing_size + self.queued_sizes[site])
                 if size >= max(missing_size, 1) and time <= deadline:
                     booking.job_input.local_deadline = deadline

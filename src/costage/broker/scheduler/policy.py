@@ -14,12 +14,12 @@ class Policy:
     """A drive waits this many such leads for cache space. Then the job claims space for all of its files."""
     fill_ahead: float = 3.0
     """The cached files of a job that waits for tape are copied this many fill times before its planned start."""
-    consumer_bonus: float = 1.0
+    consumer_bonus: float = 0.4
     """In the choice of a recall's destination, a site that reads the file counts as this much emptier."""
     replans_admitted_jobs: bool = True
     has_look_ahead: bool = True
     """Benchmarks turn these two off to measure each mechanism. Without look-ahead, eviction is LRU."""
-    fill_space_slots: float = 0.6
+    fill_space_slots: float = 0.0
     """Recalls leave a site the space for the fills of its next jobs, up to this multiple of its slots."""
     cold_penalty: float = 1.0
     """A job without cached data ranks as if it had arrived this many of its own time limits later."""
@@ -31,11 +31,11 @@ class Policy:
     """The further price of remote reads of files that another waiting job needs at the same site."""
     space_price: float = 0.25
     """The price, per second, of second replicas that take all of a site's available space."""
-    search_moves: int = 2000
+    search_moves: int = 800
     """The limit of one plan search. With 0, jobs are planned greedily in fair-share order."""
     turnaround_weight: float = 0.4
     """The weight of the mean end time in the search's cost, relative to that of the last end time."""
-    space_weight: float = 0.3
+    space_weight: float = 0.7
     """The same for the time for which jobs keep the whole cache filled beyond its recall windows."""
     pin_weight: float = 1.0
     """The same for the time for which admitted jobs pin it before they start."""
@@ -49,20 +49,13 @@ class Policy:
     """How many jobs may start at a site before its first job, unless that is the first of all sites."""
     startup_price: float = 0.4
     """How many of its run times a short job waits to avoid remote reads, whose start would take it off its rate."""
-    forecast_windows: float = 0.0
-    forecast_overdraft: float = 0.0
-    eager_fill: float = 0.0
-    first_reader_bonus: float = 0.2
+    forecast_windows: float = 0.6
+    forecast_overdraft: float = 0.1
     sharing_weight: float = 0.0
-    duplicate_weight: float = 0.0
-    delivery_time: float = 1.0
-    runtime_margin: float = 1.0
-    packing_weight: float = 0.0
-    load_exponent: float = 3.0
-    arrival_factor: float = 1.0
-    streams_later_files: float = 0.0
-    waits_for_first_files: bool = False
-    models_fills: bool = False
+    duplicate_weight: float = 1.0
+    packing_weight: float = 1.0
+    streams_later_files: float = 0.5
     follows_start_times: float = 0.0
-    first_start_overtakes: int = 0
     """The fields from `forecast_windows` on are under comparison, and neutral by default (journal/tape-plan.md)."""
+    pin_fraction: float = 10.0
+    backlog_price: float = 1.0

@@ -47,8 +47,8 @@ class Prefetcher:
         self._next_feed_time = 0.0
         self._recent_chunks: list[FileGroup] = []
         """Requested files that no mover has on order yet. They may still wait for evictions."""
-        self._blocked_since: dict[str, float] = {}
-        """By cartridge, since when its next read has been due without cache space."""
+        self._blocked_since = math.inf
+        """Since when reads have been due, and none has had cache space."""
         self._forecast: SpaceForecast | None = None
         self._uses: dict[int, PlannedUse] = {}
 
@@ -74,17 +74,15 @@ class Prefetcher:
         cartridges = {chunk.cartridge for chunk in self._recent_chunks}
         tape.planned_cartridges = {mover: name for mover, name in tape.planned_cartridges.items() if name in cartridges}
         policy = self._resources.policy
-        if now < self._next_feed_time or not (self._backlog.read_order or policy.eager_fill):
+        if now < self._next_feed_time or not self._backlog.read_order:
             return
         self._next_feed_time = now + _FEED_INTERVAL
         if policy.forecast_windows and (self._forecast is None or now > self._forecast.time + 1):
             self._update_forecast(now)
-        if self._backlog.read_order:
-            self._feed_drives(now, claims)
-        codes = ("tape", "slots") if policy.eager_fill else ("tape",)
+        self._feed_drives(now, claims)
         for job_id, start_time in sorted(self._backlog.start_times.items(), key=lambda item: item[1]):
             assessment = self._lifecycle.assessments.get(job_id)
-            if assessment and assessment.reason.code in codes and self._resources.space.work < _MAX_TICK_WORK:
+            if assessment and assessment.reason.code == "tape" and self._resources.space.work < _MAX_TICK_WORK:
                 self._fill_ahead(
                     now, self._resources.inputs.get_input(job_id), str(assessment.site), start_time, claims
                 )
@@ -97,7 +95,7 @@ class Prefetcher:
         """Request the next planned files of each drive that is about to be idle. Later choices stay open."""
         resources = self._resources
         tape, horizon = resources.tape.build_estimate(now), now + resources.tape_lead
-        blocked_since, self._blocked_since = self._blocked_since, {}
+        blocked_ids = []
         for chunk in self._recent_chunks:
             _add_load(tape, chunk.select_files(np.flatnonzero(self._index.pending[chunk.file_ids])))
         self._finish_cartridges(now, tape, claims)
@@ -116,7 +114,10 @@ class Prefetcher:
             if fed_sizes[cartridge] > max_size:
                 _add_load(tape, group)
                 continue
-            if self._recall_chunk(now, group, inputs, claims, is_mounted):
+            cartridge_size = sum(
+                int(item.sizes.sum()) for item in self._backlog.read_order if item.cartridge == cartridge
+            )
+            if self._recall_chunk(now, group, inputs, claims, 0 if is_mounted else cartridge_size):
                 fed_sizes[cartridge] += int(group.sizes.sum())
                 _add_load(tape, group)
                 resources.tape.planned_cartridges[tape.movers[tape.drive_indexes[cartridge]]] = cartridge
@@ -124,13 +125,12 @@ class Prefetcher:
                 if resources.space.work >= _MAX_TICK_WORK:
                     break
                 continue
-            wait_time = now - self._blocked_since.setdefault(cartridge, blocked_since.get(cartridge, now))
-            if wait_time < resources.policy.space_wait_leads * resources.tape_lead:
-                _add_load(tape, group)
-            else:
-                # Only admission can claim space, or take it from later jobs.
-                self._backlog.unserved_ids.add(inputs[0].job.job_id)
-        self._backlog.is_stalled = max(tape.free_times) <= now
+            blocked_ids.append(inputs[0].job.job_id)
+            _add_load(tape, group)
+        self._blocked_since = min(self._blocked_since, now) if blocked_ids and not fed_sizes else math.inf
+        if now - self._blocked_since >= resources.policy.space_wait_leads * resources.tape_lead:
+            # Only admission can claim space, or take it from later jobs.
+            self._backlog.unserved_ids.update(blocked_ids)
 
     def _select_cold_files(self, group: FileGroup) -> FileGroup:
         return group.select_files(np.flatnonzero(self._index.find_cold_files(group.file_ids)))
@@ -146,7 +146,7 @@ class Prefetcher:
                 size = sum(int(group.sizes.sum()) for group in groups)
                 if size <= resources.tape.positioning_time * resources.context.config.tape.drive_rate:
                     for group in groups:
-                        self._recall_chunk(now, group, self._list_served_jobs(now, group), claims, is_mounted=True)
+                        self._recall_chunk(now, group, self._list_served_jobs(now, group), claims, 0)
 
     def _list_served_jobs(self, now: float, group: FileGroup) -> list[JobInput]:
         """Return the queued jobs for which `group` may be prefetched, and record the others as unserved."""
@@ -159,12 +159,12 @@ class Prefetcher:
         return inputs
 
     def _recall_chunk(
-        self, now: float, group: FileGroup, inputs: list[JobInput], claims: SpaceClaims, is_mounted: bool
+        self, now: float, group: FileGroup, inputs: list[JobInput], claims: SpaceClaims, mount_size: int
     ) -> bool:
         """Request the first files of `group`, each for the first job that needs it. Return whether any has space."""
         resources, indexes = self._resources, np.flatnonzero(self._index.incomplete[group.file_ids] == 0)
         chunk_size = _CHUNK_LEAD_COUNT * resources.tape_lead * resources.context.config.tape.drive_rate
-        min_space = 0 if is_mounted else min(_MOUNT_CHUNK_COUNT * chunk_size, group.sizes.sum())
+        min_space = min(_MOUNT_CHUNK_COUNT * chunk_size, mount_size)
         file_count = max(int(group.sizes[indexes].cumsum().searchsorted(chunk_size)) + 1, resources.tape.queue_depth)
         chunk, has_requested = group.select_files(indexes[:file_count]), False
         for job_input in inputs:
@@ -184,8 +184,7 @@ class Prefetcher:
         is_copied = (index.get_reachable(job_input.file_ids) > 0) & (held & bit == 0)
         ceilings, size = resources.forecast.get_ceilings(), int(job_input.sizes[is_copied].sum())
         rate = sum(ceilings[Resource("link", source, site)] for source in index.list_sites(held[is_copied]))
-        factor = resources.policy.fill_ahead * (resources.policy.eager_fill or 1)
-        if rate and start_time - now < factor * (size / rate + resources.tape_lead / 2):
+        if rate and start_time - now < resources.policy.fill_ahead * (size / rate + resources.tape_lead / 2):
             budget = claims.limit_recall_budgets(resources.estimate_budgets(now), job_input.job.job_id).get(site, 0)
             hold_end = self._get_hold_end(site, job_input.job.job_id)
             if self._forecast:
@@ -243,12 +242,13 @@ class Prefetcher:
         for recall in resources.context.state.recalls.values():
             unsent_sizes[recall.site] += int(self._index.sizes[recall.file_id])
 
+        spool_ages = resources.tape.get_spool_ages(now)
+
         def compute_score(site: str) -> float:
             link_time = unsent_sizes[site] / max(capacities.get(Resource("link", tape_site, site), math.inf), 1)
             score = budgets[site] / max(resources.space.estimate_capacity(site), 1)
-            score += resources.policy.consumer_bonus * (
-                (site in reader_sites) + (site in reader_sites[:1]) * resources.policy.first_reader_bonus
-            )
+            score += resources.policy.consumer_bonus * ((site in reader_sites) + (site in reader_sites[:1]) / 5)
+            score -= resources.policy.backlog_price * max(spool_ages.get(site, 0) / resources.tape_lead - 1, 0)
             return score - max(link_time / resources.tape_lead - 1, 0) / 2
 
         return sorted(budgets, key=compute_score, reverse=True)

@@ -67,7 +67,7 @@ class Sequencer:
                     self._first_ids.setdefault(None, job_id)
         counts = self._overtake_counts = Counter({job_id: self._overtake_counts[job_id] for job_id in fair_ids})
         first_site = next(filter(None, self._first_ids), "")
-        limits = {None: policy.admission_overtakes, first_site: policy.first_start_overtakes}
+        limits = {None: policy.admission_overtakes, first_site: 0}
         return [
             job_id
             for site, job_id in self._first_ids.items()

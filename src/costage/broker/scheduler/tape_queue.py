@@ -1,7 +1,8 @@
 """Unfinished recalls by cartridge, and the estimate of when each cartridge is read."""
 
 import math
-from collections import Counter
+import statistics
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -128,6 +129,7 @@ class TapeQueue:
         self.positioning_time = context.config.tape.mount_time + context.config.tape.seek_time
         self._queues: dict[str, CartridgeQueue] = {}
         self._queues_by_file: dict[int, CartridgeQueue] = {}
+        self._read_ends: dict[int, float] = {}
         # Observers must not fail, and the catalog may be loading: new recalls are looked up at the next use.
         self._new_recalls = dict(context.state.recalls)
         self.mounted_cartridges: dict[str, str | None] = {}
@@ -139,6 +141,8 @@ class TapeQueue:
         context.state.observers.append(self._observe_change)
 
     def _observe_change(self, old: Change | None, new: Change | None) -> None:
+        if isinstance(old, Recall):
+            self._read_ends.pop(old.file_id, None)
         if isinstance(old, Recall) and not self._new_recalls.pop(old.file_id, None):
             queue = self._queues_by_file[old.file_id]
             queue.file_counts[old.mover] -= 1
@@ -154,10 +158,19 @@ class TapeQueue:
         elif isinstance(new, Recall):
             self._new_recalls[new.file_id] = new
 
-    def record_spooled_files(self, file_ids: Iterable[int]) -> None:
+    def record_spooled_files(self, now: float, file_ids: Iterable[int]) -> None:
         for file_id in file_ids:
             if queue := self._queues_by_file.get(file_id):
                 queue.spooled_sizes[file_id] = queue.files[file_id].size
+                read_time = queue.files[file_id].size / self._context.config.tape.drive_rate
+                self._read_ends.setdefault(file_id, now + read_time)
+
+    def get_spool_ages(self, now: float) -> dict[str, float]:
+        """Return by site how long the median spooled file has waited for its link. Movers report no link rates."""
+        ages = defaultdict(list)
+        for file_id, time in self._read_ends.items():
+            ages[self._context.state.recalls[file_id].site].append(now - time)
+        return {site: 2 * statistics.median(values) for site, values in ages.items()}
 
     def list_queues(self) -> list[CartridgeQueue]:
         """Return the cartridges that have unfinished recalls, the most urgent first."""
