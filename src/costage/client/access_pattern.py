@@ -31,6 +31,8 @@ class AccessPattern:
     run_length: int = 0
     last_length: int = 0
     started_at: float = 0.0
+    has_lead: bool = False
+    """Whether half a block beyond a read had arrived before that read."""
 
     @property
     def is_sequential(self) -> bool:
@@ -44,7 +46,7 @@ class AccessPattern:
         is_reordered = -_REORDER_DISTANCE <= gap < 0 and self.run_length > _REORDER_DISTANCE
         if not self.run_count or (gap and not is_buffered and not is_reordered):
             self.run_count = self.run_length = self.end_offset = gap = 0
-            self.started_at = now
+            self.started_at, self.has_lead = now, False
         self.run_count += 1
         # Skipped bytes were read ahead in vain, so they shrink the window.
         self.run_length = max(0, self.run_length + length - 2 * max(gap, 0))
@@ -79,11 +81,9 @@ class AccessPattern:
 
     def choose_part_size(self, rate: float) -> int:
         """Return the unit of read-ahead. A whole block would delay the start of a slow reader by a second or more."""
-        if self.run_length >= 2 * BLOCK_SIZE:
+        if self.prefers_whole_blocks(rate):
             return BLOCK_SIZE
         return min(1 << round(math.log2(max(_PART_TIME * rate, self.last_length, _MIN_PART_SIZE))), BLOCK_SIZE)
 
-
-def is_part_size_outgrown(part_size: int, rate: float) -> bool:
-    """Return whether a reader is so much faster than its reservation that its small parts waste CPU time."""
-    return part_size < BLOCK_SIZE and _PART_TIME * rate > 4 * BLOCK_SIZE
+    def prefers_whole_blocks(self, rate: float) -> bool:
+        return self.has_lead or self.run_length >= 2 * BLOCK_SIZE or _PART_TIME * rate > BLOCK_SIZE

@@ -10,7 +10,7 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-from costage.client.access_pattern import AccessPattern, is_part_size_outgrown
+from costage.client.access_pattern import AccessPattern
 from costage.client.budget import BlockBudget
 from costage.client.locations import RemoteFile
 from costage.client.read_context import ReadCall, ReadContext
@@ -105,9 +105,11 @@ class Stream:
         self._pattern = AccessPattern()
         self._has_changed = threading.Condition(read_ahead.lock)
         self._parts: dict[PartKey, Buffer] = {}
-        self._part_size = self._block_size = file.source.block_size
+        self._small_part_size = self._block_size = file.source.block_size
+        self._small_parts_end = 0
+        """The parts from this offset on are whole blocks."""
         self._requested = range(0)
-        """In bytes, from and to multiples of `_part_size`."""
+        """In bytes, from and to the boundaries of parts."""
         self._window = range(0)
         """The blocks charged to the budget: `_requested`, and the rest of its last stripe if memory allows."""
         self._advance_offset = 0
@@ -150,7 +152,8 @@ class Stream:
         if is_remote and (head := load_head(source.content_id, source.size, self._block_size)):
             with self._read_ahead.lock:
                 if not self._requested and not self._awaited_offsets:
-                    self._part_size, self._requested = head.part_size, range(head.part_size)
+                    self._set_part_size(head.part_size)
+                    self._requested = range(head.part_size)
                     self._parts[self._get_part_key(0)] = head.data
 
     def _get_buffered_chunk(self, call: ReadCall, offset: int, end_offset: int, *, is_draining: bool) -> Buffer | None:
@@ -160,7 +163,7 @@ class Stream:
                 self.used_at = time.monotonic()
             elif not self._requested or offset >= self._requested.start:
                 self._advance_windows(offset, end_offset)
-            key, start = self._get_part_key(offset), offset % self._part_size
+            key, start = self._get_part_key(offset), offset % self._get_part_size(offset)
             if is_awaited := (data := self._parts.get(key)) is None and offset in self._requested:
                 self._awaited_offsets.append(offset)
                 if was_requested:
@@ -223,15 +226,8 @@ class Stream:
         The offsets are negative while the worker reads an earlier file.
         """
         self.used_at = now
-        if (
-            self._part_size < self._block_size
-            and is_part_size_outgrown(self._part_size, rate)
-            and not self._awaited_offsets
-        ):
-            self.shrink_window(0)
-        if not self._requested and not self._awaited_offsets:
-            self._part_size = min(self._pattern.choose_part_size(rate), self._block_size)
-        source, part_size = self._file.source, self._part_size
+        self._update_part_size(end_offset, rate)
+        source, part_size = self._file.source, self._get_part_size(self._requested.stop)
         site = self._context.reader.planner.routes.find_preferred_site(source)
         is_first_read = self._pattern.run_length == self._pattern.last_length
         if (site and site.is_network_bound) or part_size < self._block_size or is_first_read:
@@ -240,14 +236,34 @@ class Stream:
             self._read.in_flight_limit = math.inf
         first, end = min([max(offset, 0), *self._awaited_offsets]), min(end_offset + window_size, source.size)
         window = self._obtain_window(now, first // self._block_size, self._count_blocks(end))
-        requested = range(first - first % part_size, min(end + -end % part_size, window.stop * self._block_size))
+        stop = min(end + -end % self._get_part_size(end), window.stop * self._block_size)
+        requested = range(first - first % self._get_part_size(first), stop)
         self._advance_offset = end_offset + min(int(rate * _BATCH_TIME), (requested.stop - end_offset) // 3)
         new_start = self._requested.stop if requested.start in self._requested else requested.start
         requests = [
             (self._get_part_key(start), now + (start - offset) / rate if start >= end_offset else 0.0)
-            for start in range(new_start, requested.stop, part_size)
+            for start in range(new_start, requested.stop, self._get_part_size(new_start))
+            if not start % self._get_part_size(start)
         ]
         self._set_window(requested, window, requests)
+
+    def _update_part_size(self, end_offset: int, rate: float) -> None:
+        """Change to whole blocks, which cost less CPU time, once the buffered data covers the wait for one."""
+        if not self._requested and not self._awaited_offsets:
+            self._set_part_size(self._pattern.choose_part_size(rate))
+        elif self._requested.stop < self._small_parts_end:
+            self._pattern.has_lead |= self._get_part_key(max(end_offset, 0) + self._block_size // 2 - 1) in self._parts
+            if self._pattern.prefers_whole_blocks(rate):
+                stop = max([self._requested.stop, *(offset + 1 for offset in self._awaited_offsets)])
+                self._small_parts_end = min(self._small_parts_end, self._count_blocks(stop) * self._block_size)
+
+    def _set_part_size(self, part_size: int) -> None:
+        self._small_part_size = min(part_size, self._block_size)
+        block_count = count_blocks(self._file.source.size) if part_size < self._block_size else 0
+        self._small_parts_end = block_count * self._block_size
+
+    def _get_part_size(self, offset: int) -> int:
+        return self._small_part_size if offset < self._small_parts_end else self._block_size
 
     def _obtain_window(self, now: float, first_number: int, end_number: int) -> range:
         """Return the blocks that the budget allows, extended to whole stripes so that parity takes no extra bytes."""
@@ -264,11 +280,11 @@ class Stream:
         return range(start, min(stop, start + allowance))
 
     def _get_part_key(self, offset: int) -> PartKey:
-        if self._part_size == self._block_size:
+        if (part_size := self._get_part_size(offset)) == self._block_size:
             return offset // self._block_size, WHOLE_BLOCK
-        offset -= offset % self._part_size
+        offset -= offset % part_size
         number, start = divmod(offset, self._block_size)
-        return number, ((start, min(self._part_size, self._file.source.size - offset)),)
+        return number, ((start, min(part_size, self._file.source.size - offset)),)
 
     def _set_window(self, requested: range, window: range, requests: list[tuple[PartKey, float]]) -> None:
         self._requested = requested
