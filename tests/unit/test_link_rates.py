@@ -8,7 +8,7 @@ import pytest
 from costage.agent.storage.links import LAUNCH_DURATION, MIN_UNRESERVED_FRACTION, LinkController
 from costage.model.jobs import JobPlan, JobState, JobStatus
 from costage.model.state import ClusterState
-from costage.transfer.send_pacer import SendPacer
+from costage.transfer.send_pacer import MIN_CONGESTED_RATE, SendPacer
 
 LINK_RATE = 100e6
 
@@ -94,8 +94,28 @@ def test_unchanged_limits_are_sent_again_only_after_a_server_restart(site):
     assert site.calls.start_call.call_count == 2
 
 
+def create_connection(round_trip):
+    return mock.Mock(pending_count=1, **{"measure_round_trip.return_value": round_trip})
+
+
+@pytest.mark.parametrize(("round_trips", "expected_rate"), [([0.4, 0.03, 0.04], MIN_CONGESTED_RATE), ([0.4] * 3, 10e6)])
+async def test_writes_slow_down_only_while_their_own_server_has_an_ingress_queue(round_trips, expected_rate):
+    pacer, (first, *others) = SendPacer(10e6), map(create_connection, round_trips)
+    for connection in [*others, first]:
+        await pacer.acquire_bytes(connection, 1)
+    first.set_pacing_rate.assert_called_with(expected_rate)
+    for connection in others:
+        connection.set_pacing_rate.assert_called_with(10e6)
+
+    # The blocks that are already in the socket speed up without another write.
+    first.measure_round_trip.return_value = 0.03
+    async with asyncio.timeout(30):
+        while first.set_pacing_rate.call_args != mock.call(10e6):
+            await asyncio.sleep(0.02)
+
+
 async def test_pacer_limits_the_rate_and_applies_a_new_one_to_a_waiting_block():
-    pacer, connection = SendPacer(10e6), mock.Mock()
+    pacer, connection = SendPacer(10e6), create_connection(0.03)
     pacer.server_rates = {connection.server.name: 10e6}
     start_time = time.monotonic()
     await asyncio.gather(*(pacer.acquire_bytes(connection, 500_000) for _ in range(5)))

@@ -44,6 +44,7 @@ SILENCE_TIMEOUT = 6.0
 """A connection with pending requests fails after this long without a byte. A live server sends keepalives."""
 
 _SO_MAX_PACING_RATE = 47
+_TCP_INFO_ROUND_TRIP = struct.Struct("68xI")
 _HEADER_BUFFER_SIZE = 16384
 _LOW_WATER_MARGIN = 1 << 15
 """Covers the incomplete TLS record that has left the socket, but is not decrypted yet."""
@@ -147,7 +148,7 @@ class BlockConnection(asyncio.BufferedProtocol):
         """Read a whole block of `length` bytes. The reply's metadata is the block's tags."""
         request = self._add_request(length, callback, context)
         header = encode_request_header(Operation.READ_BLOCK, 0, request.request_id, key, block_number, grant, slack)
-        self._submit_read(request, header, slack, self._send_soon)
+        self._submit_read(request, header, slack)
         return request
 
     def read_pages(
@@ -164,7 +165,7 @@ class BlockConnection(asyncio.BufferedProtocol):
         request = self._add_request(length, callback, context)
         body = encode_extents(extents)
         header = encode_request_header(Operation.READ_PAGES, len(body), request.request_id, key, 0, grant, slack)
-        self._submit_read(request, header + body, slack, self._send_parts)
+        self._submit_read(request, header + body, slack)
         return request
 
     def request_relay(self, key: PieceKey, grant: bytes, block_number: int, length: int, origin: str) -> None:
@@ -227,6 +228,14 @@ class BlockConnection(asyncio.BufferedProtocol):
         if self._transport is not None and not self._transport.is_closing():
             value = struct.pack("Q", int(min(rate, 2**63)))
             self._transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, _SO_MAX_PACING_RATE, value)
+
+    def measure_round_trip(self) -> float:
+        """Return the kernel's smoothed round trip, which includes the network's queues, or 0 unless it is open."""
+        if self._transport is None or self._transport.is_closing():
+            return 0.0
+        connection = self._transport.get_extra_info("socket")
+        tcp_info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO_ROUND_TRIP.size)
+        return int(_TCP_INFO_ROUND_TRIP.unpack(tcp_info)[0]) / 1e6
 
     def abort(self, reason: str = "closed by the client") -> None:
         """Close the connection, and fail its pending requests with a `ConnectionFailedError` that names `reason`."""
@@ -345,12 +354,10 @@ class BlockConnection(asyncio.BufferedProtocol):
             self._silence_timer = self._loop.call_later(KEEPALIVE_INTERVAL, self._check_silence)
         return request
 
-    def _submit_read(
-        self, request: PendingRequest, message: bytes, slack: float, send: Callable[[bytes], None]
-    ) -> None:
+    def _submit_read(self, request: PendingRequest, message: bytes, slack: float) -> None:
         message, self._relay_message = self._relay_message + message, b""
         if not self._pacer.is_active:
-            return send(message)
+            return self._send_soon(message)
         paced_read = time.monotonic() + max(slack, 0.0), functools.partial(self._send_paced_read, request, message)
         if self._challenge is None:
             return self._held_reads.append(paced_read)

@@ -4,7 +4,6 @@ import asyncio
 import math
 import secrets
 import time
-from collections import defaultdict
 from collections.abc import AsyncGenerator, Iterable, Mapping, Sequence
 
 from costage.model.errors import UnavailableError
@@ -43,15 +42,9 @@ class BlockReader:
         self._execute_commands()
 
     def request_scattered_parts(self, read: Read, keys: Sequence[PartKey], needed_at: float) -> None:
-        """Request pages one server at a time, so that the first servers work while the other parts are planned."""
-        file, groups = read.file, defaultdict[str, list[tuple[PartKey, float]]](list)
-        for number, runs in keys:
-            # Whole blocks are planned together, since they can be operands of each other's reconstruction.
-            name = file.replicas[0].layout.get_server(file.content_id, number) if runs and file.replicas else ""
-            groups[name].append(((number, runs), needed_at))
-        for requests in groups.values():
-            self.planner.request_parts(time.monotonic(), read, requests)
-            self._execute_commands()
+        """Obtain parts of a read that has no window."""
+        self.planner.request_parts(time.monotonic(), read, [(key, needed_at) for key in keys])
+        self._execute_commands()
 
     def connect_layout(self, layout: Layout, servers: Mapping[str, ServerEndpoint]) -> None:
         """Connect to the servers of a remote layout, so that reads do not wait for one TLS handshake after another."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import statistics
 import time
 from collections.abc import Mapping
 
@@ -12,6 +13,10 @@ _MIN_SOCKET_RATE = 4e6
 """BBR would take a lower pacing rate for the path's capacity, and need seconds to exceed it again."""
 _BURST_TIME = 0.02
 _RATE_CHECK_INTERVAL = 0.1
+MAX_SERVER_QUEUE_DELAY = 0.06
+"""The excess of one server's round trip over its site's median, from which writes to it slow down."""
+_HALVING_DELAY = 0.02
+MIN_CONGESTED_RATE = 100e3
 
 
 class SendPacer:
@@ -25,6 +30,8 @@ class SendPacer:
         """The bytes of started blocks that `rate` had not carried at `_updated_at`; negative after an idle time."""
         self._updated_at = 0.0
         self._lock = asyncio.Lock()
+        self._round_trips: dict[str, float] = {}
+        self._watched_connections: set[BlockConnection] = set()
 
     async def acquire_bytes(self, connection: BlockConnection, length: int) -> None:
         """Return once `length` bytes may be written to `connection`. Callers are served in order."""
@@ -32,8 +39,27 @@ class SendPacer:
             while (delay := self._update_delay()) > 0:
                 await asyncio.sleep(min(max(delay, 0.001), _RATE_CHECK_INTERVAL))
             self._unsent_size += length
-        server_rate = _SERVER_RATE_FRACTION * self.server_rates.get(connection.server.name, math.inf)
-        connection.set_pacing_rate(min(max(self.rate, _MIN_SOCKET_RATE), server_rate))
+        self._pace_connection(connection)
+
+    def _pace_connection(self, connection: BlockConnection) -> None:
+        """Keep a slow server's ingress queue from overflowing, since read requests and acknowledgements share it."""
+        name = connection.server.name
+        rate = min(max(self.rate, _MIN_SOCKET_RATE), _SERVER_RATE_FRACTION * self.server_rates.get(name, math.inf))
+        if round_trip := connection.measure_round_trip():
+            self._round_trips[name] = round_trip
+            excess = round_trip - statistics.median(self._round_trips.values()) - MAX_SERVER_QUEUE_DELAY
+            if excess > 0:
+                rate = max(rate / 2 ** min(excess / _HALVING_DELAY, 64), min(rate, MIN_CONGESTED_RATE))
+        connection.set_pacing_rate(rate)
+        if not self._watched_connections:
+            asyncio.get_running_loop().call_later(_RATE_CHECK_INTERVAL, self._pace_busy_connections)
+        self._watched_connections.add(connection)
+
+    def _pace_busy_connections(self) -> None:
+        connections, self._watched_connections = self._watched_connections, set()
+        for connection in connections:
+            if connection.pending_count:
+                self._pace_connection(connection)
 
     def _update_delay(self) -> float:
         now = time.monotonic()
