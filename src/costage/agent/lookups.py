@@ -6,7 +6,9 @@ from collections import Counter
 from collections.abc import Callable
 from typing import TypeVar
 
+import msgspec
 from msgspec.structs import replace
+from xxhash import xxh3_64_intdigest
 
 from costage.agent.reservations import Reservations
 from costage.agent.wakeups import Wakeups, compute_poll_deadline
@@ -14,9 +16,19 @@ from costage.model.config import ClusterConfig
 from costage.model.errors import UnavailableError, UsageError
 from costage.model.identity import Identity
 from costage.model.jobs import JobState
+from costage.model.layout import Layout
 from costage.model.paths import OUTPUT_ROOT, is_output_path, normalize_path
 from costage.model.placement import ServerIndex
-from costage.model.records import FileFailure, FileInfo, FileLocation, Replica, ReplicaLocation, ReplicaState, Server
+from costage.model.records import (
+    ClusterMap,
+    FileFailure,
+    FileInfo,
+    FileLocation,
+    Replica,
+    ReplicaLocation,
+    ReplicaState,
+    Server,
+)
 from costage.model.state import Change
 from costage.protocol.capabilities import CapabilityAuthority
 from costage.protocol.rpc_async import BrokerClient
@@ -68,6 +80,7 @@ class LookupService:
         self._reader_counts: Counter[int] = Counter()
         self._counts_halved_at = time.monotonic()
         self._wakeups = Wakeups()
+        self._layout_digests: dict[int, int] = {}
         self._state.observers.append(self._observe_change)
 
     def _observe_change(self, old: Change | None, new: Change | None) -> None:
@@ -75,6 +88,8 @@ class LookupService:
             self._wakeups.notify_key(new.file_id)
         elif isinstance(new, Server):
             self._wakeups.notify_all()
+        elif isinstance(old, Layout):
+            self._layout_digests.pop(old.layout_id, None)
 
     async def _look_up(self, read: Callable[[], _Result], is_final: Callable[[_Result], bool]) -> _Result:
         """Return `read()`. Archive files never change; any other answer counts only once the state is known current."""
@@ -123,7 +138,7 @@ class LookupService:
                 break
         if files and self._has_usable_replica(files[0].file_id):
             self._count_reader(files[0].file_id)
-        return self._build_locations(identity, files, request.site, estimates)
+        return self._build_locations(identity, files, request.site, estimates, request.known_layout_digests)
 
     def _count_reader(self, file_id: int) -> None:
         if period_count := int((time.monotonic() - self._counts_halved_at) / _READER_COUNT_PERIOD):
@@ -133,18 +148,36 @@ class LookupService:
 
     def locate_job_inputs(self, identity: Identity, paths: list[str], site: str) -> Locations:
         """The broker checked at the submission that the job's owner may read `paths`."""
-        return self._build_locations(identity, list(map(self._namespace.get_file, paths)), site, {})
+        return self._build_locations(identity, list(map(self._namespace.get_file, paths)), site, {}, frozenset())
 
     def _build_locations(
-        self, identity: Identity, files: list[FileInfo], site: str | None, estimates: dict[int, StagingEstimate]
+        self,
+        identity: Identity,
+        files: list[FileInfo],
+        site: str | None,
+        estimates: dict[int, StagingEstimate],
+        known_digests: frozenset[int],
     ) -> Locations:
         located = [self._locate_file(identity, file, site, estimates.get(file.file_id)) for file in files]
         layout_ids = {replica.layout_id for file in located for replica in file.location.replicas}
-        capability = self._authority.issue_capability(self._reservations.build_read_claims(identity))
-        cluster_map = self._state.build_cluster_map(layout_ids)
+        layouts, servers = self._state.layouts, self._state.servers
+        digests = {key: digest for key in layout_ids if (digest := self._get_layout_digest(key)) not in known_digests}
         return Locations(
-            located, cluster_map, capability, self._get_observed_rates(), start_rates=self._divide_links(identity)
+            located,
+            ClusterMap(
+                {key: layouts[key] for key in digests},
+                {name: servers[name] for key in layout_ids for name in layouts[key].servers if name in servers},
+            ),
+            self._authority.issue_capability(self._reservations.build_read_claims(identity)),
+            self._get_observed_rates(),
+            start_rates=self._divide_links(identity),
+            layout_digests=digests,
         )
+
+    def _get_layout_digest(self, layout_id: int) -> int:
+        if layout_id not in self._layout_digests:
+            self._layout_digests[layout_id] = xxh3_64_intdigest(msgspec.msgpack.encode(self._state.layouts[layout_id]))
+        return self._layout_digests[layout_id]
 
     def _divide_links(self, identity: Identity) -> dict[str, float]:
         """Return one worker's share of what the other running jobs leave of each link that its job has booked."""
@@ -208,21 +241,25 @@ class LookupService:
         plan = self._state.job_plans.get(identity.job_id or 0)
         planned_site = plan.remote_sources.get(file.file_id, plan.site) if plan and is_reserved else site
 
-        def rank_replica(replica: Replica) -> tuple[bool, bool, bool, float]:
-            distance = self._config.get_distance(site, replica.site)
-            return not self._is_usable(replica), replica.site != planned_site, replica.site != site, distance
+        def rank_replica(replica: Replica) -> tuple[bool, bool, float]:
+            return replica.site != planned_site, replica.site != site, self._config.get_distance(site, replica.site)
 
-        replicas = [replica for replica in self._state.files.list_replicas(file.file_id) if replica.is_readable]
+        replicas = sorted(self._state.files.list_replicas(file.file_id), key=rank_replica)
+        usable = list(filter(self._is_usable, replicas))
         locations = tuple(
             ReplicaLocation(replica.site, replica.generation, replica.layout_id)
-            for replica in sorted(replicas, key=rank_replica)
+            for replica in usable + [replica for replica in replicas if replica.is_readable and replica not in usable]
         )
         grant = self._authority.issue_grant(identity.user, file.content_id)
-        location = FileLocation(file.content_id, file.size, grant, locations)
         located = LocatedFile(
-            file.path, file.checksum, location, is_reserved=is_reserved, reader_count=self._reader_counts[file.file_id]
+            file.path,
+            file.checksum,
+            FileLocation(file.content_id, file.size, grant, locations),
+            is_reserved=is_reserved,
+            reader_count=self._reader_counts[file.file_id],
+            is_provisional=usable[:1] != replicas[:1],
         )
-        if any(map(self._is_usable, replicas)):
+        if usable:
             return located
         if failure := self._state.file_failures.get(file.file_id):
             return replace(located, failure=failure.message)

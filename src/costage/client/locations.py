@@ -17,7 +17,7 @@ import msgspec
 from costage.client.reservation_monitor import ReservationMonitor, get_worker_thread_count
 from costage.client.session import Session
 from costage.model.errors import ConflictError, CostageError, IntegrityError, PathNotFoundError, UnavailableError
-from costage.model.layout import BLOCK_SIZE, MAX_DATA_COUNT
+from costage.model.layout import BLOCK_SIZE, MAX_DATA_COUNT, Layout
 from costage.model.paths import is_output_path
 from costage.model.records import ServerState
 from costage.model.units import format_duration
@@ -28,6 +28,8 @@ from costage.transfer.sources import SourceFile, SourceReplica
 LOOKUP_BATCH_SIZE = 256
 _MAX_CACHED_FILE_COUNT = 4096
 _MAX_LOCATION_AGE = 60.0
+_MAX_PROVISIONAL_LOCATION_AGE = 5.0
+_MAX_CACHED_LAYOUT_COUNT = 128
 _LOOKUP_TIMEOUT = 10.0
 _MIN_REFRESH_DELAY = 0.1
 _MAX_REFRESH_DELAY = 2.0
@@ -88,7 +90,10 @@ class Locator:
         self._cache: OrderedDict[str, RemoteFile] = OrderedDict()
         self._queues: dict[Hashable, list[RemoteFile]] = {}
         """Each has a thread. Separate queues keep a lookup that waits for etcd or the broker from delaying others."""
+        self._layouts: dict[int, tuple[int, Layout]] = {}
+        """By id, with the digest. Replaced and never changed, so that a lookup keeps the layouts that it names."""
         if locations := _read_launch_locations(session):
+            self._cache_layouts(locations)
             loop.call_soon_threadsafe(self._update_reader, locations)
             for located in locations.files:
                 file = self._get_file(located.path)
@@ -156,7 +161,14 @@ class Locator:
     def _locate_files(self, files: list[RemoteFile]) -> None:
         version = self._monitor.version
         paths, is_strict = [file.path for file in files], files[0].requires_current_state
-        request = LocateFiles(paths, self._session.site, should_stage=True, requires_current_state=is_strict)
+        known_layouts = self._layouts
+        request = LocateFiles(
+            paths,
+            self._session.site,
+            should_stage=True,
+            requires_current_state=is_strict,
+            known_layout_digests=frozenset(digest for digest, _ in known_layouts.values()),
+        )
         # The first attempt ends before the caller's timeout, so that the timeout's message can name the cause.
         remaining_times = [file.lookup_deadline - time.monotonic() for file in files if file.looked_up_at == -math.inf]
         timeout = min([_LOOKUP_TIMEOUT, *(0.9 * remaining for remaining in remaining_times if remaining > 0)])
@@ -174,10 +186,18 @@ class Locator:
                 self._locate_files(files[: len(files) // 2])
                 self._locate_files(files[len(files) // 2 :])
         else:
+            self._cache_layouts(locations)
+            for layout_id, (_, layout) in known_layouts.items():
+                locations.cluster_map.layouts.setdefault(layout_id, layout)
             self._loop.call_soon_threadsafe(self._update_reader, locations)
             for file, located in zip(files, locations.files, strict=True):
                 file.reservation_version = version
                 _finish_lookup(file, self._update_file(file, located, locations))
+
+    def _cache_layouts(self, locations: Locations) -> None:
+        layouts = locations.cluster_map.layouts
+        retained = self._layouts if len(self._layouts) < _MAX_CACHED_LAYOUT_COUNT else {}
+        self._layouts = retained | {key: (digest, layouts[key]) for key, digest in locations.layout_digests.items()}
 
     def _update_reader(self, locations: Locations) -> None:
         self._reader.pool.set_capability(locations.capability)
@@ -228,7 +248,8 @@ class Locator:
         else:
             self._loop.call_soon_threadsafe(self._reader.relocate_file, file.source, source)
         lifetime = locations.capability.expires_at - time.time()
-        file.expires_at = time.monotonic() + min(lifetime / 2, _MAX_LOCATION_AGE)
+        max_age = _MAX_PROVISIONAL_LOCATION_AGE if located.is_provisional else _MAX_LOCATION_AGE
+        file.expires_at = time.monotonic() + min(lifetime / 2, max_age)
         file.is_reserved = located.is_reserved
         file.requires_current_state = time.monotonic() - file.source.blocked_at < _BLOCKED_TIME
         file.wait_reason, file.estimated_wait = located.wait_reason, located.estimated_wait

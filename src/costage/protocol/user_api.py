@@ -52,11 +52,14 @@ class LocatedFile(msgspec.Struct, frozen=True):
     """The file is in the dataset of the token's job."""
     reader_count: int = 0
     """The recent lookups of the file at this agent."""
+    is_provisional: bool = False
+    """A better replica than the first is unreachable or incomplete, so the location should be refreshed soon."""
 
 
 class Locations(msgspec.Struct, frozen=True):
     files: list[LocatedFile]
     cluster_map: ClusterMap
+    """Lacks the layouts that the request names as known."""
     capability: Capability
     """Of the reserved class for the token of a running job; otherwise best effort."""
     observed_rates: dict[str, float] = msgspec.field(default_factory=dict)
@@ -65,6 +68,8 @@ class Locations(msgspec.Struct, frozen=True):
     """At a launch, the delay of each server that answered a probe late."""
     start_rates: dict[str, float] = msgspec.field(default_factory=dict)
     """By remote source site, the rate at which each of the job's workers may read while all of them start."""
+    layout_digests: dict[int, int] = msgspec.field(default_factory=dict)
+    """By the id of each layout in `cluster_map`."""
 
 
 class LocateFiles(Request[Locations], frozen=True):
@@ -77,6 +82,7 @@ class LocateFiles(Request[Locations], frozen=True):
     """Delay the reply for up to this long, until every file has a sealed replica or a failure."""
     requires_current_state: bool = False
     """Makes an agent that has lost contact with etcd refuse, so that the caller turns to another."""
+    known_layout_digests: frozenset[int] = frozenset()
 
 
 class ReportCorruption(Request[None], frozen=True):

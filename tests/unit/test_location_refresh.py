@@ -1,0 +1,79 @@
+"""A client's location cache against an agent's lookup service."""
+
+import asyncio
+import time
+from types import SimpleNamespace
+from unittest.mock import MagicMock
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from costage.agent.lookups import LookupService
+from costage.client.locations import Locator, RemoteFile
+from costage.model.identity import Identity
+from costage.model.layout import build_layout
+from costage.model.records import FileInfo, Replica, ReplicaState, Server, ServerState
+from costage.model.state import ClusterState
+from costage.protocol.capabilities import load_authority
+from costage.protocol.pki import create_security_directory
+from costage.protocol.user_api import Locations
+
+FILE = FileInfo(0, "/data/a", 2**30, 7, "adler32:00000001", "T1")
+
+
+@pytest.fixture
+def state():
+    state = ClusterState()
+    for layout_id, site in enumerate(("east", "west"), start=1):
+        names = [f"{site}-{index}" for index in range(40)]
+        for name in names:
+            state.apply(Server(name, site, "127.0.0.1:1", 2**40, 1e9, name))
+        state.apply(build_layout(layout_id, site, dict.fromkeys(names, 2**40)))
+        state.apply(Replica(0, site, ReplicaState.SEALED, layout_id, layout_id, FILE.size, FILE.content_id))
+    return state
+
+
+@pytest.fixture
+def locate_file(state, tmp_path):
+    """Return a function that looks the file up at `east`, and returns it with the size of the reply."""
+    create_security_directory(tmp_path, [])
+    follower = SimpleNamespace(state=state, namespace=SimpleNamespace(get_file=lambda path: FILE))
+    config, authority = SimpleNamespace(get_distance=lambda *sites: 0.0), load_authority(tmp_path)
+    capability = authority.issue_service_capability("agent")
+    authority.issue_capability = lambda claims: capability
+    service, replies = LookupService(config, follower, None, authority, MagicMock(), dict), []
+
+    def call_agent(request, timeout):
+        replies.append(msgspec.msgpack.encode(asyncio.run(service.locate_files(Identity("alice"), request))))
+        return msgspec.msgpack.decode(replies[-1], type=Locations)
+
+    locator = Locator(SimpleNamespace(site="east", job_id=None, call=call_agent), MagicMock(), MagicMock(), MagicMock())
+
+    def locate_file():
+        locator._locate_files([file := RemoteFile(FILE.path)])
+        return file, len(replies[-1])
+
+    return locate_file
+
+
+def list_layouts(file):
+    return [replica.layout for replica in file.source.replicas]
+
+
+def test_layout_is_sent_again_only_after_it_changes(state, locate_file):
+    (_, first_size), (file, second_size) = locate_file(), locate_file()
+    assert list_layouts(file) == [state.layouts[1], state.layouts[2]]
+    assert second_size < first_size / 5
+    state.apply(replace(state.layouts[1], rows=state.layouts[1].rows[::-1]))
+    for _ in range(2):
+        assert list_layouts(locate_file()[0]) == [state.layouts[1], state.layouts[2]]
+
+
+def test_location_expires_early_while_the_local_replica_is_unreachable(state, locate_file):
+    for server_state, expected_site, expected_age in (("unreachable", "west", 5), ("up", "east", 60)):
+        for name in state.layouts[1].servers[:8]:
+            state.apply(replace(state.servers[name], state=ServerState(server_state)))
+        started_at, (file, _) = time.monotonic(), locate_file()
+        assert list_layouts(file)[0].site == expected_site
+        assert started_at <= file.expires_at - expected_age <= time.monotonic()
