@@ -4,9 +4,11 @@ import asyncio
 import os
 import random
 import time
+from unittest.mock import Mock
 
 from costage.model.records import Dataset, RecallCompletion, Replica, ReplicaRemoval, ReplicaState
 from costage.store import log, pages
+from costage.store.backup import create_backup, restore_backup
 from costage.store.etcd import connect_etcd
 from costage.store.log_writer import LogWriter
 from costage.store.peers import connect_peers
@@ -64,6 +66,15 @@ async def commit_file_changes(config, directory):
         return dump_files(logged.state)
 
 
+async def count_restored_file_pages(config, path):
+    pages.MAX_ETCD_FILE_PAGE_COUNT, pages.PAGES_PER_GROUP = 6, 4
+    await create_backup(config, path, Mock())
+    await restore_backup(config, path, Mock(), may_replace=True)
+    async with connect_etcd(config, "east") as etcd:
+        image = await log.read_image(etcd, await log.read_log_status(etcd, 30))
+    return sum(name.startswith("File/") for name in image.pages)
+
+
 async def fetch_broker_files(config):
     async with connect_peers(config) as peers:
         while not await peers.get_status(config.brokers[1]):
@@ -82,6 +93,9 @@ def test_large_deltas_and_pages_are_loaded(start_testbed, tmp_path):
         assert testbed.run_function("east", lambda *values: asyncio.run(commit_datasets(*values)), *arguments)
     config = testbed.config
     expected_files = testbed.run_function("east", lambda: asyncio.run(commit_file_changes(config, tmp_path)))
+    assert (
+        testbed.run_function("east", lambda: asyncio.run(count_restored_file_pages(config, tmp_path / "backup"))) <= 6
+    )
     for broker in testbed.config.brokers:
         testbed.faults.restart_process(broker.name)
     testbed.wait_until_ready()

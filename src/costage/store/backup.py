@@ -3,17 +3,19 @@
 import asyncio
 import functools
 import zipfile
+from collections.abc import Collection, Iterable
 from pathlib import Path
 
 import msgspec
 from msgspec.structs import replace
 
-from costage.model.config import ClusterConfig
+from costage.model.config import ClusterConfig, ProcessConfig
 from costage.model.durable import open_atomically
 from costage.model.errors import ConflictError, IntegrityError, ProtocolError, UnavailableError, UsageError
 from costage.model.jobs import JobState
 from costage.model.placement import OUTPUT_SITE_COUNT
 from costage.model.records import Removal
+from costage.model.segments import Segment
 from costage.model.state import ClusterState
 from costage.protocol.store_api import WriteSegment
 from costage.store import log
@@ -81,26 +83,40 @@ def fail_unfinished_jobs(state: ClusterState) -> None:
             )
 
 
-async def _copy_segments(
-    peers: PeerClient, path: Path, segment_ids: list[str], report_progress: ProgressCallback
-) -> None:
-    targets = list({peer.site: peer for peer in await peers.collect_statuses()}.values())[:OUTPUT_SITE_COUNT]
-    if len(targets) < OUTPUT_SITE_COUNT:
-        raise UnavailableError(f"a restore needs agents or brokers at {OUTPUT_SITE_COUNT} sites, found {len(targets)}")
-    with zipfile.ZipFile(path) as archive:
-        for index, segment_id in enumerate(segment_ids):
-            report_progress("Copying", index, len(segment_ids))
-            request = WriteSegment(archive.read(_SEGMENT_PREFIX + segment_id))
-            await asyncio.gather(
-                *(peers.client.call(peer.address, request, timeout=TRANSFER_TIMEOUT) for peer in targets)
+class _RemoteSegments:
+    """Saves segments at two sites, since the command has no store of its own."""
+
+    def __init__(self, peers: PeerClient, reachable_peers: Iterable[ProcessConfig]) -> None:
+        self._peers = peers
+        self._targets = list({peer.site: peer for peer in reachable_peers}.values())[:OUTPUT_SITE_COUNT]
+        if (site_count := len(self._targets)) < OUTPUT_SITE_COUNT:
+            raise UnavailableError(
+                f"a restore needs agents or brokers at {OUTPUT_SITE_COUNT} sites, found {site_count}"
             )
 
+    async def write_segment(self, data: bytes) -> str:
+        request, client = WriteSegment(data), self._peers.client
+        await asyncio.gather(*(client.call(peer.address, request, timeout=TRANSFER_TIMEOUT) for peer in self._targets))
+        return compute_segment_id(data)
 
-async def _replace_state(config: ClusterConfig, etcd: EtcdClient, logged: log.LoggedState, min_epoch: int) -> None:
+    async def save_segment(self, segment: Segment) -> str:
+        return await self.write_segment(await asyncio.to_thread(encode_value, segment))
+
+    async def ensure_segment(self, segment_id: str) -> bytes:
+        return await fetch_segment(self._peers, segment_id)
+
+    def retain_page_segments(self, segment_ids: Collection[str]) -> None:
+        """Each peer does so when it loads the checkpoint."""
+
+
+async def _replace_state(
+    config: ClusterConfig, etcd: EtcdClient, logged: log.LoggedState, min_epoch: int, segments: _RemoteSegments
+) -> None:
     """Take the leadership from the brokers, if any runs, for as long as the rewrite takes."""
     previous_epoch = (await log.read_log_status(etcd, DEFAULT_TIMEOUT)).leader.epoch
     await etcd.transact([], [build_put(log.LEADER_KEY, encode_value(log.Leader(previous_epoch, _LEADER_NAME)))])
-    writer = LogWriter(etcd, logged, await log.read_log_status(etcd, DEFAULT_TIMEOUT), _LEADER_NAME, min_epoch)
+    status = await log.read_log_status(etcd, DEFAULT_TIMEOUT)
+    writer = LogWriter(etcd, logged, status, _LEADER_NAME, min_epoch, segments)
     await writer.claim_leadership()
 
     async def rewrite_after_lease() -> None:
@@ -123,11 +139,17 @@ async def restore_backup(
     fail_unfinished_jobs(logged.state)
     async with connect_etcd(config, "") as etcd, connect_peers(config) as peers:
         current = log.load_image(await log.read_image(etcd, await log.read_log_status(etcd, DEFAULT_TIMEOUT))).state
-        positions = [status.position for status in (await peers.collect_statuses()).values()]
+        statuses = await peers.collect_statuses()
+        positions = [status.position for status in statuses.values()]
         is_used = current.segments or current.jobs if current.sequence else any(each.sequence for each in positions)
         if is_used and not may_replace:
             raise ConflictError("the cluster still has a catalog or jobs: --force replaces them with the backup's")
-        await _copy_segments(peers, path, list(logged.state.segments), report_progress)
-        await _replace_state(config, etcd, logged, 1 + max(each.epoch for each in [logged.position, *positions]))
+        segments = _RemoteSegments(peers, statuses)
+        with zipfile.ZipFile(path) as archive:
+            for index, segment_id in enumerate(logged.state.segments):
+                report_progress("Copying", index, len(logged.state.segments))
+                await segments.write_segment(archive.read(_SEGMENT_PREFIX + segment_id))
+        min_epoch = 1 + max(each.epoch for each in [logged.position, *positions])
+        await _replace_state(config, etcd, logged, min_epoch, segments)
         await wait_for_catalogs(peers, logged.position.sequence, len(logged.state.segments), report_progress)
     return summary

@@ -5,7 +5,8 @@ import contextlib
 import logging
 import os
 import time
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
+from typing import Protocol
 
 from msgspec.structs import replace
 
@@ -32,7 +33,6 @@ from costage.store.etcd import (
 from costage.store.log import Checkpoint, Leader, LoggedState, LogStatus
 from costage.store.pages import FILE_PAGE_PREFIX, Snapshot, get_group_range, select_excess_groups
 from costage.store.recovery import begin_recovery
-from costage.store.segment_store import SegmentStore
 
 LEASE_DURATION = 2.2
 """How long after sending a successful heartbeat the leader may answer from memory."""
@@ -48,6 +48,12 @@ _MAX_DELETED_GROUP_COUNT = 100
 _logger = logging.getLogger(__name__)
 
 
+class PageSegmentStore(Protocol):
+    async def save_segment(self, segment: Segment) -> str: ...
+    async def ensure_segment(self, segment_id: str) -> bytes: ...
+    def retain_page_segments(self, segment_ids: Collection[str]) -> None: ...
+
+
 class LogWriter:
     """One term of leadership. Every method raises NotLeaderError once the term has ended, and waits out an outage."""
 
@@ -58,7 +64,7 @@ class LogWriter:
         status: LogStatus,
         broker: str,
         min_epoch: int,
-        segments: SegmentStore | None = None,
+        segments: PageSegmentStore | None = None,
     ) -> None:
         """Without `segments`, all pages go to etcd, and a later leader's checkpoints move the excess."""
         self._segments = segments
@@ -201,7 +207,7 @@ class LogWriter:
         self.head = self._logged.position = position
 
     async def _move_pages_to_segments(
-        self, segments: SegmentStore, checkpoint: Checkpoint, snapshot: Snapshot
+        self, segments: PageSegmentStore, checkpoint: Checkpoint, snapshot: Snapshot
     ) -> tuple[Checkpoint, list[Operation]]:
         """Return a checkpoint that names the new segments, and the deletions that must commit together with it."""
         prefix = log.get_page_prefix(checkpoint.page_generation)
