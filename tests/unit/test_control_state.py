@@ -2,6 +2,7 @@
 
 import random
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -134,17 +135,26 @@ def test_corrupt_and_newer_values_are_refused():
 def test_packed_pages_give_the_same_rows_as_a_dictionary(monkeypatch):
     monkeypatch.setattr("costage.model.file_table.MAX_UNPACKED_PAGE_COUNT", 2)
     generator, state, expected = random.Random(0), ClusterState(), {}
+    column_names = ["file_id", "site_number", *Replica.__struct_fields__[2:]]
     for _ in range(1000):
         state.apply(change := generate_change(generator))
         if isinstance(change, Replica | ReplicaRemoval):
             expected[change.file_id, change.site] = change
         replicas = [change for _, change in sorted(expected.items()) if isinstance(change, Replica)]
         assert list(state.files.iterate_replicas()) == replicas
-        file_ids, rows = state.files.scan_rows("b")
-        scanned = list(zip(file_ids.tolist(), rows["content_id"].tolist(), strict=True))
-        assert scanned == [(replica.file_id, replica.content_id) for replica in replicas if replica.site == "b"]
-        assert [row for _, part in state.files.iterate_rows("b", 5) for row in part.tolist()] == rows.tolist()
-        assert not scanned or state.files.get_rows(file_ids, "b").tolist() == rows.tolist()
+        for site in ("b", None):
+            scanned = [
+                Replica(file_id, columns.sites[site_number], ReplicaState(state_number), *values)
+                for columns in state.files.iterate_columns(site, 5)
+                for file_id, site_number, state_number, *values in zip(
+                    *(columns[name].tolist() for name in column_names), strict=True
+                )
+            ]
+            scanned.sort(key=lambda replica: (replica.file_id, replica.site))
+            assert scanned == [replica for replica in replicas if site in (None, replica.site)]
+        content_ids = {replica.file_id: replica.content_id for replica in replicas if replica.site == "b"}
+        rows = state.files.get_rows(np.array(list(content_ids), np.int64), "b")
+        assert rows["content_id"].tolist() == list(content_ids.values())
 
 
 def test_scan_sees_changes_that_follow_a_snapshot():

@@ -34,7 +34,9 @@ COPY_RATE = 400e6
 
 def save_inventory(state: ClusterState, site: str, path: Path) -> None:
     servers = [server for server in state.servers.values() if server.site == site and server.disk_id]
-    rows = state.files.scan_rows(site)[1]
+    names = ["generation", "layout_id", "size", "content_id"]
+    parts = state.files.iterate_columns(site)
+    rows = np.concatenate([np.rec.fromarrays([columns[name] for name in names], names=names) for columns in parts])
     path.write_bytes(pickle.dumps((servers, state.layouts, rows[np.argsort(rows["content_id"])])))
 
 
@@ -50,7 +52,7 @@ class SiteEmulator:
     def _find_file(self, key: PieceKey) -> tuple[int, int] | None:
         """Return the layout id and the size."""
         index = self._content_ids.searchsorted(key.content_id)
-        for _, generation, layout_id, size, content_id, *_ in self._rows[index : index + 1].tolist():
+        for generation, layout_id, size, content_id in self._rows[index : index + 1].tolist():
             if (content_id, generation) == key:
                 return layout_id, size
         return self._copied.get(key)
@@ -124,7 +126,7 @@ class SiteEmulator:
 
         status = msgspec.msgpack.encode(await self._handle_request(server, block_admin.GetStatus()))
         try:
-            if writer.get_extra_info("peername")[0] != split_address(server.address)[0]:
+            if writer.get_extra_info("peername")[0] != writer.get_extra_info("sockname")[0]:
                 await writer.start_tls(self._tls_context)
             if (await reader.readexactly(block.HELLO.size)).startswith(block.MAGIC):
                 send_reply(block.CONNECTION_REQUEST_ID, bytes(block.CHALLENGE_SIZE))

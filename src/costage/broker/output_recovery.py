@@ -13,6 +13,8 @@ from msgspec.structs import replace
 
 from costage.broker.core_runner import CoreRunner
 from costage.model.errors import AccessDeniedError, CostageError, UnavailableError, UsageError
+from costage.model.file_table import FileTable, ReplicaColumns
+from costage.model.id_sets import ContentIndex, Integers
 from costage.model.identity import Identity
 from costage.model.layout import Layout, count_blocks
 from costage.model.paths import OUTPUT_ROOT, normalize_path
@@ -69,6 +71,15 @@ def find_layout(layouts: Iterable[Layout], site: str, content_id: int, size: int
     return Layout(0, site, 1, 0, tuple((servers[(row - content_id) % block_count],) for row in range(block_count)))
 
 
+def _index_outputs(files: FileTable) -> ContentIndex:
+    def select_outputs(columns: ReplicaColumns) -> tuple[Integers, Integers]:
+        is_durable = columns["is_durable"]
+        file_ids, positions = np.unique(columns["file_id"][is_durable], return_index=True)
+        return columns["content_id"][is_durable][positions].view(np.int64), file_ids
+
+    return ContentIndex(map(select_outputs, files.iterate_columns()))
+
+
 class OutputRecovery:
     def __init__(self, runner: CoreRunner, content_key: bytes, pool: ConnectionPool) -> None:
         self._runner = runner
@@ -80,15 +91,14 @@ class OutputRecovery:
         self._manifests: dict[int, UploadManifest] = {}
         self._generations: defaultdict[int, set[tuple[int, str]]] = defaultdict(set)
         """By content id, the generation and site of each replica that has a piece where the state expects none."""
-        scans = [state.files.scan_rows(site.name) for site in self._context.config.sites]
-        file_ids = np.concatenate([file_ids[rows["is_durable"]] for file_ids, rows in scans])
-        content_ids = np.concatenate([rows["content_id"][rows["is_durable"]] for _, rows in scans]).astype(np.int64)
-        self._content_ids, indexes = np.unique(content_ids, return_index=True)
-        self._file_ids = file_ids[indexes]
+        self._initial_files = state.files.take_snapshot(state.files.list_page_indexes())
+        self._initial_outputs: ContentIndex | None = None
         self._recovered_file_ids: dict[int, int] = {}
 
     async def run_pass(self) -> None:
         """Return once the pieces of every server that is not lost are accounted for. A repetition continues."""
+        # With millions of outputs, this takes longer than the leader's lease.
+        self._initial_outputs = self._initial_outputs or await asyncio.to_thread(_index_outputs, self._initial_files)
         semaphore = asyncio.Semaphore(_CONCURRENCY)
 
         async def list_server(server: Server) -> None:
@@ -116,9 +126,10 @@ class OutputRecovery:
         return [server for server in servers if server.state is not ServerState.LOST and site in (None, server.site)]
 
     def _find_file_id(self, content_id: int) -> int | None:
-        index = np.searchsorted(self._content_ids, content_id)
-        if content_id in self._content_ids[index : index + 1]:
-            return int(self._file_ids[index])
+        assert self._initial_outputs
+        for file_id in self._initial_outputs.list_candidates(content_id):
+            if self._initial_files.list_replicas(file_id)[0].content_id == content_id:
+                return file_id
         return self._recovered_file_ids.get(content_id)
 
     def _find_replica(self, content_id: int, site: str) -> Replica | None:

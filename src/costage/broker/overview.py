@@ -94,13 +94,13 @@ class OverviewBuilder:
     def _classify_replicas(self, now: float) -> None:
         index = self._index
         self._next_scan_time = now + len(index.sizes) / _FILES_PER_CACHE_SECOND
-        file_ids = np.flatnonzero(index.sealed | index.incomplete)
-        sealed, incomplete, sizes = index.sealed[file_ids], index.incomplete[file_ids], index.sizes[file_ids]
+        unclassified = (index.sealed | index.incomplete) & ~index.durable
+        file_ids = np.flatnonzero(unclassified > 0)
+        sealed, unclassified, sizes = index.sealed[file_ids], unclassified[file_ids], index.sizes[file_ids]
         is_retained = (index.retention_ends[file_ids] > now) & (sealed & (sealed - 1) == 0)
-        unclassified = sealed | incomplete
-        totals: dict[str, dict[CacheClass, int]] = {site: {} for site in index.site_bits}
-        class_masks = index.durable[file_ids], incomplete, index.pinned[file_ids], sealed * is_retained, sealed
-        for cache_class, masks in zip(CacheClass, class_masks, strict=True):
+        totals = {site: {CacheClass.OUTPUT: self._context.space.output_sizes[site]} for site in index.site_bits}
+        class_masks = index.incomplete[file_ids], index.pinned[file_ids], sealed * is_retained, sealed
+        for cache_class, masks in zip(list(CacheClass)[1:], class_masks, strict=True):
             masks = masks & unclassified
             unclassified = unclassified ^ masks
             positions = np.flatnonzero(masks)

@@ -7,6 +7,7 @@ Only recently written pages are arrays. The others are packed into byte planes, 
 layer. Most planes are constant or equal in all layers, and are shared, which saves two thirds of the memory.
 """
 
+import itertools
 import struct
 from collections import deque
 from collections.abc import Collection, Iterator
@@ -20,8 +21,8 @@ from costage.model.records import RecallCompletion, Replica, ReplicaRemoval, Rep
 
 FILES_PER_PAGE = 1024
 MAX_UNPACKED_PAGE_COUNT = 1024
-LOAD_PAGE_COUNT = 4096
-"""The step of a scan that builds an index, which bounds its temporary arrays."""
+SCAN_PAGE_COUNT = 256
+"""The step of a scan, which keeps its temporary arrays near the processor's caches."""
 
 # The fields before `site_number` follow `Replica`'s order. An empty row is all zeros.
 _REPLICA_ROW = np.dtype(
@@ -86,11 +87,45 @@ def _resize_page(page: npt.NDArray[Any], layer_count: int) -> npt.NDArray[Any]:
     return rows.view(_REPLICA_ROW)
 
 
-def group_by_page(file_ids: npt.NDArray[np.int64]) -> Iterator[tuple[int, npt.NDArray[np.intp]]]:
-    """Yield each page index with the positions in `file_ids` of its files."""
-    order = np.argsort(file_ids, kind="stable")
-    page_indexes, starts = np.unique(file_ids[order] // FILES_PER_PAGE, return_index=True)
-    return zip(page_indexes.tolist(), np.split(order, starts)[1:], strict=True)
+class ReplicaColumns:
+    """The replicas of some pages, by page, layer and file id. Each read of a column unpacks only its byte planes."""
+
+    def __init__(self, pages: dict[int, _PackedPage], sites: list[str], site_number: int | None) -> None:
+        self.sites = sites
+        """By the values of the column `site_number`."""
+        self._pages = [(page, len(page) // _REPLICA_ROW.itemsize) for page in pages.values()]
+        self._first_ids = (
+            np.repeat(np.array(list(pages), np.int64), [count for _, count in self._pages]) * FILES_PER_PAGE
+        )
+        site_numbers = self._read_plane(_REPLICA_ROW.itemsize - 1)
+        self._positions = np.flatnonzero(site_numbers > 0 if site_number is None else site_numbers == site_number)
+
+    def _read_plane(self, offset: int) -> npt.NDArray[np.uint8]:
+        planes = [plane for page, count in self._pages for plane in page[offset * count : (offset + 1) * count]]
+        return np.frombuffer(b"".join(planes), np.uint8)
+
+    def __getitem__(self, name: str) -> npt.NDArray[Any]:
+        if name == "file_id":
+            file_ids: npt.NDArray[np.int64] = self._first_ids[self._positions // FILES_PER_PAGE]
+            return file_ids + (self._positions & FILES_PER_PAGE - 1)
+        assert _REPLICA_ROW.fields
+        value_type, offset = _REPLICA_ROW.fields[name][:2]
+        values = np.zeros((len(self._positions), value_type.itemsize), np.uint8)
+        for index in range(value_type.itemsize):
+            if np.count_nonzero(plane := self._read_plane(offset + index)):
+                values[:, index] = plane if len(plane) == len(values) else plane.take(self._positions)
+        return values.view(value_type).ravel()
+
+
+def group_by_value(values: npt.NDArray[Any]) -> Iterator[tuple[int, npt.NDArray[np.intp]]]:
+    """Yield each distinct one of the non-negative `values` with its ascending positions."""
+    if not len(values):
+        return iter(())
+    # NumPy has a radix sort for integers of up to 16 bits.
+    order = values.astype(np.min_scalar_type(values.max())).argsort(kind="stable")
+    values = values[order]
+    bounds = [0, *(np.flatnonzero(values[1:] != values[:-1]) + 1).tolist(), len(values)]
+    return ((values.item(start), order[start:end]) for start, end in itertools.pairwise(bounds))
 
 
 class FileTable:
@@ -157,7 +192,7 @@ class FileTable:
     def get_rows(self, file_ids: npt.NDArray[np.int64], site: str) -> npt.NDArray[Any]:
         """Return the row of each of `file_ids`, which must have a replica at `site`."""
         rows, site_number = np.zeros(len(file_ids), _OPAQUE_ROW), self._get_site_number(site)
-        for page_index, selection in group_by_page(file_ids):
+        for page_index, selection in group_by_value(file_ids // FILES_PER_PAGE):
             page, row_indexes = self._read_page(page_index), file_ids[selection] % FILES_PER_PAGE
             layers = np.argmax(page["site_number"][:, row_indexes] == site_number, axis=0)
             rows[selection] = page.view(_OPAQUE_ROW)[layers, row_indexes]
@@ -166,36 +201,31 @@ class FileTable:
     def get_recall_times(self, file_ids: npt.NDArray[np.int64]) -> npt.NDArray[np.float64]:
         """Return when each file's latest recall completed, or 0."""
         recall_times = np.zeros(len(file_ids))
-        for page_index, selection in group_by_page(file_ids):
+        for page_index, selection in group_by_value(file_ids // FILES_PER_PAGE):
             if (page := self._recall_time_pages.get(page_index)) is not None:
                 recall_times[selection] = page[file_ids[selection] % FILES_PER_PAGE]
         return recall_times
 
-    def scan_rows(self, site: str) -> tuple[npt.NDArray[np.int64], npt.NDArray[Any]]:
-        """Return the ascending file ids of all replicas at `site`, and their rows."""
-        return self._select_rows(site, sorted(self._replica_pages))
+    def iterate_recall_times(self) -> Iterator[tuple[int, npt.NDArray[np.float64]]]:
+        """Yield the first file id and the recall times of each page that has any."""
+        return ((index * FILES_PER_PAGE, page) for index, page in self._recall_time_pages.items())
 
-    def iterate_rows(self, site: str, page_count: int) -> Iterator[tuple[npt.NDArray[np.int64], npt.NDArray[Any]]]:
-        """Yield `scan_rows` for `page_count` pages at a time. The table may be changed between two steps."""
-        page_indexes = sorted(self._replica_pages)
+    def iterate_columns(self, site: str | None = None, page_count: int = SCAN_PAGE_COUNT) -> Iterator[ReplicaColumns]:
+        """Yield the replicas at `site`, or at all sites. The table may be changed between two steps."""
+        page_indexes, site_number = sorted(self._replica_pages), None if site is None else self._get_site_number(site)
         for start in range(0, len(page_indexes), page_count):
-            yield self._select_rows(site, page_indexes[start : start + page_count])
+            pages = {index: self._get_packed_page(index) for index in page_indexes[start : start + page_count]}
+            yield ReplicaColumns(pages, self._sites, site_number)
 
-    def _select_rows(self, site: str, page_indexes: list[int]) -> tuple[npt.NDArray[np.int64], npt.NDArray[Any]]:
-        file_ids, rows, site_number = [np.zeros(0, np.int64)], bytearray(), self._get_site_number(site)
-        for page_index in page_indexes:
-            values = _view_bytes(self._replica_pages.get(page_index, _EMPTY_PAGE))
-            if site_number in (site_numbers := values[:, :, -1]).tobytes():
-                row_indexes, layers = np.nonzero(site_numbers.transpose() == site_number)
-                file_ids.append(row_indexes + page_index * FILES_PER_PAGE)
-                rows += values[layers, row_indexes].tobytes()
-        return np.concatenate(file_ids), np.frombuffer(rows, _REPLICA_ROW)
+    def _get_packed_page(self, page_index: int) -> _PackedPage:
+        page = self._replica_pages.get(page_index, ())
+        return page if isinstance(page, tuple) else _pack_page(_shuffle_bytes(page))
 
     def _pack_oldest_page(self) -> None:
         if len(self._unpacked_indexes) >= MAX_UNPACKED_PAGE_COUNT:
             page_index = self._unpacked_indexes.popleft()
             if page_index in self._replica_pages:
-                self._replica_pages[page_index] = _pack_page(_shuffle_bytes(self._read_page(page_index)))
+                self._replica_pages[page_index] = self._get_packed_page(page_index)
 
     def _write_row(self, file_id: int, layer: int, row: object) -> npt.NDArray[Any]:
         page_index, row_index = divmod(file_id, FILES_PER_PAGE)

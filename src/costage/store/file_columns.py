@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 import numpy.typing as npt
 
-from costage.model.file_table import group_by_page
+from costage.model.file_table import FILES_PER_PAGE, group_by_value
 from costage.model.records import FileInfo
 
 _ROW = np.dtype([(name, "<i8") for name in ("file_id", "size", "content_id", "position")] + [("cartridge", "<i4")])
@@ -39,7 +39,7 @@ def encode_column_page(files: Iterable[FileInfo]) -> bytes:
 
 def read_columns(file_ids: npt.NDArray[np.int64], read_page: Callable[[int], bytes | None]) -> FileColumns | None:
     """Return None if one of `file_ids` is in no page, or if they are too scattered."""
-    selections = list(group_by_page(file_ids))
+    selections = list(group_by_value(file_ids // FILES_PER_PAGE))
     if len(selections) * _MIN_FILES_PER_READ_PAGE > len(file_ids):
         return None
     rows, indexes = np.empty(len(file_ids), _ROW), dict[str | None, int]()

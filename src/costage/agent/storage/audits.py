@@ -10,6 +10,7 @@ from costage.agent.storage.inspections import Inspector
 from costage.agent.storage.replica_index import ReplicaIndex, ServerCells
 from costage.agent.storage.servers import SiteServer
 from costage.model.errors import CostageError
+from costage.model.id_sets import IdSet
 from costage.model.records import Replica, ReplicaState, ServerState
 from costage.protocol.block import PieceKey
 from costage.protocol.block_admin import InventoryPage, ListInventory, PieceInfo
@@ -24,7 +25,8 @@ AUDIT_SECONDS_PER_PIECE = 0.2
 class _Audit:
     server: SiteServer
     inventory_id: str
-    unverified_file_ids: dict[int, None]
+    unverified_file_ids: list[IdSet]
+    """One set for each layout."""
     is_listed: bool = False
     cells: dict[int, ServerCells] = field(default_factory=dict)
 
@@ -78,11 +80,11 @@ class Auditor:
         if server.status is None:
             return
         name = server.endpoint.name
-        audit = self._audits[name] = _Audit(server, server.status.inventory_id, {})
+        audit = self._audits[name] = _Audit(server, server.status.inventory_id, [])
         self._next_audit_times[name] = now + max(self._interval, server.status.piece_count * AUDIT_SECONDS_PER_PIECE)
         for layout_id, file_ids in self._index.layout_file_ids.items():
             if name in self._index.state.layouts[layout_id].servers:
-                audit.unverified_file_ids |= file_ids
+                audit.unverified_file_ids.append(file_ids.copy())
         self._request_page(audit, None)
 
     def _request_page(self, audit: _Audit, after_key: PieceKey | None) -> None:
@@ -112,7 +114,8 @@ class Auditor:
         elif (numbers := self._list_expected_blocks(audit, replica)) is None or {*piece.block_numbers} - {*numbers}:
             self._inspector.surplus.add_holder(replica.file_id, name)
         elif replica.state is ReplicaState.SEALED and len(piece.block_numbers) == len(numbers):
-            audit.unverified_file_ids.pop(replica.file_id, None)
+            for file_ids in audit.unverified_file_ids:
+                file_ids.discard(replica.file_id)
 
     def _list_expected_blocks(self, audit: _Audit, replica: Replica) -> list[int] | None:
         """Return the block numbers of the server's piece, or None if the layout gives it no piece."""
@@ -125,10 +128,12 @@ class Auditor:
 
     def _continue_scan(self, audit: _Audit) -> None:
         """Request an inspection of the replicas that the inventory did not show to be sealed and whole here."""
-        for _ in range(min(SCAN_BATCH_SIZE, len(audit.unverified_file_ids))):
-            replica = self._index.get_replica(audit.unverified_file_ids.popitem()[0])
+        batch: list[int] = []
+        for file_ids in audit.unverified_file_ids:
+            batch += file_ids.pop_batch(SCAN_BATCH_SIZE // MAX_CONCURRENT_AUDITS - len(batch))
+        for replica in map(self._index.get_replica, batch):
             if replica is not None and self._list_expected_blocks(audit, replica) is not None:
                 self._inspector.request_inspection(replica.file_id)
-        if not audit.unverified_file_ids:
+        if not any(audit.unverified_file_ids):
             del self._audits[audit.server.endpoint.name]
             self._audited_ids[audit.server.endpoint.name] = audit.inventory_id

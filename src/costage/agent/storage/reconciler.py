@@ -13,6 +13,7 @@ from costage.agent.storage.replica_index import ReplicaIndex, get_piece_key
 from costage.agent.storage.restripes import Restriper
 from costage.agent.storage.servers import ServerPoller, SiteServer
 from costage.model.config import ClusterConfig
+from costage.model.id_sets import IdSet
 from costage.model.layout import Layout
 from costage.model.placement import ServerIndex
 from costage.model.records import Recall, Replica, ReplicaState, Restripe, Server
@@ -50,13 +51,14 @@ class StorageReconciler:
         """By file id, the copies that have ended without making the replica whole."""
         self._degraded_ids: set[int] = set()
         self._verifying_servers: set[str] = set()
+        self._moved_replicas: list[tuple[IdSet, list[str]]] = []
+        """For each change of a layout, the file ids still to inspect, and the servers that have lost cells."""
         for server in state.servers.values():
             self._observe_change(None, server)
         self.handle_config(config)
-        for replica in state.files.iterate_replicas(site):
-            self._index.add_replica(replica)
-            if replica.state is not ReplicaState.SEALED:
-                self._changed_ids[replica.file_id] = None
+        for columns in state.files.iterate_columns(site):
+            unsealed_ids = columns["file_id"][columns["state"] != ReplicaState.SEALED.value]
+            self._changed_ids |= dict.fromkeys(sorted(unsealed_ids.tolist()))
         for restripe in state.restripes.values():
             self._observe_change(None, restripe)
         state.observers.append(self._observe_change)
@@ -102,6 +104,7 @@ class StorageReconciler:
             del self._changed_ids[file_id]
             if replica := self._index.get_replica(file_id):
                 self._reconcile_replica(now, replica)
+        self._queue_moved_replicas()
         self._auditor.continue_audits(now)
         self._mark_reconciled_servers()
         self._deleter.start_deletions(now)
@@ -175,10 +178,21 @@ class StorageReconciler:
                 }
                 self._inspector.former_holders.update(vacated_names)
                 holder_names = sorted(vacated_names.intersection(self._poller.servers))
-                for file_id in self._index.layout_file_ids.get(record.layout_id, ()):
+                if file_ids := self._index.layout_file_ids.get(record.layout_id):
+                    self._moved_replicas.append((file_ids.copy(), holder_names))
+                    self._queue_moved_replicas()
+
+    def _queue_moved_replicas(self) -> None:
+        """Keep the inspector's queue filled. A layout may have millions of replicas, too many to queue at once."""
+        while self._moved_replicas and self._inspector.count_pending() < 2 * SCAN_BATCH_SIZE:
+            file_ids, holder_names = self._moved_replicas[0]
+            for file_id in file_ids.pop_batch(SCAN_BATCH_SIZE):
+                if self._index.get_replica(file_id):
                     self._inspector.request_inspection(file_id)
                     for name in holder_names:
                         self._surplus.add_holder(file_id, name)
+            if not file_ids:
+                del self._moved_replicas[0]
 
     def _retire_replica(self, old: Replica, new: Change | None) -> None:
         """Drop everything that was derived from the record `old`."""

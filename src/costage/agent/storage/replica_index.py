@@ -3,6 +3,10 @@
 import bisect
 from collections import defaultdict
 
+import numpy as np
+
+from costage.model.file_table import group_by_value
+from costage.model.id_sets import ContentIndex, IdSet
 from costage.model.layout import Layout, count_blocks, get_parity_number
 from costage.model.records import Replica
 from costage.model.state import ClusterState
@@ -13,26 +17,26 @@ def get_piece_key(replica: Replica) -> PieceKey:
     return PieceKey(replica.content_id, replica.generation)
 
 
-def _pack_key(key: PieceKey | Replica) -> int:
-    # One integer takes a third of a tuple's memory.
-    return key.generation << 64 | key.content_id
-
-
 class ReplicaIndex:
     def __init__(self, site: str, state: ClusterState) -> None:
         self.site = site
         self.state = state
-        self.layout_file_ids: defaultdict[int, dict[int, None]] = defaultdict(dict)
-        self._file_ids: dict[int, int] = {}
+        contents, layout_parts = [], defaultdict(list)
+        for columns in state.files.iterate_columns(site):
+            file_ids = columns["file_id"]
+            contents.append((columns["content_id"].view(np.int64), file_ids))
+            for layout_id, members in group_by_value(columns["layout_id"]):
+                layout_parts[layout_id].append(file_ids[members])
+        self.layout_file_ids = defaultdict(IdSet, {key: IdSet(layout_parts.pop(key)) for key in list(layout_parts)})
+        self._contents = ContentIndex(contents)
 
     def add_replica(self, replica: Replica) -> None:
-        self._file_ids[_pack_key(replica)] = replica.file_id
-        self.layout_file_ids[replica.layout_id][replica.file_id] = None
+        self._contents.add_file(replica.content_id, replica.file_id)
+        self.layout_file_ids[replica.layout_id].add(replica.file_id)
 
     def remove_replica(self, replica: Replica) -> None:
-        if self._file_ids.get(_pack_key(replica)) == replica.file_id:
-            del self._file_ids[_pack_key(replica)]
-        del self.layout_file_ids[replica.layout_id][replica.file_id]
+        self._contents.remove_file(replica.content_id, replica.file_id)
+        self.layout_file_ids[replica.layout_id].discard(replica.file_id)
         if not self.layout_file_ids[replica.layout_id]:
             del self.layout_file_ids[replica.layout_id]
 
@@ -40,8 +44,8 @@ class ReplicaIndex:
         return self.state.files.get_replica(file_id, self.site)
 
     def find_replica(self, key: PieceKey) -> Replica | None:
-        file_id = self._file_ids.get(_pack_key(key))
-        return None if file_id is None else self.get_replica(file_id)
+        replicas = map(self.get_replica, self._contents.list_candidates(key.content_id))
+        return next((replica for replica in replicas if replica and get_piece_key(replica) == key), None)
 
 
 class ServerCells:

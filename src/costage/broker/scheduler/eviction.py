@@ -104,10 +104,11 @@ class EvictionOrder:
         return tiers
 
     def list_replicas(self, site: str, start: int = 0, end: int | None = None) -> Integers:
-        """Return the ids in [start, end) of the files that take space at `site` and are not being deleted."""
-        index = self._index
+        """Return the ids in [start, end) of the replicas at `site`, except deleted ones and settled outputs."""
+        index, part = self._index, slice(start, end)
+        settled = index.durable[part] * (index.incomplete[part] | index.pending[part] | index.pinned[part] == 0)
         return start + np.flatnonzero(
-            (index.sealed[start:end] | index.incomplete[start:end]) & index.site_bits[site] > 0
+            (index.sealed[part] | index.incomplete[part]) & ~settled & index.site_bits[site] > 0
         )
 
     def _sort_candidates(self, now: float, file_ids: Integers, site: str) -> Candidates:

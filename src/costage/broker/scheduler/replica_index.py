@@ -8,7 +8,6 @@ import numpy.typing as npt
 
 from costage.broker.context import BrokerContext
 from costage.broker.storage.space import Integers, get_block_sizes
-from costage.model.file_table import LOAD_PAGE_COUNT
 from costage.model.layout import Layout
 from costage.model.records import Recall, RecallCompletion, Replica, ReplicaState, Server
 from costage.model.state import Change
@@ -55,18 +54,20 @@ class ReplicaIndex:
     def _load_state(self) -> None:
         state = self._context.state
         self.extend_columns(state.next_file_id)
-        for site, bit in self.site_bits.items():
-            for file_ids, rows in state.files.iterate_rows(site, LOAD_PAGE_COUNT):
-                self.extend_columns(int(file_ids.max(initial=0)))
-                self.sealed[file_ids[rows["state"] == ReplicaState.SEALED]] |= bit
-                self.incomplete[file_ids[np.isin(rows["state"], (ReplicaState.FILLING, ReplicaState.DAMAGED))]] |= bit
-                self.durable[file_ids[rows["is_durable"]]] |= bit
-                self.sizes[file_ids] = rows["size"]
-                recall_times = state.files.get_recall_times(file_ids)
-                # Elements that are never written, as those of outputs, take no memory.
-                file_ids, recall_times = file_ids[recall_times > 0], recall_times[recall_times > 0]
-                self.use_times[file_ids] = recall_times
-                self.retention_ends[file_ids] = recall_times + self._context.config.recall_window
+        for columns in state.files.iterate_columns():
+            site_bits = np.array([self.site_bits.get(site, 0) for site in columns.sites], self.mask_type)
+            file_ids, states, bits = columns["file_id"], columns["state"], site_bits.take(columns["site_number"])
+            self.extend_columns(int(file_ids.max(initial=0)))
+            is_sealed, is_deleting = states == ReplicaState.SEALED.value, states == ReplicaState.DELETING.value
+            np.add.at(self.sealed, file_ids, bits * is_sealed)
+            np.add.at(self.incomplete, file_ids, bits * ~(is_sealed | is_deleting))
+            np.add.at(self.durable, file_ids, bits * columns["is_durable"])
+            self.sizes[file_ids] = columns["size"]
+        for first_id, recall_times in state.files.iterate_recall_times():
+            file_ids = first_id + np.flatnonzero(recall_times)
+            self.extend_columns(int(file_ids.max(initial=0)))
+            self.use_times[file_ids] = recall_times[file_ids - first_id]
+            self.retention_ends[file_ids] = self.use_times[file_ids] + self._context.config.recall_window
         for recall in state.recalls.values():
             self._observe_change(None, recall)
 

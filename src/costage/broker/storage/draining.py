@@ -11,6 +11,7 @@ from costage.broker.context import SILENCE_TIMEOUT, BrokerContext
 from costage.broker.storage.layouts import LayoutManager
 from costage.broker.storage.restriping import RestripeManager
 from costage.model.errors import UsageError
+from costage.model.file_table import ReplicaColumns
 from costage.model.identity import Identity
 from costage.model.records import Replica, ReplicaState
 from costage.model.state import Change
@@ -116,17 +117,23 @@ class DrainMonitor:
         context, files = self._context, self._context.state.files
         layouts = context.state.layouts.values()
         layout_ids = [layout.layout_id for layout in layouts if not context.servers.draining.isdisjoint(layout.servers)]
-        file_ids, rows = files.scan_rows(site)
-        is_filling = rows["state"] == ReplicaState.FILLING
-        is_candidate = np.isin(rows["layout_id"], layout_ids) & (
-            rows["is_durable"]
-            | is_filling
-            | np.isin(file_ids, list(input_file_ids))
-            | (files.get_recall_times(file_ids) + context.config.recall_window > now)
-        )
-        # A writer that started before cells moved still writes to their former servers.
-        is_candidate |= is_filling & (rows["generation"] < self._layouts.moved_generations[site])
-        for file_id in file_ids[is_candidate].tolist():
+
+        def select_candidates(columns: ReplicaColumns) -> list[int]:
+            is_filling = columns["state"] == ReplicaState.FILLING.value
+            if not (layout_ids or is_filling.any()):
+                return []
+            file_ids = columns["file_id"]
+            is_candidate = np.isin(columns["layout_id"], layout_ids) & (
+                columns["is_durable"]
+                | is_filling
+                | np.isin(file_ids, list(input_file_ids))
+                | (files.get_recall_times(file_ids) + context.config.recall_window > now)
+            )
+            # A writer that started before cells moved still writes to their former servers.
+            is_candidate |= is_filling & (columns["generation"] < self._layouts.moved_generations[site])
+            return sorted(file_ids[is_candidate].tolist())
+
+        for file_id in itertools.chain.from_iterable(map(select_candidates, files.iterate_columns(site))):
             replica = files.get_replica(file_id, site)
             if replica and (
                 replica.state is ReplicaState.FILLING

@@ -52,8 +52,10 @@ class OutputRepairer:
         context.state.observers.append(self._observe_change)
 
     def _queue_outputs(self, site: str) -> None:
-        pages = self._context.state.files.iterate_rows(site, 1)
-        self._scan = itertools.chain(self._scan, (file_ids[rows["is_durable"]].tolist() for file_ids, rows in pages))
+        pages = self._context.state.files.iterate_columns(site, 1)
+        self._scan = itertools.chain(
+            self._scan, (sorted(page["file_id"][page["is_durable"]].tolist()) for page in pages)
+        )
 
     def _observe_change(self, old: Change | None, new: Change | None) -> None:
         if isinstance(new, Replica) and new.is_durable:

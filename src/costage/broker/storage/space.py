@@ -2,12 +2,12 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterable
-from typing import Any, Protocol
+from typing import Protocol
 
 import numpy as np
 import numpy.typing as npt
 
-from costage.model.file_table import LOAD_PAGE_COUNT
+from costage.model.file_table import ReplicaColumns, group_by_value
 from costage.model.layout import (
     BLOCK_OVERHEAD,
     BLOCK_SIZE,
@@ -58,12 +58,16 @@ def compute_cell_sizes(layout: Layout, content_ids: npt.ArrayLike, sizes: npt.Ar
     stored_sizes = block_sizes + BLOCK_OVERHEAD
     steps = np.bincount(starts, stored_sizes, row_count) - np.bincount(ends, stored_sizes, row_count)
     full_sizes = steps.cumsum() + cycle_counts @ stored_sizes
-    remainders = -(-remainders // PAGE_SIZE) * PAGE_SIZE
-    columns = []
-    for column in range(layout.data_count):
-        lengths = np.clip(remainders - column * block_sizes, 0, block_sizes)
-        columns.append(np.bincount(ends, lengths + (lengths > 0) * BLOCK_OVERHEAD, row_count) + full_sizes)
-    return np.stack(columns + columns[: layout.parity_count], axis=1).astype(np.int64)
+    # The last stripe has some whole blocks and then a partial one, in the column after the last if it rounds up.
+    whole_counts, lengths = np.divmod(-(-remainders // PAGE_SIZE) * PAGE_SIZE, block_sizes)
+    width = layout.data_count + 1
+    partial_cells = ends * width + whole_counts
+    whole_sizes, partial_sizes = (
+        np.bincount(partial_cells, weights, row_count * width).reshape(row_count, width)
+        for weights in (stored_sizes, lengths + (lengths > 0) * BLOCK_OVERHEAD)
+    )
+    cell_sizes = full_sizes[:, None] + whole_sizes[:, :0:-1].cumsum(axis=1)[:, ::-1] + partial_sizes[:, :-1]
+    return np.hstack([cell_sizes, cell_sizes[:, : layout.parity_count]]).astype(np.int64)
 
 
 class _CellTotals:
@@ -111,21 +115,26 @@ class SpaceLedger:
         """By layout id, each server's disk space for one stripe on every row."""
         self.output_sizes: Counter[str] = Counter()
         """The file bytes of each site's durable replicas."""
-        for site in sorted({layout.site for layout in state.layouts.values()}):
-            for _, rows in state.files.iterate_rows(site, LOAD_PAGE_COUNT):
-                self._load_rows(site, rows)
+        for columns in state.files.iterate_columns():
+            self._load_columns(columns)
         for restripe in state.restripes.values():
             self._add_replica(restripe.replica, 1)
         state.observers.append(self._observe_change)
 
-    def _load_rows(self, site: str, rows: npt.NDArray[Any]) -> None:
-        is_deleting = rows["state"] == ReplicaState.DELETING
-        self.output_sizes[site] += int(rows["size"][rows["is_durable"] & ~is_deleting].sum())
-        group_keys = rows["layout_id"] * 2 + is_deleting
-        for group_key in np.flatnonzero(np.bincount(group_keys)).tolist():
-            layout, members = self._state.layouts[group_key // 2], np.flatnonzero(group_keys == group_key)
-            sizes = compute_cell_sizes(layout, rows["content_id"][members], rows["size"][members])
-            self._totals[layout.layout_id, bool(group_key % 2)].add_sizes(len(members), sizes)
+    def _load_columns(self, columns: ReplicaColumns) -> None:
+        content_ids, all_sizes, is_durable = (
+            columns["content_id"],
+            columns["size"].view(np.int64),
+            columns["is_durable"],
+        )
+        for key, members in group_by_value(
+            columns["layout_id"] * 2 + (columns["state"] == ReplicaState.DELETING.value)
+        ):
+            layout, is_deleting, sizes = self._state.layouts[key // 2], bool(key % 2), all_sizes[members]
+            cell_sizes = compute_cell_sizes(layout, content_ids[members], sizes)
+            self._totals[layout.layout_id, is_deleting].add_sizes(len(members), cell_sizes)
+            if not is_deleting:
+                self.output_sizes[layout.site] += int(sizes[is_durable[members]].sum())
 
     def _observe_change(self, old: Change | None, new: Change | None) -> None:
         for record, sign in ((old, -1), (new, 1)):
