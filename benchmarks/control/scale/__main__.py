@@ -1,7 +1,6 @@
 """Measure the control plane at a fraction of the design target, and print the p99 of a burst's submissions last."""
 
 import argparse
-import asyncio
 import contextlib
 import pickle
 import tempfile
@@ -11,37 +10,16 @@ from pathlib import Path
 
 import numpy as np
 import psutil
-from msgspec.structs import replace
 
 from benchmarks.control.catalog_import import get_peak_memory
 from benchmarks.control.failover import find_leader_site
 from benchmarks.control.scale import clients, emulators
-from benchmarks.control.scale.initial_state import SITES, Scale, build_state, compute_scale, create_catalog, write_state
+from benchmarks.control.scale.initial_state import SITES, Scale, create_catalog
+from benchmarks.control.scale.setup import add_scale_options, build_scale, build_topology, print_durations, seed_state
 from costage.model import records
-from costage.model.config import ClusterConfig
 from costage.model.units import format_size
 from costage.protocol.admin_api import GetClusterStatus
-from costage.store.etcd import connect_etcd
-from costage.testbed import LinkConditions, Server, Site, Tape, Testbed, Topology, wait_until
-
-
-def seed_etcd(config: ClusterConfig, scale: Scale, catalog: Path, output_count: int, directory: Path) -> None:
-    logged = build_state(config, scale, catalog, output_count)
-    for site in SITES:
-        emulators.save_inventory(logged.state, site, directory / f"{site}.inventory")
-    for each in config.servers:
-        logged.state.apply(records.Server(each.name, each.site, each.address, 0, 1.0, "", records.ServerState.LOST))
-
-    async def write_and_resign() -> None:
-        async with connect_etcd(config, SITES[0]) as etcd:
-            await (await write_state(etcd, logged, catalog / "segments")).resign(None)
-
-    asyncio.run(write_and_resign())
-
-
-def print_durations(name: str, durations: list[float]) -> None:
-    median, high, longest = np.percentile(durations, [50, 99, 100])
-    print(f"{name} ({len(durations)}): p50 {median:.3f} s, p99 {high:.3f} s, maximum {longest:.3f} s", flush=True)
+from costage.testbed import Testbed, wait_until
 
 
 class ScaleRun:
@@ -90,7 +68,8 @@ class ScaleRun:
                 Path(process.data_directory, "store").mkdir()
                 for path in (catalog / "segments", *catalog.glob("catalog-*.sqlite")):
                     Path(process.data_directory, "store", path.name).symlink_to(path.absolute())
-        testbed.run_function(SITES[0], seed_etcd, self._config, self._scale, catalog, output_count, testbed.directory)
+        arguments = self._config, self._scale, catalog, output_count, testbed.directory, SITES, catalog / "segments"
+        testbed.run_function(SITES[0], seed_state, *arguments)
         for site in SITES:
             inventory_path = testbed.directory / f"{site}.inventory"
             self._background_calls.append(
@@ -164,29 +143,14 @@ class ScaleRun:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument(
-        "--fraction", type=float, default=0.1, help="1 is the design target, which needs 40 GB of memory"
-    )
-    parser.add_argument("--catalog", type=Path, help="reuse the catalog in this directory, or leave it there")
-    parser.add_argument("--outputs", type=int, default=0, help="the number of saved outputs")
-    parser.add_argument("--duration", type=float, default=20.0, help="of each steady phase, in seconds")
-    parser.add_argument("--submissions", type=int, help="in the burst; by default 1,000 times the fraction")
-    parser.add_argument("--failovers", type=int, default=3)
-    parser.add_argument("--no-restart", action="store_true", help="skip the second cold start")
+    add_scale_options(parser)
     arguments = parser.parse_args()
-    scale = compute_scale(arguments.fraction)
-    scale = replace(scale, queued_job_count=arguments.submissions or scale.queued_job_count)
-    topology = Topology(
-        sites=tuple(Site(name, servers=(Server(),) * (index < 2)) for index, name in enumerate(SITES)),
-        default_link=LinkConditions(rate=4e9),
-        tape=Tape(drives=scale.drive_count, mount_time=80.0, seek_time=1.0),
-        server_lost_timeout=600.0,
-    )
+    scale = build_scale(arguments)
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         if not (catalog := arguments.catalog or directory / "catalog").exists():
             create_catalog(catalog, scale.file_count)
-        testbed = stack.enter_context(Testbed.start(directory / "testbed", topology))
+        testbed = stack.enter_context(Testbed.start(directory / "testbed", build_topology(scale)))
         run = ScaleRun(testbed, scale)
         run.load_state(catalog, arguments.outputs)
         run.measure_cold_start("of brokers and agents, with no state on their disks", [])

@@ -1,6 +1,7 @@
 """The control state of a cluster whose caches are full."""
 
 import contextlib
+import gc
 import multiprocessing
 import pickle
 import random
@@ -126,6 +127,7 @@ def _create_shard(directory: Path, file_ids: range) -> Path:
         for index, (name, size, adler32) in zip(file_ids, map(describe_file, file_ids), strict=True)
         for cartridge, position in [divmod(index, FILES_PER_CARTRIDGE)]
     )
+    gc.collect()  # Closes the connection, which would keep the shard's disk space in use after its removal.
     return path
 
 
