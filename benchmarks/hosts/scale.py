@@ -29,6 +29,7 @@ from costage.model.errors import UnavailableError
 from costage.model.roles import get_roles
 from costage.model.units import format_size
 from costage.store.etcd import build_put, connect_etcd, get_prefix_end
+from costage.testbed import wait_until
 from costage.testbed.configuration import DirectoryLayout
 
 _START_DELAY = 2.0
@@ -101,7 +102,10 @@ class SiteRun(contextlib.ExitStack):
         arguments = self._config, self._scale, catalog, output_count, self._directory, [self._site], segment_directory
         (seeding := self._start_emulator(seed_state, *arguments)).join()
         assert seeding.exitcode == 0
-        self._start_emulator(emulators.emulate_servers, self._config, self._directory / f"{self._site}.inventory")
+        inventory_path = self._directory / f"{self._site}.inventory"
+        servers = self._start_emulator(emulators.emulate_servers, self._config, inventory_path)
+        wait_until(lambda: inventory_path.with_suffix(".ready").exists() or not servers.is_alive(), timeout=300)
+        assert servers.is_alive()
         if self._site == SITES[0]:
             self._start_emulator(emulators.emulate_movers, self._config)
 

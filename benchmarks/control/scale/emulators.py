@@ -142,14 +142,15 @@ class SiteEmulator:
         finally:
             writer.close()
 
-    async def serve_forever(self) -> None:
+    async def serve_forever(self, ready_path: Path) -> None:
         for server in self._servers:
             await asyncio.start_server(partial(self._serve_connection, server), *split_address(server.address))
+        ready_path.touch()
         await asyncio.Event().wait()
 
 
 def emulate_servers(config: ClusterConfig, inventory_path: Path) -> None:
-    uvloop.run(SiteEmulator(config, inventory_path).serve_forever())
+    uvloop.run(SiteEmulator(config, inventory_path).serve_forever(inventory_path.with_suffix(".ready")))
 
 
 async def _emulate_mover(broker: BrokerClient, pool: ConnectionPool, name: str) -> None:

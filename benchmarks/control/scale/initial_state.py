@@ -33,7 +33,7 @@ from costage.store.segment_store import SegmentStore, compute_segment_id
 SITES = tuple(f"site{index}" for index in range(8))
 WORKERS_PER_JOB = 40
 WORKER_RATE = 50e6
-_FIRST_PORT = 2000
+_FIRST_PORT = 7200
 _CONTENT_IDS_OFFSET = 21 * 2 * FILES_PER_PAGE
 """In the stored form of a page with two layers."""
 _FILES_PER_SHARD = 256 * FILES_PER_PAGE
