@@ -17,6 +17,7 @@
 | A read waited for a mute server until the connection's timeout of 6 s. After a stall of the whole site or of the client, the planner expected that delay from the other servers too, and a blocked reader gets no replies that correct it. | One slow 40 MiB read. 136 runs with a mute proxy and 400 simulated ones did not repeat it; a simulated stall of 2 s before the fault gave 6.0 s each time. | After 0.25 s without a reply from a site that has a delay, the stripe's other servers are probed. The simulated wait is below 0.5 s. |
 | A worker that stalled for 9 s and then computed for 18 s got no notice: windows were checked only during reads, and only the newest. | The history checker on 15 machines | A timer checks meters with long waits, and skipped windows are checked too. |
 | The waits of one window could lower a job's rate again at every following bucket. | Reading the code for the previous fix | A reduction starts a new window. |
+| A direct read that started before the I/O loop had installed the first capability authenticated with an empty one. | A unit test, once in 75 runs | The lookup thread installs it before it releases the file. |
 
 Two reads of a cold file took 65 s in a history check with a control outage of 55 s. That is no fault of the read path.
 They began in the second in which the archive's site was destroyed, and no mover was reachable for the first 10 s, so the

@@ -13,7 +13,7 @@ from costage.agent.lookups import LookupService
 from costage.client.locations import Locator, RemoteFile
 from costage.model.identity import Identity
 from costage.model.layout import build_layout
-from costage.model.records import FileInfo, Replica, ReplicaState, Server, ServerState
+from costage.model.records import Capability, FileInfo, Replica, ReplicaState, Server, ServerState
 from costage.model.state import ClusterState
 from costage.protocol.capabilities import load_authority
 from costage.protocol.pki import create_security_directory
@@ -35,7 +35,12 @@ def state():
 
 
 @pytest.fixture
-def locate_file(state, tmp_path):
+def reader():
+    return SimpleNamespace(pool=SimpleNamespace(capability=None))
+
+
+@pytest.fixture
+def locate_file(state, reader, tmp_path):
     """Return a function that looks the file up at `east`, and returns it with the size of the reply."""
     create_security_directory(tmp_path, [])
     follower = SimpleNamespace(state=state, namespace=SimpleNamespace(get_file=lambda path: FILE))
@@ -48,7 +53,8 @@ def locate_file(state, tmp_path):
         replies.append(msgspec.msgpack.encode(asyncio.run(service.locate_files(Identity("alice"), request))))
         return msgspec.msgpack.decode(replies[-1], type=Locations)
 
-    locator = Locator(SimpleNamespace(site="east", job_id=None, call=call_agent), MagicMock(), MagicMock(), MagicMock())
+    blocked_loop = MagicMock()
+    locator = Locator(SimpleNamespace(site="east", job_id=None, call=call_agent), MagicMock(), blocked_loop, reader)
 
     def locate_file():
         locator._locate_files([file := RemoteFile(FILE.path)])
@@ -77,3 +83,8 @@ def test_location_expires_early_while_the_local_replica_is_unreachable(state, lo
         started_at, (file, _) = time.monotonic(), locate_file()
         assert list_layouts(file)[0].site == expected_site
         assert started_at <= file.expires_at - expected_age <= time.monotonic()
+
+
+def test_direct_reads_have_a_capability_before_the_io_loop_runs(locate_file, reader):
+    assert locate_file()[0].has_answer.is_set()
+    assert isinstance(reader.pool.capability, Capability)

@@ -92,9 +92,10 @@ class Locator:
         """Each has a thread. Separate queues keep a lookup that waits for etcd or the broker from delaying others."""
         self._layouts: dict[int, tuple[int, Layout]] = {}
         """By id, with the digest. Replaced and never changed, so that a lookup keeps the layouts that it names."""
+        self._has_capability = False
         if locations := _read_launch_locations(session):
             self._cache_layouts(locations)
-            loop.call_soon_threadsafe(self._update_reader, locations)
+            self._publish_locations(locations)
             for located in locations.files:
                 file = self._get_file(located.path)
                 file.reservation_version = monitor.version
@@ -189,7 +190,7 @@ class Locator:
             self._cache_layouts(locations)
             for layout_id, (_, layout) in known_layouts.items():
                 locations.cluster_map.layouts.setdefault(layout_id, layout)
-            self._loop.call_soon_threadsafe(self._update_reader, locations)
+            self._publish_locations(locations)
             for file, located in zip(files, locations.files, strict=True):
                 file.reservation_version = version
                 _finish_lookup(file, self._update_file(file, located, locations))
@@ -198,6 +199,13 @@ class Locator:
         layouts = locations.cluster_map.layouts
         retained = self._layouts if len(self._layouts) < _MAX_CACHED_LAYOUT_COUNT else {}
         self._layouts = retained | {key: (digest, layouts[key]) for key, digest in locations.layout_digests.items()}
+
+    def _publish_locations(self, locations: Locations) -> None:
+        with self._lock:
+            # A direct read may start before the I/O loop runs. Only later capabilities have connections to renew.
+            if not self._has_capability:
+                self._reader.pool.capability, self._has_capability = locations.capability, True
+        self._loop.call_soon_threadsafe(self._update_reader, locations)
 
     def _update_reader(self, locations: Locations) -> None:
         self._reader.pool.set_capability(locations.capability)
