@@ -29,3 +29,9 @@ All were found by reading the code, and confirmed in `tests/unit/test_piece_stor
   former holder whose blocks were all quarantined lost its whole piece. With a second block of the stripe missing, that lost
   the replica. The rewrite now scans quarantined space first, and leaves a piece alone while any of it is unreadable. So a
   permanently bad sector keeps that piece's surplus blocks until the replica is deleted.
+
+## Found by the protocol fuzzer in CI
+
+A management request with a negative content id or generation reached the inventory's `struct.pack`, and gave an internal
+error instead of a protocol error. The decoder now refuses it. 300 examples had missed it in many earlier runs, so every
+Hypothesis test was then run with 30 times its examples: nothing else failed.
