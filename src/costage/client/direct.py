@@ -75,8 +75,6 @@ class DirectReader:
         self._pool, self._estimates, self._monitor = reader.pool, reader.planner.routes.estimates, monitor
         self._lock = threading.Lock()
         self._connections: dict[str, BlockingConnection] = {}
-        self.serves_streams = True
-        """The mount clears it, because its replies to the kernel overlap with the I/O thread's receiving."""
         self._has_high_rate = self._is_enabled = False
         self._measured_size, self._read_count, self._measured_at = 0, 0, time.monotonic()
         self._thread_count = get_worker_thread_count()
@@ -99,11 +97,16 @@ class DirectReader:
         self._measured_size += length
         self._read_count += 1
 
+    def assume_high_rate(self, now: float) -> None:
+        """Serve sequential reads at once, until the next measurement."""
+        self._measured_size, self._read_count, self._measured_at, self._has_high_rate = 0, 0, now, True
+        self._update_state(now)
+
     def select_replica(self, owner: object, file: SourceFile) -> ReplicaDescription | None:
         """Return the replica that new requests of `owner` go to, or None if they go to the planner."""
         if not self._is_enabled or not (replicas := file.replicas) or file.relayed_layout:
             return None
-        if owner is not None and not (self.serves_streams and self._has_high_rate):
+        if owner is not None and not self._has_high_rate:
             return None
         if self._pending and owner is not self._owner and time.monotonic() - self._used_at < _IDLE_TIME:
             return None

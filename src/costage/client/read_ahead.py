@@ -101,6 +101,7 @@ class Stream:
         self._read_ahead = read_ahead
         self._context = context
         self._file = file
+        self.direct_reader = context.direct_reader
         self._read = Read(file.source, self._store_part)
         self._pattern = AccessPattern()
         self._has_changed = threading.Condition(read_ahead.lock)
@@ -121,7 +122,7 @@ class Stream:
         """Return whether the read is sequential. One that is not releases the buffered blocks."""
         with self._read_ahead.lock:
             is_buffered = offset in self._requested
-            is_requested = is_buffered or self._context.direct_reader.has_block(self, offset // self._block_size)
+            is_requested = is_buffered or self.direct_reader.has_block(self, offset // self._block_size)
             self._pattern.record_read(time.monotonic(), offset, length, self._file.source.size, is_requested)
             is_sequential = self._pattern.is_sequential
             if not is_sequential or (not is_buffered and self._pattern.end_offset == offset + length):
@@ -130,20 +131,29 @@ class Stream:
 
     def get_chunk(self, call: ReadCall, offset: int, end_offset: int) -> Buffer | None:
         """Return the first bytes of a read from `offset` to `end_offset`, or None if they cannot be buffered."""
-        direct_reader, source = self._context.direct_reader, self._file.source
+        direct_reader, source = self.direct_reader, self._file.source
         number, start = divmod(offset, self._block_size)
         length = min(end_offset - offset, self._block_size - start)
         direct_reader.record_read(time.monotonic(), length)
         is_direct = direct_reader.select_replica(self, source) is not None
         chunk = None
         if offset not in self._requested and (is_direct or direct_reader.has_block(self, number)):
-            window = 1 + self._count_blocks(min(self._pattern.run_length, self._read_ahead.budget.capacity))
+            window = self._count_direct_blocks()
             chunk = _cut_chunk(
                 direct_reader.read_block(self, source, number, window, length == self._block_size), start, length
             )
         elif not offset and not self._requested:
             self._insert_head()
         return chunk or self._get_buffered_chunk(call, offset, end_offset, is_draining=is_direct)
+
+    def receive_block(self, offset: int) -> None:
+        """Receive the block that starts at `offset` before it is read, if it waits in a socket of the direct reader."""
+        number, start = divmod(offset, self._block_size)
+        if not start and self.direct_reader.has_block(self, number):
+            self.direct_reader.read_block(self, self._file.source, number, self._count_direct_blocks(), False)
+
+    def _count_direct_blocks(self) -> int:
+        return 1 + self._count_blocks(min(self._pattern.run_length, self._read_ahead.budget.capacity))
 
     def _insert_head(self) -> None:
         """Start the window of a remote file with the part that the agent fetched at the job's launch, if any."""
@@ -187,7 +197,7 @@ class Stream:
         self._set_window(requested, window, [])
 
     def close(self) -> None:
-        self._context.direct_reader.release_blocks(self)
+        self.direct_reader.release_blocks(self)
         # The garbage collector can call this in a thread that holds the lock.
         self._context.loop.call_soon_threadsafe(self._release_blocks)
 

@@ -1,7 +1,9 @@
 """What all input files of one session share in one process, and how their reads wait."""
 
+import io
 import math
 import sys
+import threading
 import time
 import weakref
 from collections.abc import Callable
@@ -20,6 +22,7 @@ from costage.transfer.reader import BlockReader
 _POLL_INTERVAL = 0.1
 _MAX_POLL_DURATION = 1.0
 """A poll that took longer was suspended with its process, which is not a wait for data."""
+_MAX_STREAM_READER_COUNT = 8
 _ANNOUNCEMENT_DELAY = 1.0
 _SWITCH_INTERVAL = 0.0002
 """The I/O thread waits this long for a busy thread's GIL at each system call. Python's default is 5 ms."""
@@ -39,6 +42,20 @@ class ReadContext:
         weakref.finalize(self, self.direct_reader.close_connections).atexit = False
         weakref.finalize(self, self.monitor.close).atexit = False
         weakref.finalize(self, self.loop.call_soon_threadsafe, self.reader.pool.close).atexit = False
+        self._stream_readers: dict[DirectReader, weakref.ref[io.IOBase]] = {}
+        self._stream_lock = threading.Lock()
+
+    def acquire_stream_reader(self, file: io.IOBase) -> DirectReader | None:
+        """Return a direct reader that only `file` uses until it is closed, or None if all are in use."""
+        with self._stream_lock:
+            free_readers = (each for each, user in self._stream_readers.items() if getattr(user(), "closed", True))
+            if (reader := next(free_readers, None)) is None:
+                if len(self._stream_readers) == _MAX_STREAM_READER_COUNT:
+                    return None
+                reader = DirectReader(self.reader, self.monitor)
+                weakref.finalize(self, reader.close_connections).atexit = False
+            self._stream_readers[reader] = weakref.ref(file)
+            return reader
 
 
 async def _create_reader(session: Session) -> BlockReader:

@@ -162,6 +162,20 @@ class InputFile(io.BufferedIOBase):
         ]
         return self._buffer.read_ranges(call, clipped_ranges)
 
+    def prepare_scan(self) -> None:
+        """Let the calling thread receive a long sequential read, in parallel with other threads' files."""
+        if self._stream.direct_reader is self._context.direct_reader and (
+            reader := self._context.acquire_stream_reader(self)
+        ):
+            self._stream.direct_reader.release_blocks(self._stream)
+            self._stream.direct_reader = reader
+            if not self._context.monitor.rate:
+                reader.assume_high_rate(time.monotonic())
+
+    def receive_block(self, offset: int) -> None:
+        """Use the caller's idle time to receive and verify the block that a scan reads next. Never raises."""
+        self._stream.receive_block(offset)
+
     def close(self) -> None:
         if self._state is _process_state and not self.closed:
             self._stream.close()

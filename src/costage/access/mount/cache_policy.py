@@ -26,14 +26,14 @@ class ScanDetector:
     """Recognizes a handle that reads every byte, as `cp` does, for which sequential read-ahead is cheaper."""
 
     def __init__(self) -> None:
-        self._start_offset = self._run_length = 0
+        self._start_offset = self.run_length = 0
 
     def record_read(self, offset: int, length: int) -> bool:
         """Return whether the read is part of a scan."""
-        if abs(offset - self._start_offset - self._run_length) > _REORDER_DISTANCE + self._run_length // 8:
-            self._start_offset, self._run_length = offset, 0
-        self._run_length += length
-        return self._start_offset == 0 or self._run_length > _MIN_SCAN_LENGTH
+        if abs(offset - self._start_offset - self.run_length) > _REORDER_DISTANCE + self.run_length // 8:
+            self._start_offset, self.run_length = offset, 0
+        self.run_length += length
+        return self._start_offset == 0 or self.run_length > _MIN_SCAN_LENGTH
 
 
 class CachePolicy:

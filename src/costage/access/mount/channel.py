@@ -4,6 +4,7 @@ import errno
 import logging
 import mmap
 import os
+import select
 import shutil
 import socket
 import subprocess
@@ -20,6 +21,10 @@ from costage.model import errors
 from costage.model.tags import Buffer
 
 _MAX_IDLE_THREAD_COUNT = 64
+_SOLE_CALLER_REQUEST_COUNT = 8
+_TAKEOVER_DELAY = 0.005
+_MAX_POLL_TIME = 0.0003
+"""A sole caller whose last request came within this time is awaited without sleeping; see journal/mount.md."""
 _SIGNAL_POLL_INTERVAL = 0.1
 _RESTARTABLE_OPCODES = (Opcode.LOOKUP, Opcode.OPEN, Opcode.READ, Opcode.READDIRPLUS)
 _ERROR_NUMBERS: dict[type[Exception], int] = {
@@ -40,6 +45,8 @@ class Request(NamedTuple):
     """The caller; 0 if the kernel itself sends the request."""
     body: memoryview
     """Valid until the handler returns."""
+    after_reply: list[Callable[[], None]]
+    """Work that overlaps with the caller's own."""
 
 
 Reply = Sequence[Buffer]
@@ -74,7 +81,11 @@ def open_device(directory: str) -> Iterator[int]:
 
 
 class Channel:
-    """The thread that receives a request answers it. One more always listens, so a blocked request delays no other."""
+    """The thread that receives a request answers it. Another listens meanwhile, so a blocked request delays no other.
+
+    The requests of a sole caller stay on one thread, whose core has their data cached. Another then starts to listen
+    only when one of them is slow.
+    """
 
     def __init__(
         self, descriptor: int, handlers: Mapping[int, Handler], on_lost_reply: Callable[[Request], None]
@@ -85,12 +96,25 @@ class Channel:
         self._active_requests: dict[int, Request] = {}
         self._lock = threading.Lock()
         self._thread_count = 0
-        self._is_unmounted = threading.Event()
+        self._is_unmounted = False
+        self._needs_attention = threading.Event()
+        """Set at the unmount, and when no thread listens."""
+        self._last_caller = self._last_request_id = self._caller_request_count = 0
 
     def serve_requests(self) -> None:
         """Return when the directory is unmounted."""
         self._start_thread()
-        self._is_unmounted.wait()
+        while not self._is_unmounted:
+            self._needs_attention.wait()
+            self._needs_attention.clear()
+            request_id = self._last_request_id
+            time.sleep(_TAKEOVER_DELAY)
+            with self._lock:
+                if request_id == self._last_request_id and not self._count_listeners():
+                    self._start_thread()
+
+    def _count_listeners(self) -> int:
+        return self._thread_count - len(self._active_requests)
 
     def _start_thread(self) -> None:
         self._thread_count += 1
@@ -98,24 +122,43 @@ class Channel:
 
     def _run_thread(self) -> None:
         buffer = memoryview(mmap.mmap(-1, abi.MAX_TRANSFER_SIZE + mmap.PAGESIZE))
+        poller, should_poll = select.poll(), False
+        poller.register(self._descriptor, select.POLLIN)
         while True:
+            poll_deadline = time.monotonic() + _MAX_POLL_TIME
+            while should_poll and not poller.poll(0) and time.monotonic() < poll_deadline:
+                pass
             try:
                 size = os.readv(self._descriptor, [buffer])
             except FileNotFoundError:
                 continue  # The caller was killed while the kernel was delivering its request.
             except OSError:
-                return self._is_unmounted.set()
-            request = Request._make((*abi.IN_HEADER.unpack_from(buffer), buffer[abi.IN_HEADER.size : size]))
-            with self._lock:
-                self._active_requests[threading.get_ident()] = request
-                if len(self._active_requests) == self._thread_count:
-                    self._start_thread()
+                self._is_unmounted = True
+                return self._needs_attention.set()
+            request = Request._make((*abi.IN_HEADER.unpack_from(buffer), buffer[abi.IN_HEADER.size : size], []))
+            has_sole_caller = self._begin_request(request)
+            should_poll = has_sole_caller and time.monotonic() < poll_deadline
             self._answer_request(request)
             with self._lock:
                 del self._active_requests[threading.get_ident()]
-                if self._thread_count - len(self._active_requests) > _MAX_IDLE_THREAD_COUNT:
+                if self._count_listeners() > (1 if has_sole_caller else _MAX_IDLE_THREAD_COUNT):
                     self._thread_count -= 1
                     return
+
+    def _begin_request(self, request: Request) -> bool:
+        """Make sure that the next request is received, and return whether the recent ones had a sole caller."""
+        with self._lock:
+            self._active_requests[threading.get_ident()], self._last_request_id = request, request.id
+            if request.thread_id not in (0, self._last_caller):
+                self._last_caller, self._caller_request_count = request.thread_id, 0
+            self._caller_request_count += 1
+            has_sole_caller = self._caller_request_count > _SOLE_CALLER_REQUEST_COUNT
+            if not self._count_listeners():
+                if not has_sole_caller:
+                    self._start_thread()
+                elif not self._needs_attention.is_set():
+                    self._needs_attention.set()
+            return has_sole_caller
 
     def _answer_request(self, request: Request) -> None:
         if (handler := self._handlers.get(request.opcode)) is None:
@@ -129,6 +172,8 @@ class Channel:
         else:
             if reply is not None and not self._send_reply(request.id, 0, reply):
                 self._on_lost_reply(request)
+            for function in request.after_reply:
+                function()
 
     def _send_reply(self, request_id: int, error_number: int, reply: Reply = ()) -> bool:
         """Return False if the request was interrupted, or the directory unmounted."""

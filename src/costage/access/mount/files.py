@@ -4,7 +4,7 @@ import contextlib
 import errno
 import os
 import time
-from functools import cached_property
+from functools import cached_property, partial
 from typing import TYPE_CHECKING, NamedTuple
 
 from costage.access.entries import get_version
@@ -27,6 +27,7 @@ if TYPE_CHECKING:
 
 MIN_PREFETCHED_FILE_SIZE = 1 << 23
 """A smaller ROOT file has too few baskets to repay the three reads that locate them."""
+_MIN_DIRECT_SCAN_LENGTH = 1 << 19
 REVOKED_READ_DELAY = 60.0
 """After a revocation a read blocks until the job's SIGTERM. It fails after this long, in case no signal comes."""
 
@@ -97,8 +98,6 @@ class OpenFiles:
     def _open_source(self, node: Node) -> InputFile:
         try:
             source = open_input(self._session, node.path)
-            # The I/O thread then receives the next blocks while this one replies to the kernel.
-            source.start_call().context.direct_reader.serves_streams = False
             if not is_output_path(node.path) or get_version(self._tree.stat_path(node.path)) == get_version(node.entry):
                 return source
         except PathNotFoundError:
@@ -135,7 +134,12 @@ class OpenFiles:
         self.cache_policy.record_read(request.thread_id, is_direct, offset, length, node.entry.size)
         current_worker.set(worker_id)
         try:
-            if source.size < MIN_PREFETCHED_FILE_SIZE or scan_detector.record_read(offset, length):
+            if source.size < MIN_PREFETCHED_FILE_SIZE:
+                return source.pread_chunks(offset, length)
+            if scan_detector.record_read(offset, length):
+                if scan_detector.run_length >= _MIN_DIRECT_SCAN_LENGTH:
+                    source.prepare_scan()
+                    request.after_reply.append(partial(source.receive_block, offset + length))
                 return source.pread_chunks(offset, length)
             if self._basket_reader.has_file(source):
                 self.cache_policy.record_basket_read((worker_id, node.id), offset, length)
