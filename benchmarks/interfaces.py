@@ -5,6 +5,7 @@ import contextlib
 import importlib
 import io
 import multiprocessing
+import operator
 import os
 import random
 import tempfile
@@ -13,11 +14,14 @@ from functools import partial
 
 import fsspec
 import numpy as np
+import pycurl
 import uproot
 
 import costage
+from costage.protocol.tls import CA_CERTIFICATE_FILE
+from costage.protocol.token_discovery import discover_token
 from costage.testbed import ArchiveFile, Server, Site, Testbed, Topology
-from costage.testbed.interfaces import GatewayConnection, run_mount
+from costage.testbed.interfaces import GatewayConnection, get_gateway_address, run_mount
 from costage.testbed.tape_content import matches_content
 from examples.dimuon.analyze import count_masses
 from examples.dimuon.generate_events import generate_muons
@@ -45,11 +49,42 @@ def read_files(files, read_size, open_file):
         assert offset == archive_file.size
 
 
-def read_in_processes(files, read_size, open_file):
+class ContentChecker(io.RawIOBase):
+    def __init__(self, path):
+        self.path, self.offset = path, 0
+
+    def writable(self):
+        return True
+
+    def write(self, data):
+        assert matches_content(self.path, self.offset, data)
+        self.offset += len(data)
+        return len(data)
+
+
+def read_with_curl(files, read_size):
+    session = costage.Client().session
+    if "curl" not in process_state:
+        curl = process_state["curl"] = pycurl.Curl()
+        curl.setopt(pycurl.CAINFO, f"{session.config.security_directory}/{CA_CERTIFICATE_FILE}")
+        curl.setopt(pycurl.HTTPHEADER, [f"Authorization: Bearer {discover_token()}"])
+        curl.setopt(pycurl.NOPROXY, "*")
+        curl.setopt(pycurl.BUFFERSIZE, 2**20)
+    curl = process_state["curl"]
+    for archive_file in files:
+        checker = ContentChecker(archive_file.path)
+        with io.BufferedWriter(checker, read_size) as writer:
+            curl.setopt(pycurl.URL, f"https://{get_gateway_address(session.config, session.site)}{archive_file.path}")
+            curl.setopt(pycurl.WRITEFUNCTION, writer.write)
+            curl.perform()
+        assert checker.offset == archive_file.size
+
+
+def read_in_processes(read, files, read_size):
     """Read each file in a process of its own. The processes stay for the following runs."""
     if "pool" not in process_state:
         process_state["pool"] = multiprocessing.get_context("spawn").Pool(len(files))
-    process_state["pool"].starmap(read_files, [([file], read_size, open_file) for file in files], chunksize=1)
+    process_state["pool"].starmap(read, [([file], read_size) for file in files], chunksize=1)
 
 
 def open_with_fsspec(path):
@@ -60,13 +95,15 @@ def open_mounted_file(mount_directory, path):
     return io.FileIO(f"{mount_directory}{path}")
 
 
-def prepare_reads(sizes, read_size, testbed, directory, read=read_files):
+def prepare_reads(sizes, read_size, testbed, directory, run=operator.call):
     files = [ArchiveFile(f"{directory}/{index}", size) for index, size in enumerate(sizes)]
     testbed.archive_files(files)
-    openers = {"Python API": costage.open, "fsspec": open_with_fsspec, "HTTPS": open_url}
+    openers = {"Python API": costage.open, "fsspec": open_with_fsspec, "HTTPS, http.client": open_url}
     for name in MOUNT_OPTIONS:
         openers[name] = partial(open_mounted_file, testbed.directory / name)
-    return {name: partial(read, files, read_size, open_file) for name, open_file in openers.items()}
+    readers = {name: partial(read_files, open_file=open_file) for name, open_file in openers.items()}
+    readers["HTTPS, libcurl"] = read_with_curl
+    return {name: partial(run, read, files, read_size) for name, read in readers.items()}
 
 
 def check_analysis(unused_urls, expected_counts):
@@ -97,7 +134,7 @@ WORKLOADS = {
     "small-reads": partial(prepare_reads, [50_000_000], 2**13),
     "uproot-small": partial(prepare_analysis, 1),
     "uproot": partial(prepare_analysis, 100),
-    "four-readers": partial(prepare_reads, [500_000_000] * 4, 2**20, read=read_in_processes),
+    "four-readers": partial(prepare_reads, [500_000_000] * 4, 2**20, run=read_in_processes),
     "sequential": partial(prepare_reads, [500_000_000] * 2, 2**20),
 }
 

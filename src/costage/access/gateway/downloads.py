@@ -5,7 +5,8 @@ import email.utils
 import html
 import posixpath
 import secrets
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from urllib.parse import quote
 
@@ -15,6 +16,7 @@ from costage.access.entries import get_modification_time, get_version
 from costage.access.gateway.context import CLIENT, IDENTITY, get_path, run_query
 from costage.access.gateway.digests import format_digest_headers
 from costage.access.gateway.ranges import format_content_range, parse_ranges
+from costage.access.gateway.tls_transport import TlsTransport
 from costage.client.client import Client
 from costage.client.ranges import Range
 from costage.client.reading import InputFile
@@ -26,11 +28,18 @@ from costage.protocol.user_api import Entry, LocateFiles
 
 CONTENT_TYPE = "application/octet-stream"
 _BATCH_SIZE = 4 * BLOCK_SIZE
-_WRITE_SIZE = 1 << 18
-"""The ciphertext of one write stays in the core's cache until it is sent."""
+_SCAN_BATCH_SIZE = 2 * BLOCK_SIZE
+_MAX_INLINE_SIZE = 1 << 16
+"""A body up to this size is copied behind the headers, so that one system call sends both."""
+_MIN_SCAN_SIZE = 16 * BLOCK_SIZE
 _RECALL_POLL_TIME = 5.0
 _ENTRY_CACHE_TIME = 60.0
 
+_Part = tuple[bytes, Range]
+"""A range of the file, and the bytes that precede it in the body."""
+_Batch = Sequence[Buffer]
+
+_active_bodies: set[Iterator[_Batch]] = set()
 _archive_entries: dict[str, Entry] = {}
 
 
@@ -72,35 +81,55 @@ async def handle_get(request: web.Request) -> web.StreamResponse:
             return response
         if not entry.sites:
             await _wait_for_recall(client, path)
-        with await asyncio.to_thread(lambda: client.open(path)) as file:
-            # The headers must describe the version of an output that the body has.
-            if is_output_path(path) and get_version(await _stat_path(request, path)) != get_version(entry):
-                continue
-            await _send_body(request, response, _iterate_batches(file, parts), trailer)
-            return response
-
-
-async def _send_body(
-    request: web.Request, response: web.StreamResponse, batches: Iterator[Sequence[Buffer]], trailer: bytes
-) -> None:
-    """Read each batch while the previous one is encrypted."""
-    start_read = partial(asyncio.get_running_loop().run_in_executor, None, batches.__next__)
-    if remaining_size := (response.content_length or 0) - len(trailer):
-        next_batch = start_read()
-        try:
-            while remaining_size:
-                chunks = await next_batch
-                if remaining_size := remaining_size - sum(map(len, chunks)):
-                    next_batch = start_read()
-                # The headers wait for the first batch, so that an unreadable file gets an error status.
-                await response.prepare(request)
-                for chunk in chunks:
-                    for offset in range(0, len(chunk), _WRITE_SIZE):
-                        await response.write(memoryview(chunk)[offset : offset + _WRITE_SIZE])
-        finally:
-            next_batch.cancel()
+        # The headers wait for the first batch, so that an unreadable file gets an error status.
+        if (body := await run_query(partial(_open_body, client, entry, parts))) is not None:
+            break
+    first_batch, batches = body
+    if (response.content_length or 0) <= _MAX_INLINE_SIZE:
+        return web.Response(status=response.status, headers=response.headers, body=b"".join([*first_batch, trailer]))
     await response.prepare(request)
+    if batches is None:
+        for chunk in first_batch:
+            await response.write(chunk)
+    elif isinstance(transport := request.transport, TlsTransport):
+        try:
+            await transport.send_from_thread(_iterate_chunks(first_batch, batches))
+        except ConnectionResetError:
+            return response
     await response.write_eof(trailer)
+    return response
+
+
+def _open_body(client: Client, entry: Entry, parts: list[_Part]) -> tuple[_Batch, Iterator[_Batch] | None] | None:
+    """Return the first batch and any later ones, or None if `entry`, which the headers describe, has been replaced."""
+
+    def read_batches() -> Iterator[_Batch]:
+        with file:
+            yield from _iterate_batches(file, parts)
+
+    file = client.open(entry.path)
+    if is_output_path(entry.path) and get_version(client.stat(entry.path)) != get_version(entry):
+        return None
+    if max(length for _, (_, length) in parts) >= _MIN_SCAN_SIZE:
+        file.prepare_scan()
+    first_batch = next(batches := read_batches(), [])
+    is_whole = sum(map(len, first_batch)) == sum(len(header) + length for header, (_, length) in parts)
+    return first_batch, None if is_whole else batches
+
+
+def _iterate_chunks(batch: _Batch | None, later_batches: Iterator[_Batch]) -> Iterator[Buffer]:
+    """For a sole download, a second thread reads the next batch. Several downloads are faster without theirs."""
+    _active_bodies.add(later_batches)
+    try:
+        with ThreadPoolExecutor(1) as executor:
+            while batch is not None:
+                read_batch: Callable[[], _Batch | None] = partial(next, later_batches, None)
+                if len(_active_bodies) == 1:
+                    read_batch = executor.submit(read_batch).result
+                yield from batch
+                batch = read_batch()
+    finally:
+        _active_bodies.discard(later_batches)
 
 
 async def _stat_path(request: web.Request, path: str) -> Entry:
@@ -143,10 +172,8 @@ def _select_ranges(request: web.Request, entry: Entry) -> list[Range] | None:
     return ranges
 
 
-def _plan_body(
-    response: web.StreamResponse, ranges: list[Range] | None, size: int
-) -> tuple[list[tuple[bytes, Range]], bytes]:
-    """Set the status and the length. Return each range with the bytes that precede it, and the closing bytes."""
+def _plan_body(response: web.StreamResponse, ranges: list[Range] | None, size: int) -> tuple[list[_Part], bytes]:
+    """Set the status and the length. Return the parts and the closing bytes."""
     parts, trailer = [(b"", ranges[0] if ranges else (0, size))], b""
     if ranges:
         response.set_status(206)
@@ -163,7 +190,7 @@ def _plan_body(
     return parts, trailer
 
 
-def _iterate_batches(file: InputFile, parts: list[tuple[bytes, Range]]) -> Iterator[Sequence[Buffer]]:
+def _iterate_batches(file: InputFile, parts: list[_Part]) -> Iterator[_Batch]:
     """Yield the body in batches of bounded size. Consecutive small ranges make one vector read."""
     index = 0
     while index < len(parts):
@@ -175,8 +202,8 @@ def _iterate_batches(file: InputFile, parts: list[tuple[bytes, Range]]) -> Itera
             yield [b"".join(chunk for pair in zip(headers, file.read_ranges(ranges), strict=True) for chunk in pair)]
             continue
         start, end = ranges[0][0], sum(ranges[0])
-        for offset in range(start, end, _BATCH_SIZE):
-            yield [*headers[: offset == start], *file.pread_chunks(offset, min(_BATCH_SIZE, end - offset))]
+        for offset in range(start, end, _SCAN_BATCH_SIZE):
+            yield [*headers[: offset == start], *file.pread_chunks(offset, min(_SCAN_BATCH_SIZE, end - offset))]
 
 
 async def _wait_for_recall(client: Client, path: str) -> None:

@@ -1,17 +1,18 @@
 """Spreads connections over several event loops, because encrypting one fast download occupies a whole core."""
 
 import asyncio
-import contextlib
 import itertools
 import logging
 import os
 import socket
-import ssl
 import threading
 from collections.abc import Callable
 
+import uvloop
 from aiohttp import web
+from OpenSSL import SSL
 
+from costage.access.gateway.tls_transport import TlsTransport
 from costage.model.config import split_address
 
 _MAX_LOOP_COUNT = 8
@@ -22,27 +23,25 @@ _logger = logging.getLogger(__name__)
 
 
 class _LoopThread:
-    def __init__(self, runner: web.AppRunner, context: ssl.SSLContext) -> None:
+    def __init__(self, runner: web.AppRunner, context: SSL.Context) -> None:
         self._runner = runner
         self._context = context
-        # Unlike uvloop, this loop releases the GIL while it sends.
-        self._loop = asyncio.SelectorEventLoop()
+        self._loop = uvloop.new_event_loop()
         threading.Thread(target=self._loop.run_forever, name="costage-gateway", daemon=True).start()
         asyncio.run_coroutine_threadsafe(runner.setup(), self._loop).result()
 
     def add_connection(self, connection: socket.socket) -> None:
-        asyncio.run_coroutine_threadsafe(self._start_tls(connection), self._loop)
+        self._loop.call_soon_threadsafe(self._create_transport, connection)
 
-    async def _start_tls(self, connection: socket.socket) -> None:
+    def _create_transport(self, connection: socket.socket) -> None:
         assert self._runner.server is not None
-        with contextlib.suppress(OSError):
-            await self._loop.connect_accepted_socket(self._runner.server, connection, ssl=self._context)
+        TlsTransport(connection, self._context, self._runner.server())
 
     async def close(self) -> None:
         await asyncio.wrap_future(asyncio.run_coroutine_threadsafe(self._runner.cleanup(), self._loop))
 
 
-async def serve_connections(address: str, context: ssl.SSLContext, create_runner: Callable[[], web.AppRunner]) -> None:
+async def serve_connections(address: str, context: SSL.Context, create_runner: Callable[[], web.AppRunner]) -> None:
     """Serve until cancelled. The handlers of different runners run in different threads."""
     family, _, _, _, socket_address = socket.getaddrinfo(*split_address(address), type=socket.SOCK_STREAM)[0]
     loop_count = min(len(os.sched_getaffinity(0)), _MAX_LOOP_COUNT)

@@ -15,13 +15,13 @@ from costage.access.gateway.context import CLIENT, IDENTITY
 from costage.access.gateway.downloads import handle_get
 from costage.access.gateway.listener import serve_connections
 from costage.access.gateway.stage_requests import StageRequestStore
+from costage.access.gateway.tls_transport import create_tls_context
 from costage.access.gateway.uploads import handle_put
 from costage.client.client import Client
 from costage.model import errors
 from costage.model.config import load_config
 from costage.model.layout import BLOCK_SIZE
 from costage.protocol.rpc_server import IDLE_CONNECTION_TIMEOUT, get_http_status
-from costage.protocol.tls import create_server_context
 from costage.protocol.tokens import TokenVerifier, parse_bearer_header
 
 MAX_USER_REQUEST_COUNT = 256
@@ -122,7 +122,7 @@ async def run_service(config_path: Path, name: str) -> None:
     }
     routes = tape_api.TapeApi(process.site, store).routes
     routes += [web.route(method, "/{path:.*}", handler) for method, handler in file_handlers.items()]
-    context = create_server_context(config.security_directory)
+    context = create_tls_context(config.security_directory)
     expiry = asyncio.create_task(_expire_requests(store))
     try:
         await serve_connections(process.address, context, partial(_create_runner, authenticator, routes))

@@ -1,0 +1,188 @@
+"""An asyncio transport that encrypts straight into its socket, in one call without the GIL for each write.
+
+It uses the OpenSSL of the `cryptography` wheel, since that of many systems lacks the vector AES instructions.
+Together this halves the CPU time of asyncio's own TLS transport; see journal/gateway.md.
+"""
+
+import asyncio
+import contextlib
+import itertools
+import socket
+from collections import deque
+from collections.abc import Iterable
+from pathlib import Path
+
+from OpenSSL import SSL
+
+from costage.model.errors import UsageError
+from costage.model.tags import Buffer
+from costage.protocol.tls import SERVICE_CERTIFICATE_FILE, SERVICE_KEY_FILE
+
+HANDSHAKE_TIMEOUT = 60.0
+"""Also covers the first bytes of the first request."""
+CLOSE_TIMEOUT = 30.0
+_MAX_RECORD_SIZE = 1 << 14
+_MAX_READ_RECORD_COUNT = 64
+_TLS12_CIPHERS = b"ECDHE+AESGCM:ECDHE+CHACHA20"
+_MODE_ENABLE_PARTIAL_WRITE = 1
+
+
+def create_tls_context(security_directory: str | Path) -> SSL.Context:
+    context, path = SSL.Context(SSL.TLS_SERVER_METHOD), Path(security_directory, SERVICE_CERTIFICATE_FILE)
+    context.set_min_proto_version(SSL.TLS1_2_VERSION)
+    context.set_cipher_list(_TLS12_CIPHERS)
+    context.set_options(SSL.OP_NO_RENEGOTIATION | SSL.OP_NO_COMPRESSION)
+    # Otherwise each call would send one record.
+    context.clear_mode(_MODE_ENABLE_PARTIAL_WRITE)
+    try:
+        context.use_certificate_chain_file(path)
+        context.use_privatekey_file(Path(security_directory, SERVICE_KEY_FILE))
+    except SSL.Error as error:
+        raise UsageError(f"cannot load the service certificate {path} and its key: {error}") from None
+    return context
+
+
+class TlsTransport(asyncio.Transport):
+    """The server side of an accepted connection. OpenSSL performs the handshake during the first reads."""
+
+    def __init__(self, connection: socket.socket, context: SSL.Context, protocol: asyncio.Protocol) -> None:
+        super().__init__({"socket": connection, "sockname": connection.getsockname(), "sslcontext": context})
+        connection.setblocking(False)
+        self._loop = asyncio.get_running_loop()
+        self._socket = connection
+        self._tls = SSL.Connection(context, connection)
+        self._tls.set_accept_state()
+        self._protocol = protocol
+        self._unsent: deque[bytes | memoryview] = deque()
+        self._is_closing = self._is_closed = False
+        self._sender: asyncio.Future[None] | None = None
+        self._timer = self._loop.call_later(HANDSHAKE_TIMEOUT, self.abort)
+        protocol.connection_made(self)
+        self.resume_reading()
+
+    def is_closing(self) -> bool:
+        return self._is_closing
+
+    def pause_reading(self) -> None:
+        if not self._is_closing:
+            self._loop.remove_reader(self._socket.fileno())
+
+    def resume_reading(self) -> None:
+        if not self._is_closing and self._sender is None:
+            self._loop.add_reader(self._socket.fileno(), self._receive_records)
+
+    def write(self, data: bytes | bytearray | memoryview) -> None:
+        """A `memoryview` is not copied, so its content must not change."""
+        if self._is_closing or not data:
+            return
+        self._unsent.append(bytes(data) if isinstance(data, bytearray) else data)
+        if len(self._unsent) == 1 and not self._send_buffers():
+            self._loop.add_writer(self._socket.fileno(), self._continue_sending)
+            self._protocol.pause_writing()
+
+    async def send_from_thread(self, chunks: Iterable[Buffer]) -> None:
+        """Produce and send `chunks`, which may block, in one thread. That keeps them in one core's cache.
+
+        The thread has the connection to itself until it ends. Any failure or cancellation aborts the connection.
+        """
+
+        def send_chunks() -> None:
+            self._socket.setblocking(True)
+            try:
+                for chunk in itertools.chain(unsent, chunks):
+                    self._tls.sendall(chunk)
+            except SSL.Error as error:
+                raise ConnectionResetError(f"cannot send the reply: {error}") from None
+            self._socket.setblocking(False)
+
+        if self._is_closing:
+            raise ConnectionResetError("cannot send the reply: the connection is closed")
+        unsent, self._unsent = self._unsent, deque()
+        self.pause_reading()
+        if self._loop.remove_writer(self._socket.fileno()):
+            self._protocol.resume_writing()
+        self._sender = self._loop.run_in_executor(None, send_chunks)
+        try:
+            await asyncio.shield(self._sender)
+        except BaseException:
+            self.abort()
+            raise
+        self._sender = None
+        self.resume_reading()
+
+    def close(self) -> None:
+        if self._sender is not None:
+            self.abort()
+        elif not self._is_closing:
+            self.pause_reading()
+            self._is_closing = True
+            self._timer.cancel()
+            self._timer = self._loop.call_later(CLOSE_TIMEOUT, self.abort)
+            if not self._unsent:
+                self._send_end_of_stream()
+
+    def abort(self) -> None:
+        if not self._is_closed:
+            self._is_closing = self._is_closed = True
+            self._timer.cancel()
+            self._unsent.clear()
+            self._loop.remove_reader(self._socket.fileno())
+            self._loop.remove_writer(self._socket.fileno())
+            if self._sender is None:
+                self._socket.close()
+            else:
+                # Until the thread ends, the descriptor must not be reused for another client.
+                with contextlib.suppress(OSError):
+                    self._socket.shutdown(socket.SHUT_RDWR)
+                self._sender.add_done_callback(lambda sender: (self._socket.close(), sender.exception()))
+            self._loop.call_soon(self._protocol.connection_lost, None)
+
+    def _receive_records(self) -> None:
+        records: list[bytes] = []
+        has_ended = False
+        try:
+            # OpenSSL leaves unread records in the socket, so the loop reports them again.
+            while len(records) < _MAX_READ_RECORD_COUNT:
+                records.append(self._tls.recv(_MAX_RECORD_SIZE))
+        except SSL.WantReadError:
+            pass
+        except SSL.Error:
+            has_ended = True
+        if records:
+            self._timer.cancel()
+            self._protocol.data_received(b"".join(records))
+        if has_ended:
+            self.abort()
+
+    def _send_buffers(self) -> bool:
+        """Return False if the socket is full. OpenSSL remembers how much of the first buffer it has sent."""
+        try:
+            while self._unsent:
+                self._tls.send(self._unsent[0])
+                self._unsent.popleft()
+        except SSL.WantWriteError:
+            return False
+        except SSL.Error:
+            self.abort()
+        return True
+
+    def _continue_sending(self) -> None:
+        if self._send_buffers() and not self._is_closed:
+            self._loop.remove_writer(self._socket.fileno())
+            self._protocol.resume_writing()
+            if self._is_closing:
+                self._send_end_of_stream()
+
+    def _send_end_of_stream(self) -> None:
+        """Let the client close first: closing a socket with unread data resets it, which can destroy the reply."""
+        with contextlib.suppress(SSL.Error):
+            self._tls.shutdown()
+        with contextlib.suppress(OSError):
+            self._socket.shutdown(socket.SHUT_WR)
+        self._loop.add_reader(self._socket.fileno(), self._discard_input)
+
+    def _discard_input(self) -> None:
+        with contextlib.suppress(OSError):
+            if self._socket.recv(_MAX_RECORD_SIZE):
+                return
+        self.abort()
