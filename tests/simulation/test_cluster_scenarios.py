@@ -16,6 +16,7 @@ from tests.simulation.simulator.brokers import SERVICE
 from tests.simulation.simulator.clients import Client
 from tests.simulation.simulator.cluster import Cluster
 from tests.simulation.simulator.kernel import Task
+from tests.simulation.simulator.servers import BlockServer
 
 
 @pytest.mark.parametrize("seed", [1, 2])
@@ -206,3 +207,24 @@ def test_surplus_block_is_deleted_from_a_piece_that_has_assigned_blocks():
     data_pieces[key] = data_pieces[key] | parity_pieces[key]
     cluster.wait_for_convergence()
     assert (list(data_pieces[key]), list(parity_pieces[key])) == ([0], [-1])
+
+
+def test_repair_that_waits_for_a_crashed_server_is_repeated_from_another_site(monkeypatch):
+    cluster, replica = create_cluster_with_output()
+    key, copy_file, coordinators = PieceKey(replica.content_id, replica.generation), BlockServer._copy_file, []
+
+    async def block_local_repair(server, request):
+        if request.sources == [request.destination]:
+            coordinators.append(server)
+            await server.sleep(1000)
+        return await copy_file(server, request)
+
+    monkeypatch.setattr(BlockServer, "_copy_file", block_local_repair)
+    data_server, parity_server = (get_server(cluster, replica, number) for number in (0, -1))
+    del data_server.disk.pieces[key]
+    data_server.crash()
+    cluster.start_process(data_server)
+    advance_until(cluster, lambda: coordinators)
+    parity_server.crash()
+    cluster.kernel.advance_time(4.0)
+    assert key in data_server.disk.pieces

@@ -111,6 +111,10 @@ class CopyScheduler:
     def is_classifying(self) -> bool:
         return bool(self._unclassified)
 
+    @property
+    def has_waiting_copies(self) -> bool:
+        return any(queue.waiting for queue in self._queues.values())
+
     def request_copy(self, file_id: int, source_layout: Layout | None = None) -> None:
         if file_id not in self._copies:
             self._source_layouts[file_id] = source_layout
@@ -126,6 +130,13 @@ class CopyScheduler:
             for name, call_id in copy.call_ids.items():
                 self._loads[name] -= 1
                 self._calls.cancel_call(call_id)
+
+    def cancel_local_repairs(self) -> list[int]:
+        """Cancel the copies that read only this site's blocks, and return their file ids."""
+        file_ids = [file_id for file_id, layout in self._source_layouts.items() if layout]
+        for file_id in file_ids:
+            self.cancel_copy(file_id)
+        return file_ids
 
     def handle_source_change(self, file_id: int) -> None:
         """The file's recall, or one of its replicas elsewhere, has changed."""

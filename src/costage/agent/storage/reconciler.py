@@ -1,6 +1,7 @@
 """The sans-I/O state machine that makes the site's block servers hold what the control state says."""
 
 import itertools
+import math
 from typing import Any
 
 from costage.agent.storage.audits import SCAN_BATCH_SIZE, Auditor
@@ -24,6 +25,9 @@ from costage.protocol.service_api import AgentReport, ReplicaKey
 
 STRAGGLER_DELAY = 2.0
 """How long after a replica is sealed its slowest server may still be writing, before a repair takes over."""
+SEALED_BATCH_INTERVAL = 1.0
+FILLED_BATCH_INTERVAL = 0.25
+"""Inspections of sealed and of filled replicas start at multiples of these times, so that they share requests."""
 MIN_RETRY_DELAY = 0.1
 MAX_RETRY_DELAY = 10.0
 MAX_FACTS_PER_REPORT = 10_000
@@ -50,6 +54,7 @@ class StorageReconciler:
         self._copy_counts: dict[int, int] = {}
         """By file id, the copies that have ended without making the replica whole."""
         self._degraded_ids: set[int] = set()
+        self._unreachable_servers: set[str] = set()
         self._verifying_servers: set[str] = set()
         self._moved_replicas: list[tuple[IdSet, list[str]]] = []
         """For each change of a layout, the file ids still to inspect, and the servers that have lost cells."""
@@ -224,7 +229,9 @@ class StorageReconciler:
             names = layout.count_piece_blocks(replica.content_id, replica.size) or layout.get_row(replica.content_id, 0)
             self._deleter.delete_replica(replica, [*names, *self._surplus.take_holders(replica.file_id)])
         elif replica.state is ReplicaState.SEALED:
-            self._inspector.schedule_inspection(now + STRAGGLER_DELAY, replica.file_id)
+            self._inspector.schedule_inspection(
+                _round_up(now + STRAGGLER_DELAY, SEALED_BATCH_INTERVAL), replica.file_id
+            )
         elif replica.state is ReplicaState.FILLING:
             self._copies.request_copy(replica.file_id)
         else:
@@ -235,10 +242,16 @@ class StorageReconciler:
         self._inspector.handle_poll(server)
         self._surplus.handle_poll(now, server, is_lost=name in self._servers.lost)
         if server.status is None:
+            if name not in self._unreachable_servers:
+                self._unreachable_servers.add(name)
+                # A repair would wait for this server's blocks, although another site may have the file.
+                for file_id in self._copies.cancel_local_repairs():
+                    self._inspector.request_inspection(file_id)
             self._deleter.handle_unreachable(name, is_lost=name in self._servers.lost)
             if name in self._servers.lost:
                 self._auditor.invalidate_audit(name)
             return
+        self._unreachable_servers.discard(name)
         server.is_reconciled &= self._has_known_inventory(server)
         self._auditor.handle_status(now, server)
         self.links.handle_status(now, name, server.status)
@@ -280,4 +293,9 @@ class StorageReconciler:
         self._copy_counts[replica.file_id] = count + 1
         is_first_seal = is_success and (count == 0 or replica.state is not ReplicaState.SEALED)
         delay = 0.0 if is_first_seal else min(MIN_RETRY_DELAY * 2 ** min(count, 16), MAX_RETRY_DELAY)
-        self._inspector.schedule_inspection(now + delay, replica.file_id)
+        due_at = _round_up(now + delay, FILLED_BATCH_INTERVAL) if self._copies.has_waiting_copies else now + delay
+        self._inspector.schedule_inspection(due_at, replica.file_id)
+
+
+def _round_up(time: float, interval: float) -> float:
+    return math.ceil(time / interval) * interval
