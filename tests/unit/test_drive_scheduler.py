@@ -96,6 +96,20 @@ def test_cartridges_are_read_by_urgency_and_files_by_position(shell):
     assert len(shell.list_commands(messages.MountCartridge)) == 2
 
 
+def test_success_is_urgent_only_if_it_completes_a_request_or_the_drive_is_not_reading(shell):
+    orders = [replace(create_order(f"A{index}"), requested_at=index // 2) for index in range(4)]
+    shell.exchange_report(orders)
+    shell.run_drive(read_count=3)
+    for order, is_urgent in [(orders[0], False), (orders[1], True)]:
+        shell.send_event(messages.SendSucceeded(order.file))
+        assert shell.scheduler.has_urgent_report == is_urgent
+    shell.exchange_report(orders[2:])
+    shell.send_event(messages.SendSucceeded(orders[2].file))
+    assert not shell.scheduler.has_urgent_report
+    shell.run_drive()
+    assert shell.scheduler.has_urgent_report
+
+
 def test_stream_of_orders_for_one_cartridge_does_not_starve_another(shell):
     orders = [create_order("B0")]
     for position in range(9, 0, -1):

@@ -6,6 +6,7 @@ import logging
 import queue
 import threading
 import time
+from collections.abc import Callable
 
 from costage.model.units import format_duration
 from costage.mover import messages
@@ -17,7 +18,16 @@ _logger = logging.getLogger(__name__)
 
 
 class DriveRunner:
-    def __init__(self, drive: TapeDrive, spool: Spool, ledger: Ledger, stall_timeout: float) -> None:
+    def __init__(
+        self,
+        drive: TapeDrive,
+        spool: Spool,
+        ledger: Ledger,
+        stall_timeout: float,
+        complete_read: Callable[[messages.ReadSucceeded], messages.ReadFile | None],
+    ) -> None:
+        """`complete_read` runs on the drive's thread, and may return the next read, which then starts at once."""
+        self._complete_read = complete_read
         self._drive = drive
         self._spool = spool
         self._ledger = ledger
@@ -25,6 +35,7 @@ class DriveRunner:
         self._stall_count = 0
         """Stalls since the last byte. Each doubles the timeout, so that a slow tape system still gets to deliver."""
         self._stall_message = ""
+        self._stall_lock = threading.Lock()
         self._is_spool_suspect = True
         self._progress_time: float | None = None
         self._commands: queue.SimpleQueue[messages.Command | None] = queue.SimpleQueue()
@@ -50,13 +61,14 @@ class DriveRunner:
         return event
 
     def detect_stall(self) -> None:
-        if self._progress_time is None or self._stall_message or not self._events.empty():
-            return
-        if time.monotonic() - self._progress_time > (timeout := self._stall_timeout * 2**self._stall_count):
-            self._stall_count += 1
-            self._stall_message = f"drive {self._drive.name} has made no progress for {format_duration(timeout)}"
-            self._events.put_nowait(messages.DriveStalled(self._stall_message))
-            self._drive.abort_operation()
+        with self._stall_lock:
+            if self._progress_time is None or self._stall_message or not self._events.empty():
+                return
+            if time.monotonic() - self._progress_time > (timeout := self._stall_timeout * 2**self._stall_count):
+                self._stall_count += 1
+                self._stall_message = f"drive {self._drive.name} has made no progress for {format_duration(timeout)}"
+                self._events.put_nowait(messages.DriveStalled(self._stall_message))
+                self._drive.abort_operation()
 
     def _record_progress(self) -> None:
         if self._stall_message:
@@ -68,6 +80,10 @@ class DriveRunner:
             event: messages.DriveEvent | Exception
             try:
                 event = self._execute_command(command)
+                if isinstance(event, messages.ReadSucceeded) and self._end_unless_stalled():
+                    if next_read := self._complete_read(event):
+                        self.submit_command(next_read)
+                    continue
             except DriveFailedError as error:
                 event = messages.DriveFailed(self._stall_message or str(error))
             except OSError as error:
@@ -79,6 +95,12 @@ class DriveRunner:
                 loop.call_soon_threadsafe(self._events.put_nowait, event)
         self._drive.release_cartridge()
         self._ledger.close()
+
+    def _end_unless_stalled(self) -> bool:
+        """Return False if the command's result must follow a `DriveStalled` through the event queue."""
+        with self._stall_lock:
+            self._progress_time = None
+            return not self._stall_message
 
     def _execute_command(self, command: messages.Command) -> messages.DriveEvent:
         match command:

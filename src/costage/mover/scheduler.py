@@ -72,6 +72,7 @@ class DriveScheduler:
             if content_id in spool_sizes
         }
         self._orders: dict[int, RecallOrder] = {}
+        self._batch_sizes: Counter[tuple[float, str]] = Counter()
         self._results: dict[int, RecallResult] = {}
         self._returned: dict[int, RecallOrder] = {}
         """Orders that the broker may have given to another mover."""
@@ -101,7 +102,17 @@ class DriveScheduler:
 
     @property
     def has_urgent_report(self) -> bool:
-        return bool(self._results or self._returned)
+        """A success can wait for the next report while other files that were requested with it are unfinished."""
+        orders = list(filter(None, map(self._orders.get, self._results)))
+        if self._returned or len(orders) < len(self._results) or any(each.error for each in self._results.values()):
+            return True
+        if orders and not isinstance(self._drive_command, messages.ReadFile):
+            return True  # The drive may be waiting for spool space.
+        return any(self._batch_sizes[key] == count for key, count in Counter(map(_get_batch_key, orders)).items())
+
+    def estimate_mounted_read_time(self) -> float:
+        size = sum(order.file.size for order in self._list_unread() if _get_cartridge(order) == self._cartridge)
+        return size / self._config.tape.drive_rate
 
     def build_report(self, now: float) -> MoverReport:
         self._sent_at = max(now + self._clock_offset, math.nextafter(self._sent_at, math.inf))
@@ -128,6 +139,7 @@ class DriveScheduler:
         self._lease_end_time = report.sent_at - self._clock_offset + self._config.server_lost_timeout
         self._clock_offset += max(reply.latest_sent_at - self._sent_at, 0)
         self._orders = {order.file.content_id: order for order in reply.orders}
+        self._batch_sizes = Counter(map(_get_batch_key, reply.orders))
         self._sweep.clear()
         returned_ids, confirmed_results = set(report.returned_file_ids), set(report.results)
         self._returned = {key: order for key, order in self._returned.items() if order.file.file_id not in returned_ids}
@@ -375,3 +387,7 @@ class DriveScheduler:
 
 def _get_cartridge(order: RecallOrder) -> str:
     return order.file.cartridge or ""
+
+
+def _get_batch_key(order: RecallOrder) -> tuple[float, str]:
+    return order.requested_at, _get_cartridge(order)

@@ -3,8 +3,10 @@
 import asyncio
 import contextlib
 import logging
+import sys
+import threading
 import time
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 
@@ -33,12 +35,16 @@ from costage.transfer.writer import ReplicaWriter, StragglerSet
 TICK_INTERVAL = 0.1
 BUSY_REPORT_INTERVAL = 0.25
 """How soon a busy mover learns of further files on the mounted cartridge."""
+STREAMING_REPORT_INTERVAL = 0.8
+"""Applies until the orders for that cartridge run low. Each report with results costs a commit in etcd."""
 REPORT_INTERVAL_PER_ORDER = 0.001
 """Each reply lists all orders, so a mover with many reports less often, which bounds its load on the broker."""
 REPORT_TIMEOUT = 3.0
 LEDGER_SYNC_INTERVAL = 0.1
 SPOOL_SYNC_INTERVAL = 5.0
 MAINTENANCE_INTERVAL = 10.0
+GIL_SWITCH_INTERVAL = 0.0001
+"""The drive's thread may wait this long for the event loop after each of its system calls."""
 SEND_SLOTS_PER_SITE = 2
 """The files whose blocks are being sent. More would delay each other, and then wait for their fsyncs together."""
 
@@ -70,7 +76,10 @@ class Mover:
             config, mover, self._ledger.get_epoch(), entries, spool_sizes, drive.queue_depth, drive.retry_delay
         )
         stall_timeout = config.server_lost_timeout + 3 * (config.tape.mount_time + config.tape.seek_time)
-        self._drive_runner = DriveRunner(drive, self._spool, self._ledger, stall_timeout)
+        self._drive_runner = DriveRunner(drive, self._spool, self._ledger, stall_timeout, self._complete_read)
+        self._scheduler_lock = threading.Lock()
+        self._commands: deque[messages.Command] = deque()
+        """From the scheduler, until the event loop has executed them."""
         self._clock_offset = time.time() - time.monotonic()
         self._tasks = asyncio.TaskGroup()
         self._sends: dict[int, asyncio.Task[None]] = {}
@@ -79,6 +88,7 @@ class Mover:
         self._report_due = asyncio.Event()
 
     async def run(self) -> None:
+        self._loop = asyncio.get_running_loop()
         self._drive_runner.start_thread()
         try:
             async with self._tasks:
@@ -92,7 +102,7 @@ class Mover:
                 self._tasks.create_task(_sync_periodically(self._spool.sync_waiting_files, SPOOL_SYNC_INTERVAL))
                 while True:
                     self._drive_runner.detect_stall()
-                    self._execute_commands(self._scheduler.handle_tick(self._get_time()))
+                    self._advance_scheduler(self._scheduler.handle_tick)
                     await asyncio.sleep(TICK_INTERVAL)
         finally:
             self._drive_runner.stop_thread()
@@ -105,8 +115,9 @@ class Mover:
     async def _exchange_reports(self) -> None:
         while True:
             self._report_due.clear()
-            report = self._scheduler.build_report(report_time := self._get_time())
-            is_idle = not (self._scheduler.has_orders or self._scheduler.has_urgent_report)
+            with self._scheduler_lock:
+                report = self._scheduler.build_report(report_time := self._get_time())
+                is_idle = not (self._scheduler.has_orders or self._scheduler.has_urgent_report)
             try:
                 reply = await self._send_report(replace(report, wait_seconds=REPORT_INTERVAL if is_idle else 0.0))
                 if reply.epoch > self._scheduler.epoch:
@@ -115,16 +126,21 @@ class Mover:
                 _logger.warning("cannot exchange a report with the broker: %s", error)
                 await asyncio.sleep(BUSY_REPORT_INTERVAL)
                 continue
-            self._execute_commands(self._scheduler.handle_orders(self._get_time(), report, reply))
+            self._advance_scheduler(self._scheduler.handle_orders, report, reply)
+            with self._scheduler_lock:
+                is_streaming = self._scheduler.estimate_mounted_read_time() > 3 * STREAMING_REPORT_INTERVAL
+            interval = STREAMING_REPORT_INTERVAL if is_streaming else BUSY_REPORT_INTERVAL
             await asyncio.sleep(min(len(reply.orders) * REPORT_INTERVAL_PER_ORDER, REPORT_INTERVAL))
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(report_time + BUSY_REPORT_INTERVAL - self._get_time()):
+                async with asyncio.timeout(report_time + interval - self._get_time()):
                     await self._report_due.wait()
 
     async def _maintain_ledger(self) -> None:
         while True:
             await asyncio.sleep(MAINTENANCE_INTERVAL)
-            if refused := self._scheduler.list_refused_orders(self._get_time()):
+            with self._scheduler_lock:
+                refused = self._scheduler.list_refused_orders(self._get_time())
+            if refused:
                 message = "refusing %d recalls, such as %s, that repeat a read within recall_window without a cause"
                 _logger.error(message, len(refused), refused[0].file.path)
             try:
@@ -132,9 +148,27 @@ class Mover:
             except OSError as error:
                 _logger.warning("cannot delete old ledger entries: %s", error)
 
-    def _execute_commands(self, commands: list[messages.Command]) -> None:
-        for command in commands:
-            match command:
+    def _advance_scheduler(self, handler: Callable[..., list[messages.Command]], *arguments: object) -> None:
+        with self._scheduler_lock:
+            self._commands += handler(self._get_time(), *arguments)
+        self._execute_commands()
+
+    def _complete_read(self, event: messages.ReadSucceeded) -> messages.ReadFile | None:
+        """Run on the drive's thread, so that the drive does not wait for the event loop between two files."""
+        with self._scheduler_lock:
+            commands = self._scheduler.handle_event(self._get_time(), event)
+            has_deletion = any(isinstance(each, messages.DeleteSpoolFile) for each in [*self._commands, *commands])
+            if commands and isinstance(next_read := commands[-1], messages.ReadFile) and not has_deletion:
+                # The send starts with the loop's next event or tick. Now it would take the GIL from this thread.
+                self._commands += commands[:-1]
+                return next_read
+            self._commands += commands
+        self._loop.call_soon_threadsafe(self._execute_commands)
+        return None
+
+    def _execute_commands(self) -> None:
+        while self._commands:
+            match command := self._commands[0]:
                 case messages.SendFile(file, destination):
                     self._sends[file.content_id] = self._tasks.create_task(self._send_file(file, destination))
                 case messages.CancelSend(file):
@@ -143,8 +177,10 @@ class Mover:
                     self._delete_spool_file(entry)
                 case _:
                     self._drive_runner.submit_command(command)
-        if self._scheduler.has_urgent_report:
-            self._report_due.set()
+            self._commands.popleft()
+        with self._scheduler_lock:
+            if self._scheduler.has_urgent_report:
+                self._report_due.set()
 
     def _delete_spool_file(self, entry: messages.LedgerEntry) -> None:
         try:
@@ -163,7 +199,7 @@ class Mover:
             _logger.warning("cannot send %s to %s: %s", file.path, destination.site, error)
             event = messages.SendFailed(file, isinstance(error, SpoolDamagedError))
         del self._sends[file.content_id]
-        self._execute_commands(self._scheduler.handle_event(self._get_time(), event))
+        self._advance_scheduler(self._scheduler.handle_event, event)
 
     async def _write_replica(self, file: FileInfo, destination: ReplicaLocation) -> None:
         cluster_map = self._scheduler.cluster_map
@@ -189,7 +225,7 @@ class Mover:
             if isinstance(event, messages.DriveFailed | messages.DriveStalled) and event != previous_event:
                 _logger.error("the drive is out of service: %s", event.message)
             previous_event = event
-            self._execute_commands(self._scheduler.handle_event(self._get_time(), event))
+            self._advance_scheduler(self._scheduler.handle_event, event)
 
 
 async def _sync_periodically(
@@ -205,6 +241,7 @@ async def _sync_periodically(
 
 
 async def run_service(config_path: Path, name: str) -> None:
+    sys.setswitchinterval(GIL_SWITCH_INTERVAL)
     config = load_config(config_path)
     mover = next((mover for mover in config.movers if mover.name == name), None)
     if mover is None:

@@ -28,7 +28,7 @@ from costage.tape.drive import DriveFailedError, TapeDrive, TapeFile, TapeReadEr
 
 MAX_DISK_FRACTION = 0.9
 SPARE_FRACTION = 0.05
-MAX_SPARE_COUNT = 64
+MAX_SPARE_COUNT = 256
 """Delivered data files are kept to be overwritten, which allocates no page cache (journal/staging-rate.md)."""
 SHORTAGE_TIMEOUT = 60.0
 """After a file did not fit on the disk, the spool is out of service until it would fit, but at most this long."""
