@@ -33,6 +33,7 @@ from costage.store.segment_store import SegmentStore, compute_segment_id
 SITES = tuple(f"site{index}" for index in range(8))
 WORKERS_PER_JOB = 40
 WORKER_RATE = 50e6
+_MEAN_OUTPUT_SIZE = 11e6
 _FIRST_PORT = 7200
 _CONTENT_IDS_OFFSET = 21 * 2 * FILES_PER_PAGE
 """In the stored form of a page with two layers."""
@@ -58,10 +59,12 @@ def get_cache_site(dataset_index: int) -> str:
     return SITES[dataset_index // 5 % len(SITES)]
 
 
-def add_servers(state: ClusterState, scale: Scale, hosts: list[str]) -> None:
-    """The caches are 93% full, and the servers' bandwidth admits exactly `site_job_count` jobs at each site."""
+def add_servers(state: ClusterState, scale: Scale, hosts: list[str], output_count: int = 0) -> None:
+    """The servers are 93% full, and their bandwidth admits exactly `site_job_count` jobs at each site."""
     cached_size = -(-scale.cached_dataset_count // len(SITES)) * FILES_PER_DATASET * MEAN_FILE_SIZE
-    capacity = int(cached_size * 9 / 8 / 0.93 / scale.site_server_count)
+    capacity = int(
+        (cached_size + 2 * output_count * _MEAN_OUTPUT_SIZE / len(SITES)) * 9 / 8 / 0.93 / scale.site_server_count
+    )
     rate = (scale.site_job_count + 0.5) * WORKERS_PER_JOB * WORKER_RATE / 0.9 / scale.site_server_count
     for site, host in zip(SITES, hosts, strict=True):
         names = [f"emulated-{site}-{index}" for index in range(scale.site_server_count)]
@@ -158,7 +161,7 @@ def build_state(config: ClusterConfig, scale: Scale, catalog_directory: Path, ou
     for record in open_catalog(catalog_directory).segments.values():
         logged.state.apply(record)
     assert logged.state.next_file_id == scale.file_count, f"the catalog has {logged.state.next_file_id} files"
-    add_servers(logged.state, scale, [split_address(agent.address)[0] for agent in config.agents])
+    add_servers(logged.state, scale, [split_address(agent.address)[0] for agent in config.agents], output_count)
     seeder, saved_table = ReplicaSeeder(logged.state), catalog_directory / "cached-files.pickle"
     if not saved_table.exists():
         catalog = sqlite3.connect(next(catalog_directory.glob("catalog-*.sqlite")))

@@ -133,7 +133,14 @@ class CacheSpace:
         }
 
     def select_victims(
-        self, now: float, site: str, demand: Mapping[str, int], urgency: float, kept_file_ids: Integers = _NO_FILES
+        self,
+        now: float,
+        site: str,
+        demand: Mapping[str, int],
+        urgency: float,
+        kept_file_ids: Integers = _NO_FILES,
+        *,
+        allows_shortfall: bool = False,
     ) -> list[Replica] | None:
         """Return the replicas to evict so that `demand` fits on each server, or None if no eviction achieves that."""
         if not (deficits := self._compute_deficits(site, demand)):
@@ -167,7 +174,7 @@ class CacheSpace:
                 deficits = {
                     name: rest for name, size in deficits.items() if (rest := size - stored_sizes.get(name, 0)) > 0
                 }
-        return None if deficits else victims
+        return None if deficits and not allows_shortfall else victims
 
     def _get_replica(self, file_id: int, site: str) -> Replica:
         """Every queued job examines the same first candidates, so their records are kept until one changes."""

@@ -180,11 +180,20 @@ class Stager:
     def _evict_for_rebuilds(self, now: float) -> None:
         """A server that took over another's cells may lack the space to rebuild their blocks."""
         for site in self._pending:
-            for layout in self._context.servers.list_active_layouts(site):
-                free_sizes = self._context.space.get_free_sizes(layout, after_deletions=True, for_output=True)
-                for name, free_size in free_sizes.items():
-                    if free_size < 0:
-                        self._space.evict_replicas(self._space.select_victims(now, site, {name: 1}, math.inf) or [])
+            demand = {
+                name: 1
+                for layout in self._context.servers.list_active_layouts(site)
+                for name, size in self._context.space.get_free_sizes(
+                    layout, after_deletions=True, for_output=True
+                ).items()
+                if size < 0
+            }
+            # At a large site, the candidates of one pass may cover only a part of the shortage.
+            self._space.evict_in_batches(
+                self._space.select_victims(now, site, demand, math.inf, allows_shortfall=True) or []
+            )
+            if self._space.deferred_victims:
+                return
 
     def handle_tick(self, now: float) -> None:
         self._remaining_count = _MAX_REPLICAS_PER_TICK
