@@ -289,24 +289,30 @@ class FileTable:
         recall_times = _shuffle_bytes(self._recall_time_pages.get(page_index, np.zeros(0)))
         return FilePage(self._sites, rows, recall_times)
 
-    def load_page(self, page_index: int, page: FilePage) -> None:
+    def load_page(self, page_index: int, page: FilePage, previous: "FileTable | None" = None) -> None:
+        """If the page equals that of `previous`, both share its memory."""
+        if previous and self._sites == [""]:
+            self._sites = list(previous._sites)
         if page.rows:
             # The site numbers are the last planes.
             start = len(page.rows) - len(page.rows) // _REPLICA_ROW.itemsize
             site_numbers = bytes(map(self._get_site_number, page.sites)).ljust(256, b"\0")
-            self._replica_pages[page_index] = _pack_page(page.rows[:start] + page.rows[start:].translate(site_numbers))
+            rows = page.rows[:start] + page.rows[start:].translate(site_numbers)
+            old_page = previous._get_packed_page(page_index) if previous else ()
+            self._replica_pages[page_index] = old_page if b"".join(old_page) == rows else _pack_page(rows)
         if page.recall_times:
             self._recall_time_pages[page_index] = _unshuffle_bytes(page.recall_times, np.dtype("<f8"))
 
     def iterate_changes_to(self, target: "FileTable") -> Iterator[Replica | ReplicaRemoval | RecallCompletion]:
         """Yield the changes that give this table the content of `target`. They may be applied between two steps."""
         site_numbers = list(map(self._get_site_number, target._sites))
+        has_same_numbers = site_numbers == list(range(len(site_numbers)))
         for page_index in sorted({*self.list_page_indexes(), *target.list_page_indexes()}):
             first_id = page_index * FILES_PER_PAGE
-            pages = [table._read_page(page_index) for table in (self, target)]
-            old_page, new_page = (_resize_page(page, max(map(len, pages))) for page in pages)
-            new_page["site_number"] = np.take(site_numbers, new_page["site_number"])
-            if old_page.tobytes() != new_page.tobytes():
+            if not has_same_numbers or self._get_packed_page(page_index) != target._get_packed_page(page_index):
+                pages = [table._read_page(page_index) for table in (self, target)]
+                old_page, new_page = (_resize_page(page, max(map(len, pages))) for page in pages)
+                new_page["site_number"] = np.take(site_numbers, new_page["site_number"])
                 for row_index in np.flatnonzero((old_page != new_page).any(axis=0)).tolist():
                     yield from _list_changes(*(table.list_replicas(first_id + row_index) for table in (self, target)))
             old_times, new_times = (table._recall_time_pages.get(page_index, 0.0) for table in (self, target))

@@ -182,7 +182,8 @@ class StateFollower:
         await self._replace_state(await self.peers.fetch_image(peer))
 
     async def _replace_state(self, image: log.Image) -> None:
-        loaded = await asyncio.to_thread(log.load_image, image)
+        files = self.logged.state.files
+        loaded = await asyncio.to_thread(log.load_image, image, files.take_snapshot(files.list_page_indexes()))
         if self.logged.state.observers:
             self.logged.replace_with(loaded)
         else:

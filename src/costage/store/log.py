@@ -8,6 +8,7 @@ import msgspec
 import xxhash
 
 from costage.model.errors import IntegrityError, UnavailableError
+from costage.model.file_table import FileTable
 from costage.model.segments import Segment
 from costage.model.state import COUNTER_NAMES, ClusterState, Delta
 from costage.protocol.store_api import Position
@@ -161,7 +162,8 @@ class LoggedState:
         }
 
 
-def load_image(image: Image) -> LoggedState:
+def load_image(image: Image, previous_files: FileTable | None = None) -> LoggedState:
+    """The result shares the unchanged pages of `previous_files`, so that a reload does not double the memory."""
     logged = LoggedState()
     logged.position = image.checkpoint.position
     logged.finish_checkpoint(image.checkpoint)
@@ -169,7 +171,7 @@ def load_image(image: Image) -> LoggedState:
         setattr(logged.state, name, value)
     for name, data in image.pages.items():
         if data:
-            load_page(logged.state, name, data)
+            load_page(logged.state, name, data, previous_files)
     # Pages arrive in no useful order, but jobs and layouts are expected in the order of their creation.
     for table in logged.state.tables.values():
         records = {key: table[key] for key in sorted(table)}

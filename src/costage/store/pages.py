@@ -5,7 +5,7 @@ import zlib
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable
 
-from costage.model.file_table import FILES_PER_PAGE, FilePage
+from costage.model.file_table import FILES_PER_PAGE, FilePage, FileTable
 from costage.model.records import RecallCompletion, Removal, Replica, ReplicaRemoval
 from costage.model.segments import Archival
 from costage.model.state import Change, ClusterState, get_record_key
@@ -69,10 +69,10 @@ def find_changed_pages(changes: Iterable[Change]) -> set[PageKey]:
     return page_keys
 
 
-def load_page(state: ClusterState, name: str, data: bytes) -> None:
+def load_page(state: ClusterState, name: str, data: bytes, previous_files: FileTable | None) -> None:
     table, _, index = name.partition("/")
     if table == _FILE_TABLE:
-        state.files.load_page(int(index), decode_value(data, FilePage))
+        state.files.load_page(int(index), decode_value(data, FilePage), previous_files)
     else:
         state.tables[table].update((get_record_key(record), record) for record in decode_value(data, list[Change]))
 
