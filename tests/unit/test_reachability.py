@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 
 from costage.broker.indexes import StateIndexes
-from costage.model.config import SiteConfig
+from costage.model.config import SiteConfig, TapeConfig
 from costage.model.layout import build_layout
 from costage.model.records import Replica, ReplicaState, Server, ServerState
 from costage.model.state import ClusterState
@@ -23,7 +23,8 @@ def test_vectorized_reachability_equals_that_of_each_replica(down_count):
     for file_id in range(2000):
         size, content_id = int(2 ** generator.uniform(18, 33)) * (file_id % 50 > 0), generator.getrandbits(63)
         state.apply(Replica(file_id, "a", ReplicaState.SEALED, 1, generator.choice((1, 2)), size, content_id))
-    indexes = StateIndexes(SimpleNamespace(sites=[SiteConfig("a")], recall_window=1.0), state, None, 0.0)
+    config = SimpleNamespace(sites=[SiteConfig("a")], recall_window=1.0, tape=TapeConfig(""))
+    indexes = StateIndexes(config, state, None, 0.0)
     expected = list(map(indexes.context.servers.is_replica_reachable, state.files.iterate_replicas()))
     assert indexes.replicas.get_reachable(np.arange(2000)).astype(bool).tolist() == expected
     assert set(expected) == {False, True}

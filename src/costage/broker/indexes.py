@@ -2,11 +2,10 @@
 
 import contextlib
 
-import numpy as np
-
 from costage.broker.context import BrokerContext
 from costage.broker.scheduler.job_input import JobInputs
 from costage.broker.scheduler.replica_index import ReplicaIndex
+from costage.broker.scheduler.tape_queue import TapeQueue
 from costage.model.config import ClusterConfig
 from costage.model.errors import UnavailableError
 from costage.model.jobs import Job, JobStatus
@@ -20,6 +19,9 @@ class StateIndexes:
         self.context = BrokerContext(config, state, namespace, now)
         self.replicas = ReplicaIndex(self.context)
         self.inputs = JobInputs(self.context, self.replicas)
+        self.tape = TapeQueue(self.context)
+        # The first write to each page of a column is slow, so it happens now and not in a failover.
+        self.begin_term(now)
         state.observers.append(self._observe_change)
         self._observers = state.observers[observer_count:]
 
@@ -31,8 +33,9 @@ class StateIndexes:
     def begin_term(self, now: float) -> None:
         """Reset whatever a previous core derived from more than the state."""
         self.context.begin_term(now)
-        replicas = self.replicas
-        replicas.pending, replicas.pinned, replicas.in_backlog = np.zeros((3, len(replicas.sizes)), replicas.mask_type)
+        self.tape.begin_term()
+        for column in (self.replicas.pending, self.replicas.pinned, self.replicas.in_backlog):
+            column.fill(0)
 
     def run_deferred_step(self) -> bool:
         """Do some of the work that is otherwise left until its result is needed, and return whether more remains."""
@@ -41,6 +44,8 @@ class StateIndexes:
                 with contextlib.suppress(UnavailableError):
                     return bool(self.inputs.get_input(job_id))
                 break
+        with contextlib.suppress(UnavailableError):
+            self.tape.list_queues()
         for site in self.context.config.sites:
             self.context.space.get_used_size(site.name)
         return False

@@ -230,4 +230,5 @@ class ClusterState:
     def build_cluster_map(self, layout_ids: Iterable[int]) -> ClusterMap:
         layouts = {layout_id: self.layouts[layout_id] for layout_id in layout_ids}
         sites = {layout.site for layout in layouts.values()}
-        return ClusterMap(layouts, {name: server for name, server in self.servers.items() if server.site in sites})
+        servers = self.servers.items() if sites else ()
+        return ClusterMap(layouts, {name: server for name, server in servers if server.site in sites})

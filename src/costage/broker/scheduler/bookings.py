@@ -79,11 +79,13 @@ class BookingTable:
 
     def _convert_plan(self, plan: JobPlan) -> Booking:
         job_input, site_bits = self._inputs.get_input(plan.job_id), self._index.site_bits
-        sources = [site_bits[plan.remote_sources.get(file_id, plan.site)] for file_id in job_input.file_ids.tolist()]
+        sources = np.full(len(job_input.file_ids), site_bits[plan.site], self._index.mask_type)
+        if plan.remote_sources:
+            sources[:] = [site_bits[plan.remote_sources.get(each, plan.site)] for each in job_input.file_ids.tolist()]
         return Booking(
             job_input,
             plan.site,
-            np.array(sources, self._index.mask_type),
+            sources,
             plan.source_rates,
             plan.has_parity,
             booked_start=plan.estimated_start,

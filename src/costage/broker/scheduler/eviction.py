@@ -10,6 +10,7 @@ from costage.broker.scheduler.job_input import JobInput
 from costage.broker.scheduler.replica_index import Booleans, ReplicaIndex, SiteMasks
 from costage.broker.scheduler.tape_queue import TapeQueue
 from costage.broker.storage.space import Integers
+from costage.model.file_table import FILES_PER_PAGE
 
 SCAN_CHUNK_LENGTH = 1 << 16
 _MIN_POOL_LENGTH = 2048
@@ -36,13 +37,19 @@ class Candidates(NamedTuple):
     tiers: Integers
 
 
+def _get_positions(page_offsets: Integers, file_ids: Integers) -> Integers:
+    return page_offsets.take(file_ids // FILES_PER_PAGE, mode="clip") + (file_ids & FILES_PER_PAGE - 1)
+
+
 class EvictionOrder:
     def __init__(self, index: ReplicaIndex, tape: TapeQueue) -> None:
         self._tape = tape
         self._index = index
-        self._queued_sites: SiteMasks = np.zeros(1, index.mask_type)
-        self._shared_sites: SiteMasks = np.zeros(1, index.mask_type)
-        self._urgencies = np.zeros(1, np.int32)
+        self._page_offsets = np.zeros(1, np.int64)
+        """By page of file ids, its start in the next three arrays, whose first page is zero. The last offset is 0."""
+        self._queued_sites: SiteMasks = np.zeros(FILES_PER_PAGE, index.mask_type)
+        self._shared_sites: SiteMasks = np.zeros(FILES_PER_PAGE, index.mask_type)
+        self._urgencies = np.zeros(FILES_PER_PAGE, np.int32)
         self._pools: dict[str, Integers] = dict.fromkeys(index.site_bits, np.zeros(0, np.int64))
         """By site, the best candidates that the scan has found. Unused while one chunk covers all files."""
         self._pool_size = 0
@@ -51,26 +58,33 @@ class EvictionOrder:
 
     def iterate_queue_update(self, queue: Sequence[tuple[JobInput, int]]) -> Iterator[None]:
         """Record each waiting job, from first to last, with the mask of its sites. Yields after each job."""
-        # The last element stays 0, and stands for all files that are registered later.
-        length = len(self._index.sizes) + 1
+        # Arrays over all file ids would take each round half a second to clear at the design target.
+        is_used = np.zeros(len(self._index.sizes) // FILES_PER_PAGE + 2, np.bool_)
+        for job_input, _ in queue:
+            is_used[job_input.page_indexes] = True
+        offsets = is_used.cumsum() * is_used * FILES_PER_PAGE
+        length = offsets.max() + FILES_PER_PAGE
         queued_sites, shared_sites = np.zeros((2, length), self._index.mask_type)
         urgencies = np.zeros(length, np.int32)
         for urgency, (job_input, site_mask) in enumerate(reversed(queue), start=1):
-            file_ids = job_input.file_ids
-            shared_sites[file_ids] |= queued_sites[file_ids] & site_mask
-            queued_sites[file_ids] |= site_mask
-            urgencies[file_ids] = urgency
+            positions = _get_positions(offsets, job_input.file_ids)
+            shared_sites[positions] |= queued_sites[positions] & site_mask
+            queued_sites[positions] |= site_mask
+            urgencies[positions] = urgency
             yield
         self._queued_sites, self._shared_sites, self._urgencies = queued_sites, shared_sites, urgencies
+        self._page_offsets = offsets
         self._pool_size = _POOL_JOB_COUNT * max((job_input.job.total_size for job_input, _ in queue), default=0)
 
     def get_urgencies(self, file_ids: Integers) -> Integers:
         """Return the position, counted from the queue's end, of the first job that needs each file; 0 for none."""
-        return self._urgencies.take(file_ids, mode="clip").astype(np.int64) * self.has_look_ahead
+        return self._urgencies[_get_positions(self._page_offsets, file_ids)].astype(np.int64) * self.has_look_ahead
 
     def find_shared_files(self, file_ids: Integers, site: str) -> Booleans:
         """Return which files two or more queued jobs would read at `site`."""
-        return (self._shared_sites.take(file_ids, mode="clip") & self._index.site_bits[site]).astype(np.bool_)
+        return (self._shared_sites[_get_positions(self._page_offsets, file_ids)] & self._index.site_bits[site]).astype(
+            np.bool_
+        )
 
     def find_surplus_replicas(self, file_ids: Integers, site: str) -> Booleans:
         bit = self._index.site_bits[site]
@@ -82,7 +96,7 @@ class EvictionOrder:
         sealed, incomplete, pinned = index.sealed[file_ids], index.incomplete[file_ids], index.pinned[file_ids]
         durable = index.durable[file_ids]
         is_surplus = self.find_surplus_replicas(file_ids, site)
-        is_queued_here = self._queued_sites.take(file_ids, mode="clip") & bit * self.has_look_ahead
+        is_queued_here = self._queued_sites[_get_positions(self._page_offsets, file_ids)] & bit * self.has_look_ahead
         # A last replica is also the source of every other replica that is being filled or is about to be.
         is_required = (index.retention_ends[file_ids] > now) | (
             pinned | incomplete & index.get_live_mask() | durable | index.pending[file_ids] > 0

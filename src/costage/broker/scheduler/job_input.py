@@ -9,6 +9,7 @@ from costage.broker.context import BrokerContext
 from costage.broker.scheduler.replica_index import Booleans, ReplicaIndex
 from costage.broker.scheduler.tape_queue import CartridgeLoad, get_cartridge
 from costage.broker.storage.space import Integers
+from costage.model.file_table import FILES_PER_PAGE
 from costage.model.jobs import Job, JobKind, JobStatus
 from costage.model.records import FileInfo
 from costage.model.shares import split_shares, split_workers
@@ -28,6 +29,8 @@ class JobInput:
         self.local_deadline = float("inf")
         """Until when the job may wait for local space although it could start with remote reads."""
         self.file_ids: Integers = files.rows["file_id"].copy()
+        pages = self.file_ids // FILES_PER_PAGE
+        self.page_indexes: Integers = np.append(pages[:1], pages[1:][pages[1:] != pages[:-1]])
         self.sizes: Integers = files.rows["size"].copy()
         self.content_ids: Integers = files.rows["content_id"].copy()
         self.positions: Integers = files.rows["position"].copy()

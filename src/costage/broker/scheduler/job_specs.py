@@ -104,7 +104,9 @@ def build_job(now: float, resources: Resources, identity: Identity, request: Sub
 
 def check_output_size(resources: Resources, job: Job) -> None:
     """Raise JobRefusedError if the declared outputs can never be saved."""
-    context, size = resources.context, job.spec.output_size or 0
+    context, size = resources.context, job.spec.output_size
+    if not size:
+        return
     capacities = sorted(map(context.space.get_data_capacity, resources.index.site_bits))
     site_limit = context.config.output_fraction * capacities[-2:][0]
     for limit, subject in (

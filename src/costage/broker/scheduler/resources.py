@@ -13,7 +13,6 @@ from costage.broker.scheduler.policy import Policy
 from costage.broker.scheduler.quotas import RecallQuotas
 from costage.broker.scheduler.runtimes import RuntimePredictor
 from costage.broker.scheduler.staging import Stager
-from costage.broker.scheduler.tape_queue import TapeQueue
 from costage.broker.scheduler.timeline import Timeline
 from costage.broker.storage.space import OUTPUT_RESERVE
 
@@ -31,7 +30,7 @@ class Resources:
         self.index = indexes.replicas
         self.inputs = indexes.inputs
         self.table = BookingTable(context, self.index, self.inputs)
-        self.tape = TapeQueue(context)
+        self.tape = indexes.tape
         self.space = CacheSpace(context, self.index, EvictionOrder(self.index, self.tape))
         self.stager = Stager(context, self.index, self.space)
         self.quotas = RecallQuotas(context)

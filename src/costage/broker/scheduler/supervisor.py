@@ -111,7 +111,7 @@ class Supervisor:
     def _restart_staging(self, now: float, booking: Booking, is_stalled: Booleans) -> None:
         namespace, job = self._context.namespace, booking.job
         file_ids = booking.job_input.file_ids[is_stalled].tolist()
-        if len(namespace.get_files(file_ids)) < len(file_ids):
+        if len(namespace.get_columns(file_ids).rows) < len(file_ids):
             # The reads of a running job decide its state: it may have finished with the removed file.
             reason = self._lifecycle.find_input_failure(JobInput(job, namespace.get_columns(job.file_ids)))
             if reason and booking.started_at is None:

@@ -10,6 +10,7 @@ from typing import NamedTuple
 from costage.broker.context import BrokerContext
 from costage.model.config import TapeConfig
 from costage.model.records import FileInfo, Recall
+from costage.model.segments import CatalogSegment, SegmentKind
 from costage.model.state import Change
 
 _FILES_PER_BATCH = 64
@@ -129,18 +130,27 @@ class TapeQueue:
         self.positioning_time = context.config.tape.mount_time + context.config.tape.seek_time
         self._queues: dict[str, CartridgeQueue] = {}
         self._queues_by_file: dict[int, CartridgeQueue] = {}
-        self._read_ends: dict[int, float] = {}
         # Observers must not fail, and the catalog may be loading: new recalls are looked up at the next use.
         self._new_recalls = dict(context.state.recalls)
+        self.begin_term()
+        context.state.observers.append(self._observe_change)
+
+    def begin_term(self) -> None:
+        """Forget what movers reported in an earlier term."""
+        for queue in self._queues.values():
+            queue.spooled_sizes, queue.mount_started_at = {}, math.inf
+        self._read_ends: dict[int, float] = {}
         self.mounted_cartridges: dict[str, str | None] = {}
         """By mover, for the movers whose latest report showed a working drive."""
         self.planned_cartridges: dict[str, str] = {}
         """By mover, the cartridge that it mounts next, until it has its orders. No other mover takes them."""
         self.queue_depth = 0
         """The file count that a mover must have on order, so that an external tape system can sort the requests."""
-        context.state.observers.append(self._observe_change)
 
     def _observe_change(self, old: Change | None, new: Change | None) -> None:
+        if isinstance(old, CatalogSegment) and old.kind is SegmentKind.FILES:
+            # A restored catalog may give the same ids to other files.
+            self._queues, self._queues_by_file, self._new_recalls = {}, {}, dict(self._context.state.recalls)
         if isinstance(old, Recall):
             self._read_ends.pop(old.file_id, None)
         if isinstance(old, Recall) and not self._new_recalls.pop(old.file_id, None):
