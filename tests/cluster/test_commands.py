@@ -162,6 +162,10 @@ def test_script_that_cannot_start_is_refused_at_submission(run_costage, tmp_path
     assert cause in run_costage("run /data/never-read -- ./script", 2).stderr
 
 
+def test_misspelled_placeholder_is_refused_at_submission(run_costage):
+    assert "unknown placeholder {filelist}" in run_costage("run /data/never-read -- cat {filelist}", 2).stderr
+
+
 def test_put_replaces_only_with_overwrite(run_costage, read_json, tmp_path):
     (tmp_path / "result").write_text("first")
     run_costage("put result /outputs/demo/")

@@ -1,14 +1,15 @@
-"""The parallel `get` and `put` of the fsspec file system."""
+"""The parallel `cat`, `get` and `put` of the fsspec file system."""
 
 import threading
 import time
+from functools import partial
 from unittest.mock import MagicMock
 
 import pytest
 from fsspec.callbacks import Callback
 
 from costage.access import filesystem
-from costage.model.errors import QuotaExceededError, UnavailableError
+from costage.model.errors import PathNotFoundError, QuotaExceededError, UnavailableError
 from costage.protocol.user_api import Entry
 
 UPLOAD_DURATION = 0.2
@@ -93,3 +94,24 @@ def test_interrupted_get_writes_nothing_when_its_recalls_finish(client, tmp_path
         thread.join()
     assert [thread.daemon for thread in threads] == [True, True]
     assert not list(tmp_path.iterdir())
+
+
+def test_cat_recalls_its_cold_files_together_and_reports_each_error(client):
+    def stat_path(path):
+        if path == "/data/missing":
+            raise PathNotFoundError(path)
+        return Entry(path, sites=("east",) * (path == "/data/cached"), is_on_tape=True)
+
+    def open_file(path, mode, timeout):
+        file = MagicMock(size=1, read_ranges=lambda ranges: [stat_path(path).path.encode()])
+        file.__enter__.return_value, file.name = file, path
+        return file
+
+    client.stat, client.open, client.session.job_id = stat_path, open_file, None
+    expected = {path: path.encode() for path in ("/data/a", "/data/b", "/data/cached")}
+    read_files = partial(filesystem.CostageFileSystem().cat, [*expected, "/data/missing"])
+    assert read_files(on_error="omit") == expected
+    assert [call.args[0].paths for call in client.session.call.call_args_list] == [["/data/a", "/data/b"]]
+    assert isinstance(read_files(on_error="return")["/data/missing"], PathNotFoundError)
+    with pytest.raises(PathNotFoundError):
+        read_files()

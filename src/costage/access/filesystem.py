@@ -1,5 +1,6 @@
 """The fsspec file system for `costage://` URLs."""
 
+import contextlib
 import glob
 import os
 import posixpath
@@ -18,15 +19,28 @@ from fsspec.utils import isfilelike, stringify_path
 
 from costage.access.entries import get_modification_time
 from costage.client.client import Client
-from costage.client.copying import Copy, copy_file, describe_incomplete_output, download_file
+from costage.client.copying import Copy, copy_file, describe_incomplete_output, download_file, request_recalls
 from costage.client.output import upload_file
-from costage.client.transfers import DOWNLOAD_CANCEL_TIMEOUT, UPLOAD_CANCEL_TIMEOUT, ProgressCallback, run_transfers
-from costage.model.errors import AccessDeniedError, ConflictError, PathIsDirectoryError, PathNotFoundError, UsageError
+from costage.client.transfers import (
+    DOWNLOAD_CANCEL_TIMEOUT,
+    PARALLEL_TRANSFER_COUNT,
+    UPLOAD_CANCEL_TIMEOUT,
+    ProgressCallback,
+    map_in_threads,
+    run_transfers,
+)
+from costage.model.errors import (
+    AccessDeniedError,
+    ConflictError,
+    CostageError,
+    PathIsDirectoryError,
+    PathNotFoundError,
+    UsageError,
+)
 from costage.model.paths import URL_PREFIX, is_output_path, is_within, normalize_path
 from costage.protocol.user_api import Entry
 
 MAX_TRACKED_OUTPUT_COUNT = 100_000
-PARALLEL_TRANSFER_COUNT = 16
 
 _Pairs = list[tuple[str, str]]
 """The sources and targets that fsspec has chosen for an operation, collected so that it runs afterwards."""
@@ -185,14 +199,43 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
         for index, (path, start, end) in enumerate(zip(paths, starts, ends, strict=True)):
             bounds_by_path[path][index] = start, end
         results: dict[int, bytes | Exception] = {}
-        for path, bounds in bounds_by_path.items():
+
+        def read_file(path: str) -> None:
+            bounds = bounds_by_path[path]
             try:
                 results.update(zip(bounds, self._read_ranges(path, list(bounds.values())), strict=True))
             except Exception as error:
                 if on_error != "return":
                     raise
                 results.update(dict.fromkeys(bounds, error))
+
+        self._request_recalls(list(bounds_by_path))
+        map_in_threads(read_file, list(bounds_by_path))
         return [results[index] for index in range(len(paths))]
+
+    def cat(self, path: Any, recursive: bool = False, on_error: str = "raise", **options: Any) -> Any:
+        """Like the inherited method, but reads the files in parallel."""
+        if recursive:
+            return super().cat(path, recursive, on_error, **options)
+        paths, start, end = self.expand_path(path), options.get("start"), options.get("end")
+        if not isinstance(path, list) and paths == [self._strip_protocol(path)]:
+            return self.cat_file(path, start, end)
+        results = self.cat_ranges(paths, start, end, on_error="raise" if on_error == "raise" else "return")
+        pairs = zip(paths, results, strict=True)
+        return {name: result for name, result in pairs if on_error == "return" or isinstance(result, bytes)}
+
+    def _request_recalls(self, paths: list[str]) -> None:
+        """Recall several files together, unless a job has staged them. The read of each reports its own error."""
+
+        def stat_path(path: str) -> Entry:
+            with contextlib.suppress(PathNotFoundError):
+                return self._client.stat(path)
+            return Entry(path)
+
+        if len(paths) > 1 and self._client.session.job_id is None:
+            with contextlib.suppress(CostageError):
+                archive_paths = [path for path in self._strip_protocol(paths) if not is_output_path(path)]
+                request_recalls(self._client, map_in_threads(stat_path, archive_paths))
 
     def _read_ranges(self, path: str, bounds: list[tuple[int | None, int | None]]) -> list[bytes]:
         with self._open(path) as file:
@@ -253,6 +296,7 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
         named_paths = set(map(self._strip_protocol, [rpath] if isinstance(rpath, str | os.PathLike) else rpath))
         pairs: _Pairs = []
         super().get(*_resolve_target(self, rpath, LocalFileSystem(), lpath), recursive, maxdepth=maxdepth, pairs=pairs)
+        self._request_recalls([path for path, _ in pairs])
         _transfer_files(download_path, pairs, callback, DOWNLOAD_CANCEL_TIMEOUT)
 
     def put(
@@ -353,10 +397,8 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
         self._client.remove_output(self._strip_protocol(path))
 
     def rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None) -> None:
-        entries = [self._client.stat(item) for item in self.expand_path(path, recursive=recursive, maxdepth=maxdepth)]
+        entries = map_in_threads(self._client.stat, self.expand_path(path, recursive=recursive, maxdepth=maxdepth))
         for entry in entries:
             if entry.is_directory and not recursive:
                 raise PathIsDirectoryError(f"{entry.path} is a directory: pass recursive=True to remove its files")
-        for entry in entries:
-            if not entry.is_directory:
-                self.rm_file(entry.path)
+        map_in_threads(self.rm_file, [entry.path for entry in entries if not entry.is_directory], UPLOAD_CANCEL_TIMEOUT)

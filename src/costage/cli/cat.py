@@ -3,27 +3,24 @@
 import glob
 import shutil
 import sys
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 
 import click
 
 from costage.cli._files import complete_path, expand_paths
 from costage.cli._output import print_message
 from costage.client.client import Client
-from costage.client.copying import COPY_BUFFER_SIZE, describe_incomplete_output
+from costage.client.copying import COPY_BUFFER_SIZE, describe_incomplete_output, request_recalls
 from costage.model.paths import is_output_path, normalize_path
 from costage.model.units import parse_duration
+from costage.protocol.user_api import Entry
 
 
-def _list_paths(client: Client, arguments: Iterable[str]) -> Iterator[str]:
-    for argument in map(normalize_path, arguments):
-        if not glob.has_magic(argument) and not is_output_path(argument):
-            yield argument
-            continue
-        for entry in expand_paths(client, [argument]):
-            if not entry.is_complete:
-                print_message(describe_incomplete_output(entry.path))
-            yield entry.path
+def _list_entries(client: Client, path: str) -> Iterable[Entry]:
+    if glob.has_magic(path) or is_output_path(path):
+        return expand_paths(client, [path])
+    # Unlike a `stat`, the open outlasts any outage.
+    return [Entry(path, is_on_tape=True)]
 
 
 @click.command("cat")
@@ -31,8 +28,12 @@ def _list_paths(client: Client, arguments: Iterable[str]) -> Iterator[str]:
 @click.option("--timeout", metavar="DURATION", help="Fail if data is unavailable for this long. Default: wait.")
 def command(paths: tuple[str, ...], timeout: str | None) -> None:
     """Write files to standard output. Recalls those that are only on tape. PATH may be a quoted glob."""
-    client = Client()
-    for path in _list_paths(client, paths):
-        with client.open(path, timeout=None if timeout is None else parse_duration(timeout)) as file:
+    client, timeout_seconds = Client(), None if timeout is None else parse_duration(timeout)
+    entries = [entry for path in map(normalize_path, paths) for entry in _list_entries(client, path)]
+    request_recalls(client, entries)
+    for entry in entries:
+        if not entry.is_complete:
+            print_message(describe_incomplete_output(entry.path))
+        with client.open(entry.path, timeout=timeout_seconds) as file:
             shutil.copyfileobj(file, sys.stdout.buffer, COPY_BUFFER_SIZE)
     sys.stdout.buffer.flush()

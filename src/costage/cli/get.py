@@ -1,8 +1,5 @@
 """`costage get`"""
 
-import logging
-import math
-
 import click
 
 from costage.cli._copies import run_copies
@@ -13,19 +10,6 @@ from costage.client.copying import describe_incomplete_output, download_file, pl
 from costage.model.errors import ConflictError
 from costage.model.paths import normalize_path
 from costage.model.units import parse_duration
-
-WAIT_NOTICE_INTERVAL = 10.0
-
-
-class _WaitNoticeFilter(logging.Filter):
-    """Keeps a copy of thousands of cold files from printing a notice for each."""
-
-    _printed_at = -math.inf
-
-    def filter(self, record: logging.LogRecord) -> bool:
-        if is_due := record.created >= self._printed_at + WAIT_NOTICE_INTERVAL:
-            self._printed_at = record.created
-        return is_due
 
 
 @click.command("get")
@@ -52,9 +36,7 @@ def command(
         if not (allow_incomplete or path in named_paths):
             raise ConflictError(f"{describe_incomplete_output(path)}; remove it, or use --allow-incomplete")
         print_message(describe_incomplete_output(path))
-    if len(copies) > 1:
-        logging.getLogger("costage.client.locations").addFilter(_WaitNoticeFilter())
-        request_recalls(client, copies)
+    request_recalls(client, [copy.entry for copy in copies])
     run_copies(
         copies,
         lambda copy, on_progress: download_file(

@@ -1,17 +1,26 @@
 """Copying files and directory trees inside the cluster, and between the cluster and the local disk."""
 
+import logging
+import math
 import os
 import posixpath
 import shutil
 import stat
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, BinaryIO, NamedTuple
 
 from costage.client.client import Client
 from costage.client.transfers import ProgressCallback
 from costage.model.durable import create_directory, sync_directory
-from costage.model.errors import ConflictError, PathExistsError, PathIsDirectoryError, PathNotFoundError, UsageError
+from costage.model.errors import (
+    ConflictError,
+    PathExistsError,
+    PathIsDirectoryError,
+    PathNotFoundError,
+    UnavailableError,
+    UsageError,
+)
 from costage.model.paths import is_output_path, normalize_path
 from costage.protocol.user_api import MAX_LOCATE_PATH_COUNT, Entry, LocateFiles
 
@@ -19,11 +28,27 @@ if TYPE_CHECKING:
     from costage.client.reading import InputFile
 
 COPY_BUFFER_SIZE = 4 * 2**20
+_RECALL_TIMEOUT = 10.0
+_WAIT_NOTICE_INTERVAL = 10.0
 
 
 class Copy(NamedTuple):
     entry: Entry
     local_path: Path
+
+
+class _WaitNoticeFilter(logging.Filter):
+    """Keeps a copy of thousands of cold files from printing a notice for each."""
+
+    _printed_at = -math.inf
+
+    def filter(self, record: logging.LogRecord) -> bool:
+        if is_due := record.created >= self._printed_at + _WAIT_NOTICE_INTERVAL:
+            self._printed_at = record.created
+        return is_due
+
+
+_wait_notice_filter = _WaitNoticeFilter()
 
 
 def describe_incomplete_output(path: str) -> str:
@@ -34,9 +59,10 @@ def _open_entry(client: Client, entry: Entry, timeout: float | None) -> "tuple[I
     """Open `entry.path`. Return the file with the entry of its version, which may have replaced `entry`."""
     while True:
         source = client.open(entry.path, timeout=timeout)
-        if not is_output_path(entry.path) or entry.saved_at == (entry := client.stat(entry.path)).saved_at:
+        if not is_output_path(entry.path) or source.content_id == entry.content_id:
             return source, entry
         source.close()
+        entry = client.stat(entry.path)
 
 
 def copy_file(client: Client, path: str, new_path: str, *, overwrite: bool, timeout: float | None = None) -> None:
@@ -75,12 +101,18 @@ def _require_distinct_targets(copies: list[Copy], get_paths: Callable[[Copy], tu
     return list({get_paths(copy): copy for copy in copies}.values())
 
 
-def request_recalls(client: Client, copies: list[Copy]) -> None:
+def request_recalls(client: Client, entries: Iterable[Entry]) -> None:
     """Request all cold files at once, so that each cartridge is mounted once."""
-    paths = [copy.entry.path for copy in copies if not copy.entry.sites]
+    paths = [entry.path for entry in entries if entry.is_on_tape and not entry.sites]
+    if len(paths) < 2:
+        return
+    logging.getLogger("costage.client.locations").addFilter(_wait_notice_filter)
     for start in range(0, len(paths), MAX_LOCATE_PATH_COUNT):
         batch = paths[start : start + MAX_LOCATE_PATH_COUNT]
-        client.session.call(LocateFiles(batch, client.session.site, should_stage=True))
+        try:
+            client.session.call(LocateFiles(batch, client.session.site, should_stage=True), timeout=_RECALL_TIMEOUT)
+        except UnavailableError:
+            return  # Each open requests its own recall.
 
 
 def download_file(

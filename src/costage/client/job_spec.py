@@ -11,7 +11,7 @@ import msgspec
 from costage.model.errors import UsageError
 from costage.model.jobs import JobKind, JobSpec, RevokePolicy
 from costage.model.paths import URL_PREFIX, normalize_path
-from costage.model.shares import needs_mount
+from costage.model.shares import PLACEHOLDER, needs_mount
 from costage.model.units import parse_duration, parse_rate, parse_size
 
 PathArgument = str | os.PathLike[str]
@@ -19,6 +19,7 @@ DatasetArgument = PathArgument | Iterable[PathArgument]
 
 # Workers get a job token, and the user's own must not be stored in the control state.
 _SECRET_VARIABLES = ("BEARER_TOKEN", "BEARER_TOKEN_FILE")
+_MISSPELLED_PLACEHOLDER = re.compile(r"\{(files?|files?.?list|index)\}", re.IGNORECASE)
 _MAX_FIRST_LINE_LENGTH = 256
 
 _NumberT = TypeVar("_NumberT", int, float)
@@ -154,6 +155,11 @@ def _check_command(command: Sequence[PathArgument], directory: str, environment:
     if isinstance(command, str) or not command:
         raise UsageError(f"invalid command {command!r}: expected a list of arguments, such as ['python', 'run.py']")
     arguments = tuple(map(str, command))
+    for argument in arguments:
+        if _MISSPELLED_PLACEHOLDER.fullmatch(argument) and not PLACEHOLDER.fullmatch(argument):
+            raise UsageError(
+                f"unknown placeholder {argument}: expected {{files}}, {{file}}, {{file_list}} or {{index}}"
+            )
     executable = arguments[0].replace("{index}", "0")
     if "/" in executable:
         path = os.path.join(directory, executable)

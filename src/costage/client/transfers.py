@@ -4,14 +4,20 @@ import queue
 import threading
 import time
 from collections.abc import Callable, Sequence
+from functools import partial
+from typing import TypeVar
 
 ProgressCallback = Callable[[int], None]
 """Takes a further byte count. It raises to cancel the transfer, which must call it before it changes its target."""
 
+PARALLEL_TRANSFER_COUNT = 16
 DOWNLOAD_CANCEL_TIMEOUT = 1.0
 """A download that still waits for tape after this long ends when its data arrives, and writes nothing."""
 UPLOAD_CANCEL_TIMEOUT = 12.0
 """Covers a commit that was sent before the cancellation, which must not replace what the caller saves next."""
+
+_Item = TypeVar("_Item")
+_Result = TypeVar("_Result")
 
 
 class _TransferCancelledError(Exception):
@@ -64,3 +70,19 @@ def run_transfers(
         deadline = time.monotonic() + cancel_timeout
         for thread in filter(threading.Thread.is_alive, threads):
             thread.join(deadline - time.monotonic())
+
+
+def map_in_threads(
+    function: Callable[[_Item], _Result], items: Sequence[_Item], cancel_timeout: float = 0.0
+) -> list[_Result]:
+    """Return `function(item)` for each item. The first error, or Ctrl-C, skips the calls that have not started."""
+
+    def store_result(index: int, on_progress: ProgressCallback) -> None:
+        results[index] = function(items[index])
+
+    if len(items) == 1:
+        return [function(items[0])]
+    results: dict[int, _Result] = {}
+    calls = [partial(store_result, index) for index in range(len(items))]
+    run_transfers(calls, PARALLEL_TRANSFER_COUNT, lambda *_: None, cancel_timeout)
+    return [results[index] for index in range(len(items))]

@@ -20,6 +20,8 @@ class Entry(msgspec.Struct, frozen=True):
     is_complete: bool = True
     owner: str | None = None
     saved_at: float | None = None
+    content_id: int | None = None
+    """Identifies the version of an output."""
 
 
 class StatPath(Request[Entry], frozen=True):

@@ -226,6 +226,7 @@ class Namespace:
             is_complete=child.is_complete,
             owner=child.owner,
             saved_at=child.saved_at,
+            content_id=child.content_id,
         )
 
     def stat_path(self, path: str) -> Entry:

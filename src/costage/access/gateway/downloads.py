@@ -108,7 +108,7 @@ def _open_body(client: Client, entry: Entry, parts: list[_Part]) -> tuple[_Batch
             yield from _iterate_batches(file, parts)
 
     file = client.open(entry.path)
-    if is_output_path(entry.path) and get_version(client.stat(entry.path)) != get_version(entry):
+    if is_output_path(entry.path) and file.content_id != entry.content_id:
         return None
     if max(length for _, (_, length) in parts) >= _MIN_SCAN_SIZE:
         file.prepare_scan()

@@ -134,7 +134,9 @@ class TlsTransport(asyncio.Transport):
                 # Until the thread ends, the descriptor must not be reused for another client.
                 with contextlib.suppress(OSError):
                     self._socket.shutdown(socket.SHUT_RDWR)
-                self._sender.add_done_callback(lambda sender: (self._socket.close(), sender.exception()))
+                self._sender.add_done_callback(lambda _: self._socket.close())
+                # Otherwise asyncio would log the failed send.
+                self._sender.add_done_callback(asyncio.Future.exception)
             self._loop.call_soon(self._protocol.connection_lost, None)
 
     def _receive_records(self) -> None:

@@ -7,7 +7,6 @@ import time
 from functools import cached_property, partial
 from typing import TYPE_CHECKING, NamedTuple
 
-from costage.access.entries import get_version
 from costage.access.mount import abi
 from costage.access.mount.cache_policy import CachePolicy, ScanDetector
 from costage.access.mount.channel import Reply, Request
@@ -98,7 +97,8 @@ class OpenFiles:
     def _open_source(self, node: Node) -> InputFile:
         try:
             source = open_input(self._session, node.path)
-            if not is_output_path(node.path) or get_version(self._tree.stat_path(node.path)) == get_version(node.entry):
+            if not is_output_path(node.path) or source.content_id == node.entry.content_id:
+                self._tree.recall_next_files(node.path)
                 return source
         except PathNotFoundError:
             pass

@@ -55,7 +55,7 @@ class Node:
         return spool.get_size() if (spool := self.spool) else self.entry.size
 
     def record_save(self, output: Output) -> None:
-        fields = ("size", "checksum", "saved_at", "is_complete")
+        fields = ("size", "checksum", "saved_at", "is_complete", "content_id")
         self.entry = replace(self.entry, **{name: getattr(output, name) for name in fields})
 
     def get_cache_time(self) -> int:

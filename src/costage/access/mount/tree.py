@@ -9,9 +9,11 @@ from functools import partial
 from typing import TypeVar
 
 from costage.access.mount.nodes import NodeTable
+from costage.access.mount.recall_ahead import RecallPredictor
 from costage.client.client import Client
 from costage.client.jobs import generate_request_id
-from costage.model.errors import PathNotFoundError, UnavailableError
+from costage.client.session import LOOKUP_ATTEMPT_TIMEOUT
+from costage.model.errors import CostageError, PathNotFoundError, UnavailableError
 from costage.model.paths import is_output_path, is_within
 from costage.protocol.rpc_base import Request
 from costage.protocol.upload_api import CheckOutputName
@@ -43,13 +45,16 @@ class Tree:
         self._local_directories: set[str] = set()
         """The cluster has a directory only while it has a file below it."""
         self._input_entries: dict[str, Entry] = {}
+        self._recall_predictor = RecallPredictor()
 
     def load_inputs(self, paths: list[str]) -> None:
         """Describe a job's inputs, which cannot change while it runs, so that no outage delays their lookups."""
         for start in range(0, len(paths), MAX_LOCATE_PATH_COUNT):
             request = LocateFiles(paths[start : start + MAX_LOCATE_PATH_COUNT], self._client.session.site)
             for file in self._send_request(request).files:
-                self._input_entries[file.path] = Entry(file.path, size=file.location.size, checksum=file.checksum)
+                self._input_entries[file.path] = Entry(
+                    file.path, size=file.location.size, checksum=file.checksum, content_id=file.location.content_id
+                )
         for directory in set(map(posixpath.dirname, paths)):
             while directory not in self._input_entries:
                 self._input_entries[directory] = Entry(directory, is_directory=True)
@@ -78,8 +83,16 @@ class Tree:
         unsaved_entries = [node.entry for node in nodes if node.is_being_written]
         with contextlib.suppress(PathNotFoundError):
             entries += _retry_while_unavailable(lambda: list(self._client.list_directory(path)))
+        self._recall_predictor.record_listing(path, entries)
         children = {entry.path: entry for entry in entries + unsaved_entries if posixpath.dirname(entry.path) == path}
         return [self._input_entries.get(entry.path, entry) for entry in children.values()]
+
+    def recall_next_files(self, opened_path: str) -> None:
+        if paths := self._recall_predictor.record_open(opened_path):
+            request = LocateFiles(paths, self._client.session.site, should_stage=True)
+            # The open of each file reports a lasting error, such as an exceeded quota.
+            with contextlib.suppress(CostageError):
+                self._client.session.call(request, timeout=LOOKUP_ATTEMPT_TIMEOUT)
 
     def keep_directory(self, path: str) -> None:
         """Keep an output directory and its ancestors visible while they are empty."""
