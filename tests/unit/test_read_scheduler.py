@@ -66,3 +66,14 @@ def test_job_behind_a_link_limit_resumes_when_its_allowance_does():
     for byte_count in (23_100_000, 5_000_000):
         scheduler.charge_flow(0.0, scheduler.choose_flow(0.0)[0], byte_count)
     assert scheduler.choose_flow(0.0) == (None, pytest.approx(0.1))
+
+
+@pytest.mark.parametrize(("byte_count", "is_displaced"), [(1_000_000, False), (5_000_000, True)])
+def test_only_a_burst_of_reserved_reads_displaces_the_unreserved_reads_on_its_link(byte_count, is_displaced):
+    scheduler = ReadScheduler("east", 1e9, 1.0)
+    scheduler.set_link_rates({"west": 5e6}, minimum_rate=1)
+    for _ in range(byte_count // SEND_SIZE):
+        scheduler.charge_flow(0.0, scheduler.find_uncontended_flow(0.0, reserve_rate(0, 10e6), "west"), SEND_SIZE)
+    scheduler.add_connection("greedy", Claims("a", 0), "west")
+    assert (scheduler.choose_flow(0.05)[0] is None) == is_displaced
+    assert scheduler.choose_flow(0.4)[0] is not None

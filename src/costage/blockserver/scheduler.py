@@ -17,6 +17,7 @@ MARGIN_FACTOR = 0.5
 ACTIVITY_TIMEOUT = 2.0
 _ALLOWANCE_BURST_TIME = 2.0
 _LINK_BURST_TIME = 0.05
+_STEADY_BURST_TIME = 0.15
 # One turn in this many ignores priorities, so that no reply stalls until its connection times out.
 _AGING_PERIOD = 32
 SHORTAGE_DELAY = 0.3
@@ -59,6 +60,8 @@ class Flow(Generic[Connection]):
         self.last_turn = 0
         self.priority = self._base_priority = _BASE_PRIORITIES.get(claims.request_class, Priority.BEST_EFFORT)
         self.allowances: dict[Priority, TokenBucket] = {}
+        self.steady_allowance = TokenBucket(rate * RESERVED_FACTOR, _STEADY_BURST_TIME)
+        """The part of the reserved allowance for which a link has room beside the unreserved traffic."""
         if claims.request_class == RequestClass.RESERVED_READ and rate > 0:
             # A slow job's share of one server is less than a block a second, and its requests arrive in clusters.
             burst_time = max(_ALLOWANCE_BURST_TIME, 8 * BLOCK_SIZE / rate)
@@ -153,10 +156,16 @@ class ReadScheduler(Generic[Connection]):
         if flow.priority in flow.allowances:
             flow.allowances[flow.priority].consume(now, byte_count)
             self._reserved_time = now
+        link_bucket = self._link_buckets.get(flow.site)
         if flow.priority != Priority.RESERVED:
             self.unreserved_sent_bytes[flow.site] += byte_count
-            if flow.site in self._link_buckets:
-                self._link_buckets[flow.site].consume(now, byte_count)
+            if link_bucket:
+                link_bucket.consume(now, byte_count)
+        elif flow.steady_allowance.ready_time <= now:
+            flow.steady_allowance.consume(now, byte_count)
+        elif link_bucket and link_bucket.ready_time < now + _STEADY_BURST_TIME:
+            # A job's burst displaces unreserved traffic, since both together would overflow the link's buffer.
+            link_bucket.consume(now, min(byte_count, int(link_bucket.rate * _STEADY_BURST_TIME)))
 
     def has_reserved_traffic(self, now: float) -> bool:
         return now - self._reserved_time < ACTIVITY_TIMEOUT
