@@ -19,7 +19,9 @@ from costage.transfer.parts import WHOLE_BLOCK, Part, PartKey, Read, get_part_le
 
 RATE_FACTOR = 1.5
 """The most bytes fetched for each requested one. Servers give a job priority up to 1.6 times its rate."""
-MAX_PENDING_COUNT = 3
+_MIN_PENDING_COUNT = 3
+_PENDING_TIME = 0.5
+"""This much reading time is prefetched at once, so that one busy server does not leave the others idle."""
 _SLACK = 3 * BACKGROUND_SLACK
 MIN_COVERAGE = 0.6
 _FIRST_FILE_COVERAGE = 1 / 8
@@ -133,9 +135,12 @@ class FileBuffer:
         start_up_size = _START_UP_TIME * self._context.monitor.rate
         return self._requested_size > max(_FIRST_FILE_COVERAGE * self._file.source.size, start_up_size)
 
+    def _compute_pending_limit(self) -> float:
+        return max(_MIN_PENDING_COUNT, _PENDING_TIME * self._context.monitor.rate / self._file.source.block_size)
+
     def _continue_prefetching(self, requested_size: int, fetched_size: int) -> None:
         with self._lock:
-            self._credit = min(self._credit, MAX_PENDING_COUNT * self._file.source.block_size)
+            self._credit = min(self._credit, self._compute_pending_limit() * self._file.source.block_size)
             self._credit += RATE_FACTOR * requested_size - fetched_size
             for read, key in list(self._reads.items()) if fetched_size else ():
                 # Some of its pages have arrived meanwhile. While it is queued, replacing it costs no bytes.
@@ -155,7 +160,7 @@ class FileBuffer:
         if successor is not None:
             successor.used_at = self.used_at
         pending_count = len(self._reads) + (len(successor._reads) if successor else 0)
-        if self._store is None or self._credit <= 0 or pending_count >= MAX_PENDING_COUNT:
+        if self._store is None or self._credit <= 0 or pending_count >= self._compute_pending_limit():
             return None
         if self._unrequested_numbers:
             return self
