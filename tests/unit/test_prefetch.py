@@ -7,8 +7,10 @@ from hypothesis import HealthCheck, given, settings, strategies
 from msgspec.structs import replace
 
 from costage.client import reading
+from costage.client.access_pattern import AccessPattern
 from costage.model.layout import BLOCK_SIZE
 from costage.testbed import wait_until
+from costage.transfer.parts import WHOLE_BLOCK
 from costage.transfer.planner import ReadPlanner
 from tests.block_servers import flip_byte
 from tests.unit import test_input_file
@@ -98,3 +100,19 @@ def test_file_above_half_of_the_budget_is_not_kept(open_file, prefetched_keys, m
     with open_file(PATHS[0]) as file:
         assert file.read_ranges([(1, 3 * BLOCK_SIZE)]) == [CONTENT[1 : 3 * BLOCK_SIZE + 1]]
         assert not file._buffer.has_range(1, 1) and not prefetched_keys
+
+
+@pytest.mark.parametrize("length", [2**17, 100_001])
+def test_slow_sequential_reader_starts_with_pages_and_continues_with_whole_blocks(
+    open_file, prefetched_keys, monkeypatch, length
+):
+    monkeypatch.setattr(AccessPattern, "estimate_rate", lambda *_: 4e5)
+    with open_file(PATHS[1]) as file:
+        routes = file._context.reader.planner.routes
+        monkeypatch.setattr(routes, "find_preferred_site", lambda _: None)
+        for offset in range(0, len(CONTENT), length):
+            assert file.read(length) == CONTENT[::-1][offset : offset + length]
+            last_key = file._stream._get_part_key(min(file._stream._requested.stop, len(CONTENT)) - 1)
+            wait_until(lambda key=last_key: key in file._stream._parts and not file._stream._read.requested_count)
+    assert prefetched_keys[0][1] != WHOLE_BLOCK
+    assert [key for key in dict.fromkeys(prefetched_keys) if key[0] > 3] == [(n, WHOLE_BLOCK) for n in range(4, 11)]

@@ -4,7 +4,7 @@ from types import SimpleNamespace
 import pytest
 
 from costage.client import reservation_monitor
-from costage.client.starvation import RateMeter
+from costage.client.starvation import LagMeter, RateMeter
 from costage.model.errors import JobNotFoundError, ReservationRevokedError
 from costage.model.jobs import NoticeKind
 from costage.protocol.incidents import INCIDENT_FILE_VARIABLE, has_revocation
@@ -102,3 +102,16 @@ def test_worker_that_computes_after_a_stall_is_notified_without_another_read(tmp
     wait_until(lambda: has_revocation(tmp_path / "incidents"))
     with pytest.raises(ReservationRevokedError):
         monitor.check_revocation()
+
+
+def test_lag_counts_only_waits_that_processing_does_not_hide_and_decays():
+    def read_bytes(now, blocked_time):
+        meter.blocked_time += blocked_time
+        meter.record_bytes(now, processing_time=0.25)
+        return meter.lag
+
+    meter = LagMeter()
+    assert read_bytes(0.0, blocked_time=0.0) == read_bytes(0.2, blocked_time=0.2) == 0
+    assert read_bytes(5.0, blocked_time=0.0) == 0
+    assert read_bytes(5.75, blocked_time=0.75) == pytest.approx(0.5)
+    assert read_bytes(60.0, blocked_time=0.0) < 0.001

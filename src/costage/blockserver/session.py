@@ -30,6 +30,7 @@ from costage.protocol.block import (
     CONNECTION_REQUEST_ID,
     HELLO,
     KEEPALIVE_INTERVAL,
+    MIN_SLACK,
     RELAY_BODY,
     REQUEST_HEADER,
     SUBSTITUTE_PREFIX,
@@ -193,7 +194,7 @@ class Session:
             self._authorize_read(request)
             extents, length = decode_extents(body) if body else (None, BLOCK_SIZE)
             reply = ReadReply(request.request_id, request.key, request.block_number, extents, length)
-            deadline = time.monotonic() + request.slack_milliseconds / 1000
+            deadline = time.monotonic() + max(request.slack_milliseconds / 1000, MIN_SLACK)
             if relayed_block is None:
                 self._outbox.add_read(reply, deadline, is_last=is_last)
             else:

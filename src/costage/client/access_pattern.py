@@ -12,6 +12,7 @@ _INITIAL_IN_FLIGHT_TIME = 0.1
 _IN_FLIGHT_TIME = 0.4
 _PART_TIME = 0.25
 _MIN_PART_SIZE = 1 << 16
+_MAX_SMALL_PARTS_LENGTH = 6 * BLOCK_SIZE
 _MIN_MEASUREMENT_TIME = 0.25
 _MIN_RUN_COUNT = 3
 _MIN_RUN_LENGTH = 1 << 16
@@ -86,4 +87,4 @@ class AccessPattern:
         return min(1 << round(math.log2(max(_PART_TIME * rate, self.last_length, _MIN_PART_SIZE))), BLOCK_SIZE)
 
     def prefers_whole_blocks(self, rate: float) -> bool:
-        return self.has_lead or self.run_length >= 2 * BLOCK_SIZE or _PART_TIME * rate > BLOCK_SIZE
+        return self.has_lead or self.run_length >= _MAX_SMALL_PARTS_LENGTH or _PART_TIME * rate > BLOCK_SIZE

@@ -3,9 +3,11 @@
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
+from typing import NamedTuple
 
 from costage.client.fragments import Fragment, plan_parts
 from costage.client.read_context import ReadCall
+from costage.client.reservation_monitor import MAX_REQUEST_SLACK
 from costage.model.layout import BLOCK_SIZE, PAGE_SIZE
 from costage.model.tags import Buffer
 from costage.transfer.page_store import FileRange, PageStore
@@ -15,7 +17,11 @@ Range = FileRange
 
 MAX_BATCH_SIZE = 16 * BLOCK_SIZE
 """Bounds the receive buffers of one call, which exist in addition to its results."""
-_MAX_SLACK = 2.0
+
+
+class _Deadline(NamedTuple):
+    needed_at: float
+    shift: float
 
 
 def iterate_batches(ranges: Sequence[Range], block_size: int) -> Iterator[list[Fragment]]:
@@ -42,9 +48,9 @@ def iterate_batches(ranges: Sequence[Range], block_size: int) -> Iterator[list[F
 def fetch_ranges(call: ReadCall, ranges: Sequence[Range], size: int) -> list[bytes]:
     """Return the `size` bytes of `ranges`, which lie within the file, and may be unsorted, overlapping or empty."""
     pieces: list[list[bytes]] = [[] for _ in ranges]
-    needed_at = _compute_deadline(call, size)
+    deadline = _compute_deadline(call, size)
     for fragments in iterate_batches(ranges, call.file.source.block_size):
-        chunks = _fetch_fragments(call, fragments, needed_at)
+        chunks = _fetch_fragments(call, fragments, deadline)
         for (_, _, index), chunk in zip(fragments, chunks, strict=True):
             pieces[index].append(chunk)
     return list(map(b"".join, pieces))
@@ -52,20 +58,21 @@ def fetch_ranges(call: ReadCall, ranges: Sequence[Range], size: int) -> list[byt
 
 def fetch_pages(call: ReadCall, ranges: Sequence[Range], request_size: int, store: PageStore) -> int:
     """Add the pages of `ranges` to `store`, for a request of `request_size` bytes, and return their total length."""
-    source, needed_at = call.file.source, _compute_deadline(call, request_size)
+    source, deadline = call.file.source, _compute_deadline(call, request_size)
     return sum(
-        _fetch_parts(call, plan_parts(fragments, source.size)[0], needed_at, lambda *_: None, store)
+        _fetch_parts(call, plan_parts(fragments, source.size)[0], deadline, lambda *_: None, store)
         for fragments in iterate_batches(ranges, source.block_size)
     )
 
 
-def _compute_deadline(call: ReadCall, request_size: int) -> float:
+def _compute_deadline(call: ReadCall, request_size: int) -> _Deadline:
     # A reply within the time that the reserved rate allows is not worth the extra load of a reconstruction.
     rate = call.context.monitor.rate
-    return rate and time.monotonic() + min(request_size / rate, _MAX_SLACK)
+    slack = rate and min(request_size / rate, MAX_REQUEST_SLACK)
+    return _Deadline(rate and time.monotonic() + slack, call.context.monitor.compute_slack(request_size) - slack)
 
 
-def _fetch_fragments(call: ReadCall, fragments: list[Fragment], needed_at: float) -> list[bytes]:
+def _fetch_fragments(call: ReadCall, fragments: list[Fragment], deadline: _Deadline) -> list[bytes]:
     monitor, started_at = call.context.monitor, time.monotonic()
     if (direct_chunks := call.context.direct_reader.read_fragments(call.file.source, fragments)) is not None:
         monitor.record_bytes(sum(map(len, direct_chunks)))
@@ -79,14 +86,14 @@ def _fetch_fragments(call: ReadCall, fragments: list[Fragment], needed_at: float
         # The receiving thread copies them while they are in its core's cache.
         chunks[block_number] = list(map(bytes, map(data.__getitem__, slices[block_number])))
 
-    _fetch_parts(call, keys, needed_at, cut_chunks)
+    _fetch_parts(call, keys, deadline, cut_chunks)
     return [chunk for number in slices for chunk in chunks[number]]
 
 
 def _fetch_parts(
     call: ReadCall,
     keys: list[PartKey],
-    needed_at: float,
+    deadline: _Deadline,
     on_data: Callable[[int, Buffer], None],
     store: PageStore | None = None,
 ) -> int:
@@ -114,9 +121,9 @@ def _fetch_parts(
         return is_done
 
     loop, reader = call.context.loop, call.context.reader
-    read = Read(call.file.source, store_part, page_store=store)
+    read = Read(call.file.source, store_part, deadline_shift=deadline.shift, page_store=store)
     try:
-        loop.call_soon_threadsafe(reader.request_scattered_parts, read, keys, needed_at)
+        loop.call_soon_threadsafe(reader.request_scattered_parts, read, keys, deadline.needed_at)
         call.wait_until(poll_parts)
     except BaseException:
         loop.call_soon_threadsafe(reader.close_read, read)

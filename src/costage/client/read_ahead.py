@@ -21,6 +21,7 @@ from costage.model.paths import is_output_path
 from costage.model.tags import Buffer
 from costage.model.units import parse_size
 from costage.protocol.heads import load_head
+from costage.transfer.estimates import SiteEstimate
 from costage.transfer.parts import WHOLE_BLOCK, Part, PartKey, Read
 
 DEFAULT_BUDGET = 128 * BLOCK_SIZE
@@ -210,8 +211,9 @@ class Stream:
         now = time.monotonic()
         rate = self._pattern.estimate_rate(now, self._context.monitor.rate)
         window_size = self._pattern.compute_window(rate)
+        slack = self._context.monitor.compute_slack(min(end_offset - offset, self._block_size))
         for stream in self._iterate_chain():
-            size = stream._file.source.size
+            size, stream._read.deadline_shift = stream._file.source.size, slack
             stream._move_window(now, offset, end_offset, window_size, rate)
             if end_offset + window_size <= size or stream._requested.stop < size:
                 return
@@ -236,9 +238,10 @@ class Stream:
         The offsets are negative while the worker reads an earlier file.
         """
         self.used_at = now
-        self._update_part_size(end_offset, rate)
-        source, part_size = self._file.source, self._get_part_size(self._requested.stop)
+        source = self._file.source
         site = self._context.reader.planner.routes.find_preferred_site(source)
+        self._update_part_size(end_offset, rate, site)
+        part_size = self._get_part_size(self._requested.stop)
         is_first_read = self._pattern.run_length == self._pattern.last_length
         if (site and site.is_network_bound) or part_size < self._block_size or is_first_read:
             self._read.in_flight_limit = self._pattern.compute_in_flight_limit(rate, part_size)
@@ -257,14 +260,18 @@ class Stream:
         ]
         self._set_window(requested, window, requests)
 
-    def _update_part_size(self, end_offset: int, rate: float) -> None:
+    def _update_part_size(self, end_offset: int, rate: float, site: SiteEstimate | None) -> None:
         """Change to whole blocks, which cost less CPU time, once the buffered data covers the wait for one."""
         if not self._requested and not self._awaited_offsets:
             self._set_part_size(self._pattern.choose_part_size(rate))
         elif self._requested.stop < self._small_parts_end:
-            self._pattern.has_lead |= self._get_part_key(max(end_offset, 0) + self._block_size // 2 - 1) in self._parts
+            if site is None or site.has_idle_servers:
+                lead_offset = max(end_offset, 0) + self._block_size // 2 - 1
+                self._pattern.has_lead |= self._get_part_key(lead_offset) in self._parts
             if self._pattern.prefers_whole_blocks(rate):
-                stop = max([self._requested.stop, *(offset + 1 for offset in self._awaited_offsets)])
+                # Whole blocks would repeat the small parts that a reconstruction has fetched ahead.
+                operand_stop = (max(self._read.parts.copy(), default=(-1,))[0] + 1) * self._block_size
+                stop = max([self._requested.stop, operand_stop, *(offset + 1 for offset in self._awaited_offsets)])
                 self._small_parts_end = min(self._small_parts_end, self._count_blocks(stop) * self._block_size)
 
     def _set_part_size(self, part_size: int) -> None:

@@ -18,6 +18,7 @@ from costage.protocol.worker_api import ReportNotice, ReportReadFailure, Reserva
 
 MIN_ROUND_TRIP = 0.005
 """The plan's round trip inside a site. It covers the request handling in the client and the server."""
+MAX_REQUEST_SLACK = 2.0
 _REPORT_TIMEOUT = 0.5
 _METER_INTERVAL = 0.25
 _WATCH_TIME = 10.0
@@ -80,8 +81,17 @@ class ReservationMonitor:
             with self._lock:
                 meter = self._get_meter()
                 self._read_size += byte_count
-                meter.record_bytes(time.monotonic(), byte_count)
+                meter.record_bytes(now := time.monotonic(), byte_count)
+                if self.rate:
+                    meter.lag_meter.record_bytes(now, byte_count / self.rate)
                 self._check_meter(meter)
+
+    def compute_slack(self, size: int) -> float:
+        """Return the slack of the calling worker's read of `size` bytes. It is negative after recent waits."""
+        with self._lock:
+            if not self.rate:
+                return 0.0
+            return self._get_meter().lag_meter.compute_slack(time.monotonic(), min(size / self.rate, MAX_REQUEST_SLACK))
 
     def record_wait(self, start: float, end: float) -> None:
         if self._session.job_id is not None:

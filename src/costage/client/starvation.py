@@ -13,11 +13,31 @@ SHORTFALL_WINDOW = 60.0
 SHORTFALL_FRACTION = 0.9
 _BUCKET_DURATION = 0.25
 _BUCKET_COUNT = round(SHORTFALL_WINDOW / _BUCKET_DURATION)
+_LAG_DECAY_TIME = 8.0
 _MIN_WAIT_TIME = min(STARVATION_WINDOW * (1 - STARVATION_FRACTION), SHORTFALL_WINDOW * (1 - SHORTFALL_FRACTION))
+
+
+class LagMeter:
+    """Sums the waits that processing at the reserved rate does not hide, with an exponential decay."""
+
+    def __init__(self) -> None:
+        self.lag = self.blocked_time = 0.0
+        self._busy_until = self._updated_at = -math.inf
+
+    def compute_slack(self, now: float, request_time: float) -> float:
+        """Return when the worker needs its next request: after the previous one is processed, less its lag."""
+        return min(max(self._busy_until - now, 0.0), request_time) - self.lag
+
+    def record_bytes(self, now: float, processing_time: float) -> None:
+        self.lag *= math.exp((self._updated_at - now) / _LAG_DECAY_TIME)
+        self.lag += min(max(now - self._busy_until, 0.0), self.blocked_time)
+        self._busy_until = min(max(self._busy_until, now) + processing_time, now + _LAG_DECAY_TIME)
+        self._updated_at, self.blocked_time = now, 0.0
 
 
 class RateMeter:
     def __init__(self, started_at: float) -> None:
+        self.lag_meter = LagMeter()
         self._bucket_end = started_at + _BUCKET_DURATION
         self._byte_count = 0
         self._wait_time = 0.0
@@ -41,7 +61,8 @@ class RateMeter:
     def record_wait(self, start: float, end: float) -> None:
         """Record a wait, which should be shorter than a bucket. Time that overlaps an earlier wait counts once."""
         self._finish_buckets(end)
-        self._wait_time += max(0.0, end - max(start, self._wait_end))
+        self._wait_time += (duration := max(0.0, end - max(start, self._wait_end)))
+        self.lag_meter.blocked_time += duration
         self._wait_end = max(self._wait_end, end)
 
     def find_violation(self, rate: float) -> Notice | None:

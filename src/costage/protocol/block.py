@@ -28,9 +28,9 @@ CHALLENGE_SIZE = 16
 
 HELLO = struct.Struct("<4sH64s")
 """The client's first bytes: magic, version, and its site."""
-REQUEST_HEADER = struct.Struct("<BxHIQQQq16s")
+REQUEST_HEADER = struct.Struct("<BxhIQQQq16s")
 """Operation, slack in ms, body length, request id, content id, generation, block number, grant. The body follows."""
-MAX_SLACK = 60.0
+MIN_SLACK, MAX_SLACK = -2.0, 30.0
 """The slack of a read is the time until the client needs the data. Servers send the earliest deadline first."""
 REPLY_HEADER = struct.Struct("<B3xIQIff")
 """Status, metadata length, request id, data length, queue delay in s, service rate in B/s. Metadata and data follow."""
@@ -186,7 +186,7 @@ def encode_request_header(
     grant: bytes = b"",
     slack: float = 0.0,
 ) -> bytes:
-    milliseconds = int(min(slack, MAX_SLACK) * 1000) if slack > 0 else 0
+    milliseconds = int(min(max(slack, MIN_SLACK), MAX_SLACK) * 1000)
     return REQUEST_HEADER.pack(operation, milliseconds, body_length, request_id, *key, block_number, grant)
 
 

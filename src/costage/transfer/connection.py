@@ -358,7 +358,7 @@ class BlockConnection(asyncio.BufferedProtocol):
         message, self._relay_message = self._relay_message + message, b""
         if not self._pacer.is_active:
             return self._send_soon(message)
-        paced_read = time.monotonic() + max(slack, 0.0), functools.partial(self._send_paced_read, request, message)
+        paced_read = time.monotonic() + slack, functools.partial(self._send_paced_read, request, message)
         if self._challenge is None:
             return self._held_reads.append(paced_read)
         return self._pacer.add_request(*paced_read)

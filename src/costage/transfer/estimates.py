@@ -8,6 +8,8 @@ from costage.protocol.block import SLOW_RATE_FRACTION
 
 _INITIAL_RATE = 200e6
 _DELAY_SMOOTHING = 0.3
+_QUEUE_SMOOTHING = 0.05
+_MAX_IDLE_QUEUE_DELAY = 0.08
 _SITE_SAMPLE_COUNT = 5
 _HANDSHAKE_ROUND_TRIPS = 2
 _MAX_LINK_DELAY = 0.03
@@ -48,6 +50,8 @@ class SiteEstimate:
     delay: float = 0.0
     server_rate: float = math.inf
     """The rate of the healthy server that replied last."""
+    queue_delay: float = 0.0
+    """The mean of the healthy servers' reported queues, read-ahead included."""
     network_delay: float = 0.0
     """The mean of the delay that the servers' own queues do not explain."""
     first_request_at: float = math.inf
@@ -77,6 +81,10 @@ class SiteEstimate:
 
     def record_network_delay(self, delay: float) -> None:
         self.network_delay += _DELAY_SMOOTHING * (delay - self.network_delay)
+
+    @property
+    def has_idle_servers(self) -> bool:
+        return self.queue_delay < _MAX_IDLE_QUEUE_DELAY
 
     @property
     def is_network_bound(self) -> bool:
@@ -184,6 +192,7 @@ class ServerEstimate:
                 self.delay = max(self.delay, queue_delay)
             else:
                 self.site.server_rate = service_rate
+                self.site.queue_delay += _QUEUE_SMOOTHING * (queue_delay - self.site.queue_delay)
 
     def record_delay(self, delay: float) -> None:
         self.delay += _DELAY_SMOOTHING * (delay - self.delay)

@@ -47,6 +47,8 @@ class Read:
     """Keeps read-ahead from sharing a saturated link with the part that is needed next."""
     deferred_parts: dict["Part", None] = field(default_factory=dict)
     """The requested parts that wait for `in_flight_limit` or a busy link, as an ordered set."""
+    deadline_shift: float = 0.0
+    """Added to the deadlines that servers and pacers see, but not to those that trigger hedges."""
     page_store: PageStore | None = None
     """Receives all verified data, operands included, and supplies operands."""
 

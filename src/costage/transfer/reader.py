@@ -126,7 +126,7 @@ class BlockReader:
                     self.connect_layout(layout, fetch.file.servers)
         connection = self.pool.get_connection(fetch.server)
         key = PieceKey(fetch.file.content_id, fetch.generation)
-        slack = fetch.needed_at - fetch.sent_at
+        slack = max(fetch.needed_at - fetch.sent_at, 0.0) + fetch.parts[0].read.deadline_shift
         number = fetch.parts[0].block_number
         if origin := fetch.file.find_relay_origin(fetch.server.name, number):
             _, length = get_block_extent(fetch.file.size, number)
