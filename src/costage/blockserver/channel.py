@@ -111,14 +111,11 @@ class Channel:
         self._loop.add_writer(self._descriptor, handle_writable)
 
     def measure_backlog(self) -> tuple[int, int]:
-        """Return the bytes in the queue of the network interface, and those that TCP has not passed to it yet.
-
-        The latter count only inside a site, since between sites they wait for the link.
-        """
+        """Return the bytes in the queue of the network interface, and those that TCP has not passed to it yet."""
         if self.socket.fileno() < 0:
             return 0, 0
         memory_info = self.socket.getsockopt(socket.SOL_SOCKET, _SO_MEMINFO, _MEMORY_INFO.size)
-        unsent_size = b"" if self.is_encrypted else fcntl.ioctl(self._descriptor, _SIOCOUTQNSD, bytes(4))
+        unsent_size = fcntl.ioctl(self._descriptor, _SIOCOUTQNSD, bytes(4))
         return _MEMORY_INFO.unpack(memory_info)[0], int.from_bytes(unsent_size, sys.byteorder)
 
     def close(self) -> None:

@@ -48,7 +48,7 @@ class Dispatcher:
         self._is_scheduled = False
         self._timer: asyncio.TimerHandle | None = None
         # An upper bound: the last measurement plus all later sends.
-        self._backlog = 0
+        self._backlog = self._kernel_size = 0
         self._backlog_channels: set[Channel] = set()
         self._is_saturated = False
         self._measure_time = self._rate_time = -math.inf
@@ -132,6 +132,7 @@ class Dispatcher:
         if count := sender.send_reply(limit, flow.priority):
             self.scheduler.charge_flow(now, flow, count)
             self._backlog += count
+            self._kernel_size += count
             self._backlog_channels.add(sender.channel)
         return 0
 
@@ -150,13 +151,19 @@ class Dispatcher:
 
     def _measure_backlog(self, now: float, window: int) -> None:
         sizes = {channel: pair for channel in self._backlog_channels if any(pair := channel.measure_backlog())}
-        backlog = sum(map(sum, sizes.values()))
+        kernel_size = sum(map(sum, sizes.values()))
+        sent_size = self._kernel_size - kernel_size
         # A connection with nothing in the interface's queue waits for its client.
         is_busy = sum(queued_size for queued_size, _ in sizes.values()) > _MIN_BUSY_QUEUE_SIZE
-        if self._is_saturated and is_busy:
-            self._record_progress(now, self._backlog - backlog)
-        self._backlog, self._backlog_channels, self._measure_time = backlog, set(sizes), now
-        self._is_saturated = is_busy and sum(sum(pair) for pair in sizes.values() if pair[0]) >= window
+        # An interface that has sent its whole backlog may have waited for a link, so a low rate then means nothing.
+        is_conclusive = sent_size < self._backlog or sent_size >= self._slow_rate * (now - self._measure_time)
+        if self._is_saturated and is_busy and is_conclusive:
+            self._record_progress(now, sent_size)
+        # Between sites, unsent bytes wait for the link and not for the interface.
+        backlogs = [(queued, queued + unsent * (not each.is_encrypted)) for each, (queued, unsent) in sizes.items()]
+        self._backlog, self._kernel_size = sum(backlog for _, backlog in backlogs), kernel_size
+        self._backlog_channels, self._measure_time = set(sizes), now
+        self._is_saturated = is_busy and sum(backlog for queued, backlog in backlogs if queued) >= window
 
     def _record_progress(self, now: float, byte_count: int) -> None:
         self._sample_bytes += byte_count
