@@ -77,7 +77,7 @@ class Election:
         if holder == self._broker.name:
             return free_at
         # Brokers that start together become ready together, so the rank also delays from `ready_at`.
-        rank_delay = _RANK_DELAY * self._config.brokers.index(self._broker)
+        rank_delay = _RANK_DELAY * [each for each in self._config.brokers if each.name != holder].index(self._broker)
         return max(ready_at, free_at + (TAKEOVER_TIMEOUT if holder else 0.0)) + rank_delay
 
     async def wait_for_turn(self) -> None:

@@ -32,6 +32,8 @@ STAGING_INTERVAL = 0.15
 """The time between two steps of staging during a round, whose slices would otherwise each wait for one."""
 SUPERVISION_INTERVAL = 0.05
 """The shortest time between two passes over the admitted jobs while only replicas and servers change."""
+_TAKEOVER_PRIORITY_TIME = 3.0
+"""For this long, a new leader's first round precedes all other work while a job that could start waits for it."""
 _BOOKED_STATES = (JobState.ADMITTED, JobState.RUNNING)
 
 
@@ -100,6 +102,10 @@ class Scheduler:
             self.resources.space.work = 0.0
             if self.resources.space.deferred_victims:
                 self.resources.space.evict_next_batch(now)
+                return
+            is_new_leader = now < self.resources.context.started_at + _TAKEOVER_PRIORITY_TIME
+            if is_new_leader and self._queue.backfill_ids and self._queue.is_planning:
+                self._plan_queue(now)
                 return
             self._steps = self._steps or [
                 self._advance_staging,
