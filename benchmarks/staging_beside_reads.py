@@ -12,12 +12,13 @@ from benchmarks.goodput.worker import JobFile
 from benchmarks.goodput.workload import Parameters
 from benchmarks.mover import sum_cpu_times, verify_files
 from benchmarks.reading.cluster import stage_dataset, start_cluster
-from benchmarks.reading.short_jobs import WORKER_COUNT, run_job
+from benchmarks.reading.short_jobs import FILES_PER_WORKER, run_job
 from costage.testbed import ArchiveFile, LinkConditions, Server, Site, Tape, Testbed, Topology, wait_until
 
 PARAMETERS = Parameters()
 STAGED_DATASET = "/staged"
 FILE_COUNT = 150
+WORKER_COUNT = 60
 WORKER_RATE = 0.3e6
 # The staged files fill the cache at east, so the job must read from the archive's servers.
 TOPOLOGY = Topology(
@@ -47,7 +48,8 @@ def measure_case(testbed: Testbed, is_fill: bool, has_job: bool) -> str:
         for index in range(FILE_COUNT)
     ]
     testbed.archive_files(files)
-    sizes = stage_dataset(testbed, ["archive"], WORKER_COUNT, 2 * 10**6) if has_job else {}
+    file_count, file_size = FILES_PER_WORKER * WORKER_COUNT, 2 * 10**6 // FILES_PER_WORKER
+    sizes = stage_dataset(testbed, ["archive"], file_count, file_size) if has_job else {}
     if is_fill:
         testbed.run_function("archive", stage_files, "archive")
     initial_count = count_link_bytes(testbed)

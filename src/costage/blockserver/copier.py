@@ -31,7 +31,7 @@ _WINDOW_DURATION = 0.1
 _MAX_WINDOW_SIZE = 16 * BLOCK_SIZE
 _START_RATE_FRACTION = 0.6
 # A fill queues behind itself on a link. If its blocks were due at once, the reader would hedge them over that link.
-_BLOCK_SLACK = 3.0
+_BLOCK_SLACK = 1.0
 # Up to this size, a fill writes all blocks instead of asking every server which ones an earlier attempt stored.
 _MAX_BLIND_FILL_SIZE = 32 * BLOCK_SIZE
 
@@ -83,6 +83,8 @@ class Copier:
             reader, layout = self._readers[request.request_class], request.destination.layout
             key = PieceKey(request.content_id, request.destination.generation)
             servers = {server.name: server for server in request.servers}
+            for server in request.servers:
+                reader.planner.routes.get_estimate(server).configured_rate = server.rate
             missing_blocks, record = await _find_missing_blocks(reader.pool, request, servers)
             if not record and (request.has_source_record or not request.size):
                 record = await _fetch_source_record(reader.pool, request, servers)

@@ -69,6 +69,8 @@ class CopyServer(msgspec.Struct, frozen=True):
     name: str
     site: str
     address: str
+    rate: float = 0.0
+    """The configured rate of a source server, which tells the copy whether that server is slow."""
 
 
 class CopyResult(msgspec.Struct, frozen=True):

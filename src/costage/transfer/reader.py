@@ -84,8 +84,8 @@ class BlockReader:
             for index, number in enumerate(block_numbers):
                 new_numbers = block_numbers[requested_count : index + window]
                 requested_count += len(new_numbers)
-                # The preceding blocks of the stripe stay available as operands.
-                retained = range(number - MAX_DATA_COUNT + 1, block_numbers[requested_count - 1] + 1)
+                # The other blocks of the stripe stay available as operands.
+                retained = range(number - MAX_DATA_COUNT + 1, block_numbers[requested_count - 1] + MAX_DATA_COUNT)
                 needed_at = time.monotonic() + slack
                 self.request_parts(read, retained, [((each, WHOLE_BLOCK), needed_at) for each in new_numbers])
                 async with asyncio.timeout(timeout):

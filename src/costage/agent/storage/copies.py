@@ -23,12 +23,14 @@ MAX_COPIES_PER_COORDINATOR = 4
 FILLS_PER_SERVER = 2.0
 REPAIRS_PER_SERVER = 0.5
 """With `FILLS_PER_SERVER`, the concurrency of one queue, in proportion to the site's size."""
+YIELDING_FRACTION = 0.2
+"""Beside fills, for which jobs wait, local repairs of cached files get this fraction of their concurrency and rate."""
 LINK_BACKLOG_TIME = 1.0
 """A queue starts no further copy once its copies have requested what their link carries in this time."""
 MAX_REQUESTED_SIZE = 4 * 2**20
 """What one copy counts as having requested, however large its file is."""
 START_BURST_TIME = 0.05
-HEDGE_DELAY = 2.0
+HEDGE_DELAY = 1.0
 HEDGE_SLOWDOWN = 3.0
 """A copy is repeated on a second coordinator once it takes `HEDGE_DELAY` plus this many times as long as its peers."""
 STALL_TIMEOUT = 60.0
@@ -43,7 +45,7 @@ PENALTY_TIME = 30.0
 CLASSIFY_BATCH_SIZE = 2000
 
 
-@dataclass
+@dataclass(eq=False)
 class _Queue:
     """The copies of one kind from one source site, so that a slow link or a large repair delays no other copies."""
 
@@ -60,6 +62,10 @@ class _Queue:
     last_rate: float = 0.0
     """The rate of the latest successful copy."""
     last_success_at: float = -math.inf
+
+    @property
+    def is_fill(self) -> bool:
+        return self.request_class is not RequestClass.REPAIR
 
 
 @dataclass
@@ -152,12 +158,20 @@ class CopyScheduler:
         if now >= self._hedge_check_time:
             self._hedge_check_time = now + HEDGE_CHECK_INTERVAL
             self._hedge_copies(now)
-        if queues := [queue for queue in self._queues.values() if queue.waiting]:
-            site_rate = sum(server.rate for server in self._poller.servers.values())
+        queues = [queue for queue in self._queues.values() if queue.waiting]
+        repairs = self._queues.get((self._index.site, RequestClass.REPAIR, False))
+        if repairs and repairs.waiting and any(each.is_fill and each.active_count for each in self._queues.values()):
+            queues.remove(repairs)
+            self._drain_queues(now, [repairs], YIELDING_FRACTION)
+        self._drain_queues(now, queues, 1.0)
+
+    def _drain_queues(self, now: float, queues: list[_Queue], fraction: float) -> None:
+        if queues:
+            site_rate = fraction * sum(server.rate for server in self._poller.servers.values())
             rates = self._links.divide_fill_rate(now, [queue.source_site for queue in queues], site_rate)
             # Outputs first: they cannot be recalled.
             for queue in sorted(queues, key=lambda queue: (not queue.is_durable, queue.active_count)):
-                self._drain_queue(now, queue, rates[queue.source_site])
+                self._drain_queue(now, queue, rates[queue.source_site], fraction)
 
     def _classify_copy(self, now: float, file_id: int) -> None:
         self._without_source.pop(file_id, None)
@@ -202,8 +216,8 @@ class CopyScheduler:
             position += queue.active_count + len(queue.waiting)
         return source.state is not ReplicaState.SEALED, position * source.size / rate + (link.round_trip if link else 0)
 
-    def _drain_queue(self, now: float, queue: _Queue, rate: float) -> None:
-        per_server = REPAIRS_PER_SERVER if queue.request_class is RequestClass.REPAIR else FILLS_PER_SERVER
+    def _drain_queue(self, now: float, queue: _Queue, rate: float, fraction: float) -> None:
+        per_server = fraction * (FILLS_PER_SERVER if queue.is_fill else REPAIRS_PER_SERVER)
         queue.credit = min(queue.credit + rate * (now - queue.credited_at), rate * START_BURST_TIME)
         queue.credited_at = now
         while (
@@ -264,7 +278,8 @@ class CopyScheduler:
             if server := self._poller.find_reachable(name):
                 endpoints.append(server.endpoint)
             elif name not in self._poller.servers and name not in self._servers.unavailable:
-                endpoints.append(CopyServer(name, self._state.servers[name].site, self._state.servers[name].address))
+                record = self._state.servers[name]
+                endpoints.append(CopyServer(name, record.site, record.address, record.rate))
         replica, request_class = copy.replica, copy.queue.request_class
         is_output = any(other.is_durable for other in self._state.files.list_replicas(replica.file_id))
         return CopyFile(
