@@ -18,6 +18,8 @@
 | A worker that stalled for 9 s and then computed for 18 s got no notice: windows were checked only during reads, and only the newest. | The history checker on 15 machines | A timer checks meters with long waits, and skipped windows are checked too. |
 | The waits of one window could lower a job's rate again at every following bucket. | Reading the code for the previous fix | A reduction starts a new window. |
 | A direct read that started before the I/O loop had installed the first capability authenticated with an empty one. | A unit test, once in 75 runs | The lookup thread installs it before it releases the file. |
+| With remote readers and little CPU time, every server reported itself slow, and sparse readers waited 23% while they avoided all of them. Bytes that TCP held back for the link were missing from the measured progress. | A trace of the greedy readers' benchmark on a saturated machine | They are counted, and a low sample is dropped if the interface may have been idle. |
+| Beside a lost server, reads from a straggler stalled for seconds. | The main benchmark on 90 machines | `staging-pacing.md` |
 
 Two reads of a cold file took 65 s in a history check with a control outage of 55 s. That is no fault of the read path.
 They began in the second in which the archive's site was destroyed, and no mover was reachable for the first 10 s, so the

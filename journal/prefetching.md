@@ -55,6 +55,11 @@ On real servers the first version did nothing for sparse readers on 8 cores. CPU
 which paused prefetching, which kept the request rate at its highest. Inside a site, 4 MiB of prefetches are now always
 allowed. The sparse rows were then measured on 16 cores, so this change's own gain on 8 is unknown.
 
+Three pending blocks were too few for 21 MB/s workers: one busy server held them all while others idled. With half a
+second of the rate, the slowest of 40 random workers at 85% load waited 1.5 to 1.8 s instead of 2.3 s, under the virtual clock.
+Prefetching at 2.5 times the requested bytes saved 12 to 18% of the main benchmark's requests and no waiting; it would exceed
+a job's allowance, so it was not kept.
+
 ## What remains: the first three seconds
 
 Under the virtual clock, later waits are almost zero. The 400 first requests alone take 0.22 s of all servers, and 0.44 s of the busiest. Then
@@ -65,7 +70,7 @@ slowest total wait of 1.29 s (sequential), 1.07 s (random, each byte once) or 0.
 | --- | --- |
 | A request that is overdue keeps its original deadline when it is hedged | 1.31 s sequential; 0.99 s random |
 | Operands that are queued as read-ahead get the deadline of their reconstruction | 1.29 s sequential |
-| A worker's deadlines move forward by the time that it has waited | 1.18 s sequential; 0.78 s each byte once, but no gain for 10 s jobs |
+| A worker's deadlines move forward by the time that it has waited (adopted later: `read-deadlines.md`) | 1.18 s sequential; 0.78 s each byte once, but no gain for 10 s jobs |
 | Sequential readers avoid any busy server through parity | 1.22 s; the median rises from 0.44 to 0.53 s |
 | Hedges without a budget, or free when they need only the parity | 1.29 s sequential |
 | More read-ahead in flight at the start | 1.49 s sequential |

@@ -23,6 +23,8 @@ Other changes, each by itself:
 | --- | --- |
 | The link's rules apply inside a site once the servers' queues do not explain the delay. | Eight workers behind one interface at 85% load: the slowest wait fell from 0.88-1.07 s to 0.41-0.46 s (three runs). |
 | The time at which read-ahead becomes due grows by 5% of the run time, up to 1 s more. | Without it, a link at 90% never let a buffer form against retransmission timeouts. The slowest 50 MB/s worker rose from 47.2-47.9 MB/s (two runs) to 48.2-49.1 (three). |
+| A stream changes to whole blocks within a file, once it is half a block ahead and the servers' queues are short. | 25 workers of the main benchmark read 150 MB in 650 requests, where parts of 128 KiB need 1,200. Without the condition on the queues, and with the small parts of a reconstruction fetched again as blocks, 400 workers at 85% load waited up to 2.7 s. |
+| On busy servers, small parts continue for 6 MiB. | Simulated, 400 workers at 85% load: 1.32 and 1.36 s with 2 MiB, then 1.09 and 1.02 s. |
 | Python's switch interval is 0.2 ms in a process with one worker. | Beside a GIL-bound thread, the median 4 KiB read fell from 12 to 1.6 ms and a 64 MiB read from 2.7 to 0.3 s (different machines, and with the changes of `read-efficiency.md`). Two GIL-bound threads take the same time as before, 1.6 to 1.7 s. |
 
 What did not work:

@@ -71,8 +71,14 @@ seed 1 missed the peak again. The caps and sizes differ, so the figures do not c
 | 2 | 61.5% | 52 of 60 | 1 | 358; 389 | 0.39 s | 9.6 s |
 
 The loss hardly delayed the running workers. But five sparse jobs that started later at `east` missed their rate, all reading
-locally, and two were revoked as starved. We suspect the CPU cost of reconstructing sparse reads from parity with up to 30
-workers in a process, and have not measured it.
+locally, and two were revoked as starved.
+
+We suspected the CPU cost of reconstruction, new clients that wait for the silent server, and a lack of prefetching. All
+three were wrong: on the testbed, 60 sparse workers waited at most 0.14 to 0.36 s beside a mute server, before and after it
+was declared lost, and 0.22 s without it. The records showed the cause. Each of those jobs overlapped with the moving
+straggler at `east`, and their median workers waited under 0.2 s. A stripe that contains both servers cannot avoid the
+straggler, whose ingress queue staging had overflowed. `staging-pacing.md` has the reproduction and the remedy; the run on
+separate machines was not repeated.
 
 ## Bugs found
 

@@ -59,9 +59,21 @@ links, twice with each version side by side on 8 cores:
 This is a real trade-off. It was decided for the reads, since a job that waits over 0.5 s counts for nothing. The two
 fractions were not measured separately or tuned.
 
+## A straggler's ingress
+
+Writes were paced by a server's configured rate, so they overflowed the queue in front of a straggler. Requests and
+acknowledgements were lost with them, and a 4 KiB read took up to 3.9 s. Readers that can use parity hardly notice (2.0 and
+2.1%), but beside a lost server they cannot.
+
+Each connection's pacing rate now halves for every 20 ms by which the kernel's round trip exceeds the site's median plus
+60 ms. The median keeps a congested link from triggering it. With `reading.short_jobs --conditions straggler+recalls+lost
+--patterns sparse --workers 16`, alternating twice on a loaded 8-core machine, the slowest worker waited 17.6 and 17.9%
+before, and 7.2 and 3.6% after. Rebuilds alone, without recalls, had not reproduced the waits. With 60 workers the
+straggler cannot carry the unavoidable reads in any case; that run gave 65% and a stall of 8.9 s before the change.
+
 ## What remains
 
 - Shares follow the configured rate. On a link that is congested by other traffic, movers still lose packets, and they do
   not tell the broker about it.
-- Writes to a straggler are paced by its configured rate, so they keep its receive queue full.
+- A straggler that coordinates a fill still requests blocks at its configured rate, until the agent notices it.
 - The pacer added the first `await` to the writer's send loop, and with it a false seal (`bugs-tape.md`).

@@ -66,5 +66,9 @@ These are no gains of the product. Peers and older versions must be measured on 
 
 Not built:
 
+- More CPU weight for a job. On a saturated machine, a job's session gets the weight of one service, so a process received
+  0.1 of a core when it needed 0.25. In one run of 24 jobs, a third each had the default, an autogroup niceness of -9, and a
+  scheduler slice of 0.3 ms. Their median first reads took 0.15, 0.09 and 0.13 s. Slurm gives workers their own cores, so
+  this would have tuned only the testbed.
 - Staggering a job's processes would move the wait out of the workers' clocks without finishing anything earlier.
 - TCP Fast Open would save one round trip, but needs a sysctl on every server.

@@ -91,7 +91,7 @@ def process_until(load: Load, end_time: float) -> None:
 def run_worker(load: Load, open_file: Callable[[str], InputFile], start_time: float, paths: list[str]) -> Trace:
     """Process each request for `bytes / rate` seconds, and issue the next one meanwhile."""
     generator, trace, busy_until = random.Random(), Trace(), start_time
-    time.sleep(start_time - time.time())
+    time.sleep(max(start_time - time.time(), 0.0))
     for path in paths:
         with closing(open_file(path)) as file:
             for ranges in iterate_requests(load, load.sizes[path], generator):
