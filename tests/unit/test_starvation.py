@@ -5,6 +5,7 @@ import pytest
 
 from costage.client import reservation_monitor
 from costage.client.starvation import LagMeter, RateMeter
+from costage.client.transfers import map_in_threads
 from costage.model.errors import JobNotFoundError, ReservationRevokedError
 from costage.model.jobs import NoticeKind
 from costage.protocol.incidents import INCIDENT_FILE_VARIABLE, has_revocation
@@ -80,24 +81,40 @@ def test_the_same_waits_reduce_the_rate_once():
     assert notices == [NoticeKind.RATE_REDUCED]
 
 
-def test_worker_that_computes_after_a_stall_is_notified_without_another_read(tmp_path, monkeypatch):
-    notices, now = queue.Queue(), 0.0
+@pytest.fixture
+def clock(monkeypatch):
+    clock = SimpleNamespace(now=0.0, monotonic=lambda: clock.now)
+    monkeypatch.setattr(reservation_monitor, "time", clock)
+    return clock
 
-    def call_agent(request):
-        if not isinstance(request, ReportNotice):
+
+@pytest.fixture
+def notices():
+    return queue.Queue()
+
+
+@pytest.fixture(params=["1", "2"])
+def monitor(request, clock, notices, tmp_path, monkeypatch):
+    def call_agent(message):
+        if not isinstance(message, ReportNotice):
             raise JobNotFoundError("job 1 is unknown")
-        notices.put(request.notice)
+        notices.put(message.notice)
 
     monkeypatch.setenv(INCIDENT_FILE_VARIABLE, str(tmp_path / "incidents"))
-    monkeypatch.setattr(reservation_monitor, "time", SimpleNamespace(monotonic=lambda: now))
+    monkeypatch.setenv("COSTAGE_WORKER_THREADS", request.param)
     monitor = reservation_monitor.ReservationMonitor(SimpleNamespace(job_id=1, call=call_agent))
     monitor.rate = RATE
+    yield monitor
+    monitor.close()
+
+
+def test_worker_that_computes_after_a_stall_is_notified_without_another_read(monitor, clock, notices, tmp_path):
     for index in range(90):
-        now = (index + 1) * STEP
-        monitor.record_wait(now - STEP, now)
+        clock.now = (index + 1) * STEP
+        monitor.record_wait(clock.now - STEP, clock.now)
     monitor.record_bytes(int(4.4 * RATE))
     monitor.check_revocation()
-    now = 10.3
+    clock.now = 10.3
     assert notices.get(timeout=30).reason_code == "starved"
     wait_until(lambda: has_revocation(tmp_path / "incidents"))
     with pytest.raises(ReservationRevokedError):
@@ -115,3 +132,17 @@ def test_lag_counts_only_waits_that_processing_does_not_hide_and_decays():
     assert read_bytes(5.0, blocked_time=0.0) == 0
     assert read_bytes(5.75, blocked_time=0.75) == pytest.approx(0.5)
     assert read_bytes(60.0, blocked_time=0.0) < 0.001
+
+
+def test_waits_of_parallel_transfers_count_for_the_calling_worker_thread(monitor, clock):
+    def wait_for_data(step_count):
+        for _ in range(step_count):
+            clock.now += STEP
+            monitor.record_wait(clock.now - STEP, clock.now)
+
+    while clock.now < 12:
+        wait_for_data(3)
+        map_in_threads(wait_for_data, [3, 0])
+        clock.now += 4 * STEP
+    with pytest.raises(ReservationRevokedError):
+        monitor.check_revocation()

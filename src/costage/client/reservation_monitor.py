@@ -27,9 +27,13 @@ _WATCH_RETRY_DELAY = 1.0
 _MAX_WATCH_RETRY_DELAY = 60.0
 
 current_worker: ContextVar[int | None] = ContextVar("worker", default=None)
-"""The worker on whose behalf this thread reads. A mount sets it, because its threads serve all workers in turn."""
+"""The worker on whose behalf a thread of a mount or of a parallel transfer reads."""
 
 _logger = logging.getLogger(__name__)
+
+
+def get_worker_id() -> int:
+    return threading.get_ident() if (worker_id := current_worker.get()) is None else worker_id
 
 
 def get_worker_thread_count() -> int:
@@ -55,7 +59,6 @@ class ReservationMonitor:
         self._is_closed = threading.Event()
         self._started_at = time.monotonic()
         self._process_meter = RateMeter(self._started_at) if get_worker_thread_count() == 1 else None
-        self._thread_state = threading.local()
         self._reader_id = int.from_bytes(os.urandom(7))
         self._read_size = 0
         self._worker_meters: dict[int, RateMeter] = {}
@@ -110,14 +113,11 @@ class ReservationMonitor:
             self._wait_for_report()
 
     def _get_meter(self) -> RateMeter:
-        if (worker_id := current_worker.get()) is not None and not self._process_meter:
-            if worker_id not in self._worker_meters:
-                self._worker_meters[worker_id] = RateMeter(self._started_at)
-            return self._worker_meters[worker_id]
-        meter = self._process_meter or getattr(self._thread_state, "meter", None)
-        if meter is None:
-            meter = self._thread_state.meter = RateMeter(self._started_at)
-        return meter
+        if self._process_meter:
+            return self._process_meter
+        if (worker_id := get_worker_id()) not in self._worker_meters:
+            self._worker_meters[worker_id] = RateMeter(self._started_at)
+        return self._worker_meters[worker_id]
 
     def _check_meter(self, meter: RateMeter) -> None:
         if self.rate and (notice := meter.find_violation(self.rate)):

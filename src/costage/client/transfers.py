@@ -7,6 +7,8 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from typing import TypeVar
 
+from costage.client.reservation_monitor import current_worker, get_worker_id
+
 ProgressCallback = Callable[[int], None]
 """Takes a further byte count. It raises to cancel the transfer, which must call it before it changes its target."""
 
@@ -34,7 +36,7 @@ def run_transfers(
 
     `on_progress` runs in the calling thread, and takes the number of finished transfers and the total byte count.
     """
-    pending_transfers = iter(transfers)
+    pending_transfers, worker_id = iter(transfers), get_worker_id()
     # A byte count, None for a finished transfer, or an error.
     events: queue.SimpleQueue[int | BaseException | None] = queue.SimpleQueue()
     is_cancelled = False
@@ -45,6 +47,7 @@ def run_transfers(
         events.put(byte_count)
 
     def run_pending_transfers() -> None:
+        current_worker.set(worker_id)
         try:
             for transfer in pending_transfers:
                 report_progress(0)
