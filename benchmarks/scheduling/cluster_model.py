@@ -112,7 +112,11 @@ class ClusterModel:
             site.start_fills([source.name for source in sites])
         for drive in self.drives.values():
             drive.advance(self.now)
-        self.network.advance(TIME_STEP, read_rates)
+        booked_rates: Counter[LinkKey] = Counter()
+        for job_id, plan in self.state.job_plans.items():
+            if self.state.job_statuses[job_id].state is JobState.RUNNING:
+                booked_rates.update({(source, plan.site): rate for source, rate in plan.source_rates.items()})
+        self.network.advance(TIME_STEP, read_rates, booked_rates)
         if self.has_leader:
             self._send_reports(sites)
             self.run_tick()

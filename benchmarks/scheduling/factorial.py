@@ -16,7 +16,7 @@ from benchmarks.scheduling.runner import simulate_workload
 from costage.broker.scheduler.policy import Policy
 
 RUNS_PER_SEED = 16
-REMOTE_LOSS, REMOTE_START_LOSS = 0.1, 0.3
+REMOTE_LOSS, REMOTE_START_LOSS = 0.04, 0.1
 """How much more often real jobs miss their rate with remote reads, and again if a worker starts with one."""
 COLUMNS = ("score", "% of the bound", "remote starts", "link GB", "p95 turnaround")
 

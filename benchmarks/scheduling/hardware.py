@@ -1,7 +1,9 @@
 """Models of the links, drives and sites around the broker. They follow the protocols, but move no bytes."""
 
 import math
-from collections import Counter, deque
+import random
+from bisect import insort
+from collections import Counter
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from functools import partial
@@ -46,41 +48,52 @@ class NetworkModel:
         self.latency = 0.0
         """From the last byte of a transfer, or from a tombstone, until its result is ready to be reported."""
         self._time = 0.0
-        self._callbacks: deque[tuple[float, Callable[[], None]]] = deque()
+        self.straggler_site: str | None = None
+        """Fills from and to this site take twice their link time, and each ends after a further random delay."""
+        self._generator = random.Random(0)
+        self._callbacks: list[tuple[float, Callable[[], None]]] = []
 
-    def call_later(self, callback: Callable[[], None]) -> None:
-        self._callbacks.append((self._time + self.latency, callback))
+    def call_later(self, callback: Callable[[], None], delay: float = 0.0) -> None:
+        insort(self._callbacks, (self._time + self.latency + delay, callback), key=lambda item: item[0])
 
     def get_rate(self, link: LinkKey) -> float:
         return self.rates[link] * self.congestion.get(link, 1.0)
 
-    def advance(self, duration: float, read_rates: Mapping[LinkKey, float]) -> None:
+    def advance(
+        self, duration: float, read_rates: Mapping[LinkKey, float], booked_rates: Mapping[LinkKey, float]
+    ) -> None:
         budgets = {link: (self.get_rate(link) - rate) * duration for link, rate in read_rates.items()}
         self.saturated_links = {link for link, budget in budgets.items() if budget < 0}
         self.read_fractions = {link: self.get_rate(link) / read_rates[link] for link in self.saturated_links}
         for link, rate in read_rates.items():
             self.received_sizes[link[1]] += int(min(rate, self.get_rate(link)) * duration)
+        budgets = {
+            link: max(self.get_rate(link) - rate, 0.05 * self.get_rate(link)) * duration
+            for link, rate in booked_rates.items()
+        }
         transfers, self.transfers = self.transfers, []
         fill_budgets = {site: rate * duration for site, rate in self.fill_rates.items()}
         for transfer in transfers:
             link = transfer.link
-            link_size = self.efficiency * max(budgets.setdefault(link, self.get_rate(link) * duration), 0)
+            is_slow = transfer.is_fill and self.straggler_site in link
+            efficiency = self.efficiency / (1 + is_slow)
+            link_size = efficiency * max(budgets.setdefault(link, self.get_rate(link) * duration), 0)
             size = min(link_size, transfer.remaining_size)
             if transfer.is_fill:
                 if size == link_size:  # Only block servers observe a link's rate.
                     self.saturated_links.add(link)
                 size = min(size, fill_budgets[link[1]])
                 fill_budgets[link[1]] -= size
-            budgets[link] -= size / self.efficiency
+            budgets[link] -= size / efficiency
             transfer.remaining_size -= size
             self.received_sizes[link[1]] += int(size) * (link[0] != link[1])
             if transfer.remaining_size > 0:
                 self.transfers.append(transfer)
             else:
-                self.call_later(transfer.on_completion)
+                self.call_later(transfer.on_completion, is_slow and self._generator.expovariate(1.0))
         self._time += duration
         while self._callbacks and self._callbacks[0][0] <= self._time:
-            self._callbacks.popleft()[1]()
+            self._callbacks.pop(0)[1]()
 
 
 class DriveModel:

@@ -23,8 +23,9 @@ TIMEOUT_FACTOR = 30
 
 
 def _set_fault(model: ClusterModel, fault: Fault, is_active: bool) -> None:
-    """Stragglers are not modelled: readers steer around them."""
     match fault.kind:
+        case "straggler":  # Readers steer around it.
+            model.network.straggler_site = model.state.servers[fault.targets[0]].site if is_active else None
         case "server_crash":
             for site in model.sites.values():
                 site.stopped_servers = set(fault.targets * is_active)

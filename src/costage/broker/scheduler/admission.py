@@ -136,11 +136,14 @@ class PlanningRound:
                 for option in planner.iterate_options(now, booking, budgets)
                 if (option.sources != booking.sources).any()
             ]
+        if resources.policy.streams_late_fills and (streaming_option := planner.build_streaming_option(now, booking)):
+            options.append(streaming_option)
         for option in planner.rank_options(now, options, resources.tape.build_estimate(now), self.decider.calendars):
             decision = self.decider.decide_start(option)
             if option is booking:
                 break
-            if (decision.is_admitted or option.is_staged) and self._replace_plan(booking, option):
+            is_local = option.source_rates.keys() <= {option.site}
+            if (decision.is_admitted or (option.is_staged and is_local)) and self._replace_plan(booking, option):
                 break
         if decision.is_admitted and option.is_staged:
             self._launch_job(option)

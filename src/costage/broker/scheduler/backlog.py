@@ -178,7 +178,8 @@ class Backlog:
                     plan_search.CachedGroup(float(ends.clip(0).mean()), job_indexes, byte_weight * size)
                 )
         positions = {
-            queue.name: next(reversed(queue.files.values())).position + 1 for queue in resources.tape.list_queues()
+            queue.name: max(file.position for file in queue.files.values()) + 1
+            for queue in resources.tape.list_queues()
         }
         drives = [
             plan_search.Drive(time - now, cartridge, positions.get(cartridge or "", -1))
@@ -210,7 +211,7 @@ class Backlog:
             for job_id in sorted(group.job_ids):
                 site_indexes[self._assessments[job_id].site].append(indexes[job_id])
             for members in site_indexes.values():
-                weights[tuple(members)] += (policy.sharing_weight + policy.duplicate_weight) * fraction
+                weights[tuple(members)] += policy.duplicate_weight * fraction
             weights[tuple(indexes[job_id] for job_id in sorted(group.job_ids))] -= policy.duplicate_weight * fraction
         predict_runtime = self._resources.runtimes.predict_runtime
         return [

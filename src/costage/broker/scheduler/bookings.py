@@ -25,6 +25,8 @@ class Booking:
     is_staged: bool = False
     ready_at: float = 0.0
     """The estimated end of staging."""
+    fills_due_at: float = math.inf
+    """The earliest such estimate since no file needs tape any more."""
     booked_start: float = math.inf
     """The start if every earlier job uses its whole time limit."""
     expected_start: float = math.inf

@@ -163,8 +163,6 @@ class Decider:
         is_early = booking.expected_start - booking.ready_at > (
             policy.recall_lead if booking.job_input.sum_cold_size(self._resources.index) else policy.fill_lead
         ) * (booking.ready_at - now)
-        if policy.follows_start_times and (start := self._backlog.start_times.get(booking.job.job_id)):
-            is_early |= start - now > policy.follows_start_times * (booking.ready_at - now + 1.5)
         shortage = timeline.running.find_shortage(math.inf, math.inf, booking.demand)
         if is_early:
             shortage = self.calendars.find_shortage(booking.ready_at, booking.ready_at + runtime, booking.demand)

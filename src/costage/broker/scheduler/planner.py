@@ -20,11 +20,12 @@ from costage.model.records import Replica
 
 _STAGING_LATENCY = 0.3
 """The commits and reports between a plan and its first transfer, and between its last transfer and the launch."""
+_FILL_LATENCY = 1.0
 _REPLANNING_GAIN = 0.05
 """An admitted job gets another plan only if that gains this fraction of its run time."""
 _STARTUP_ROUND_TRIPS = 4
 _FIRST_READ_SIZE = 2**17
-_MAX_STARTUP_FRACTION = 0.015
+_MAX_STARTUP_FRACTION = 0.025
 _MIN_FILL_FRACTION = 0.05
 """The fraction of a link that fills get even when reads have booked all of it."""
 
@@ -98,7 +99,21 @@ class Planner:
             # A forecast can be 0 for a few seconds, which must not put the start deadline years ahead.
             spare_rate = spare_fraction * self._resources.forecast.get_ceilings()[link]
             end = max(end, calendars[link].find_transfer_end(now, self._link_backlogs[link] + size, spare_rate))
+        if is_on_tape.any():
+            booking.fills_due_at = math.inf
+        elif booking.admission_order < math.inf:
+            booking.fills_due_at = min(booking.fills_due_at, end + _FILL_LATENCY)
+            # Fills that are late already, as behind a slow server, are expected to take as long again.
+            end += max(now - booking.fills_due_at, 0)
         booking.ready_at = end + _STAGING_LATENCY
+
+    def build_streaming_option(self, now: float, booking: Booking) -> Booking | None:
+        """Return the plan that starts without the unfinished fills of `booking`, and reads those files remotely."""
+        job_input, capacities = booking.job_input, self._resources.get_timeline(now).capacities
+        held = self._index.get_reachable(job_input.file_ids)
+        if not held.all() or (held & booking.sources).all():
+            return None
+        return self._placer.place_files(job_input, booking.site, held, {}, capacities, has_parity=booking.has_parity)
 
     def iterate_options(self, now: float, idle_plan: Booking, budgets: Mapping[str, float]) -> Iterator[Booking]:
         """Yield the plans at the site of `idle_plan` that fit `budgets`: one local, and one per remote source."""
@@ -218,8 +233,10 @@ class Planner:
             evict = resources.space.evict_in_batches if site == sites[-1] else resources.space.evict_replicas
             evict(self.select_site_victims(now, booking, site, urgency) or [])
             selection = missing & (booking.sources == self._index.site_bits[site])
-            files = resources.context.namespace.get_files(file_ids[selection].tolist())
-            resources.stager.request_replicas(now, site, files.values(), booking.has_parity)
+            # The workers' first files go first, since a job can start without the others.
+            for part in (selection & ~booking.job_input.is_read_later, selection & booking.job_input.is_read_later):
+                if files := resources.context.namespace.get_files(file_ids[part].tolist()):
+                    resources.stager.request_replicas(now, site, files.values(), booking.has_parity)
         resources.space.invalidate_candidates()
 
     def assess_booking(self, booking: Booking, reason: Reason, estimated_start: float) -> Assessment:

@@ -51,11 +51,9 @@ class Policy:
     """How many of its run times a short job waits to avoid remote reads, whose start would take it off its rate."""
     forecast_windows: float = 0.6
     forecast_overdraft: float = 0.1
-    sharing_weight: float = 0.0
     duplicate_weight: float = 1.0
     packing_weight: float = 1.0
     streams_later_files: float = 0.5
-    follows_start_times: float = 0.0
     """The fields from `forecast_windows` on are under comparison, and neutral by default (journal/tape-plan.md)."""
     pin_fraction: float = 10.0
-    backlog_price: float = 1.0
+    streams_late_fills: bool = True

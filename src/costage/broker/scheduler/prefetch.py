@@ -242,13 +242,10 @@ class Prefetcher:
         for recall in resources.context.state.recalls.values():
             unsent_sizes[recall.site] += int(self._index.sizes[recall.file_id])
 
-        spool_ages = resources.tape.get_spool_ages(now)
-
         def compute_score(site: str) -> float:
             link_time = unsent_sizes[site] / max(capacities.get(Resource("link", tape_site, site), math.inf), 1)
             score = budgets[site] / max(resources.space.estimate_capacity(site), 1)
             score += resources.policy.consumer_bonus * ((site in reader_sites) + (site in reader_sites[:1]) / 5)
-            score -= resources.policy.backlog_price * max(spool_ages.get(site, 0) / resources.tape_lead - 1, 0)
             return score - max(link_time / resources.tape_lead - 1, 0) / 2
 
         return sorted(budgets, key=compute_score, reverse=True)

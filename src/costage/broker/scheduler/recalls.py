@@ -78,7 +78,7 @@ class RecallDispatcher:
             else:
                 tape.mounted_cartridges[report.mover] = report.mounted_cartridge
                 tape.queue_depth = report.queue_depth
-                tape.record_spooled_files(now, report.spooled_file_ids)
+                tape.record_spooled_files(report.spooled_file_ids)
                 self._assign_recalls(now, report)
         return self._list_orders(report.mover)
 

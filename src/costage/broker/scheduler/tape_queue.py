@@ -1,8 +1,7 @@
 """Unfinished recalls by cartridge, and the estimate of when each cartridge is read."""
 
 import math
-import statistics
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -139,7 +138,6 @@ class TapeQueue:
         """Forget what movers reported in an earlier term."""
         for queue in self._queues.values():
             queue.spooled_sizes, queue.mount_started_at = {}, math.inf
-        self._read_ends: dict[int, float] = {}
         self.mounted_cartridges: dict[str, str | None] = {}
         """By mover, for the movers whose latest report showed a working drive."""
         self.planned_cartridges: dict[str, str] = {}
@@ -151,8 +149,6 @@ class TapeQueue:
         if isinstance(old, CatalogSegment) and old.kind is SegmentKind.FILES:
             # A restored catalog may give the same ids to other files.
             self._queues, self._queues_by_file, self._new_recalls = {}, {}, dict(self._context.state.recalls)
-        if isinstance(old, Recall):
-            self._read_ends.pop(old.file_id, None)
         if isinstance(old, Recall) and not self._new_recalls.pop(old.file_id, None):
             queue = self._queues_by_file[old.file_id]
             queue.file_counts[old.mover] -= 1
@@ -168,19 +164,10 @@ class TapeQueue:
         elif isinstance(new, Recall):
             self._new_recalls[new.file_id] = new
 
-    def record_spooled_files(self, now: float, file_ids: Iterable[int]) -> None:
+    def record_spooled_files(self, file_ids: Iterable[int]) -> None:
         for file_id in file_ids:
             if queue := self._queues_by_file.get(file_id):
                 queue.spooled_sizes[file_id] = queue.files[file_id].size
-                read_time = queue.files[file_id].size / self._context.config.tape.drive_rate
-                self._read_ends.setdefault(file_id, now + read_time)
-
-    def get_spool_ages(self, now: float) -> dict[str, float]:
-        """Return by site how long the median spooled file has waited for its link. Movers report no link rates."""
-        ages = defaultdict(list)
-        for file_id, time in self._read_ends.items():
-            ages[self._context.state.recalls[file_id].site].append(now - time)
-        return {site: 2 * statistics.median(values) for site, values in ages.items()}
 
     def list_queues(self) -> list[CartridgeQueue]:
         """Return the cartridges that have unfinished recalls, the most urgent first."""
