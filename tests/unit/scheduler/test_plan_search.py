@@ -79,6 +79,18 @@ def test_mixed_plan_keeps_the_first_file_of_each_worker_local(create_model):
     assert min(model.state.job_plans[view.id].remote_sources) >= 20
 
 
+def test_job_starts_without_a_stalled_fill_and_books_the_link_instead(create_model):
+    model = create_model({"a": 20})
+    model.run_job("/data/a", kind=JobKind.STAGE, site="west")
+    job_id = model.submit("/data/a", rate=1e6, runtime=100)
+    model.advance_until(lambda: model.network.transfers)
+    assert not model.state.job_plans[job_id].remote_sources
+    model.network.transfers.pop()
+    model.wait_for_state(job_id, "running", timeout=30)
+    plan = model.state.job_plans[job_id]
+    assert (list(plan.remote_sources.values()), plan.source_rates["west"]) == (["west"], 1e6)
+
+
 def test_deferred_eviction_spares_a_replica_that_has_become_the_last(create_model, monkeypatch):
     monkeypatch.setattr(cache_space, "_EVICTION_BATCH_COUNT", 1)
     model = create_model({"a": 70, "b": 70}, server_lost_timeout=600)

@@ -50,7 +50,6 @@ class PlanningRound:
         self._lifecycle = lifecycle
         self._supervisor = supervisor
         self._sequencer = sequencer
-        self._next_worker_counts: Counter[str] = Counter()
         self._blocked_sites: set[str] = set()
         self._backfill_sites: set[str] = set()
         self.decider = Decider(now, resources, planner, supervisor, backlog)
@@ -136,7 +135,7 @@ class PlanningRound:
                 for option in planner.iterate_options(now, booking, budgets)
                 if (option.sources != booking.sources).any()
             ]
-        if resources.policy.streams_late_fills and (streaming_option := planner.build_streaming_option(now, booking)):
+        if streaming_option := planner.build_streaming_option(now, booking):
             options.append(streaming_option)
         for option in planner.rank_options(now, options, resources.tape.build_estimate(now), self.decider.calendars):
             decision = self.decider.decide_start(option)
@@ -179,7 +178,6 @@ class PlanningRound:
             self.decider.tape.add_loads(
                 job_input.sum_by_cartridge(self._resources.index.find_cold_files(job_input.file_ids))
             )
-        self._reserve_fill_space(booking)
         if decision.reason.code == "cache":
             self._claim_space(booking, decision.urgency)
         elif decision.reason.is_start_shortage and booking.expected_start < math.inf:
@@ -190,15 +188,6 @@ class PlanningRound:
                 guaranteed = self._resources.get_timeline(self.decider.now).guaranteed
                 start = guaranteed.find_start(self.decider.now, booking.job.time_limit, booking.demand)
                 self._supervisor.overruns.revoke_for_start(self.decider.now, booking, start)
-
-    def _reserve_fill_space(self, booking: Booking) -> None:
-        resources, job_input, site = self._resources, booking.job_input, booking.site
-        slot_limit = resources.policy.fill_space_slots * self._context.config.get_site(site).slots
-        if self._next_worker_counts[site] < slot_limit and not job_input.sum_cold_size(resources.index):
-            self._next_worker_counts[site] += job_input.worker_count
-            for plan in self._planner.feasibility.list_idle_plans(job_input):
-                if plan.site == site:
-                    self.decider.claims.fill_sizes[site] += self.decider.sum_new_footprints(plan).get(site, 0)
 
     def _claim_space(self, booking: Booking, urgency: float) -> None:
         now, footprints = self.decider.now, self.decider.sum_new_footprints(booking)

@@ -23,7 +23,10 @@ _ARRIVAL_MODEL_INTERVAL = 0.5
 """The time between two models of the cluster while jobs arrive."""
 _DELIVERY_TIME = 2.0
 """From the end of a tape read until the file is sealed at every site that waits for it."""
+_HOLD_RUNTIMES = 1.6
+"""A job pins its files for about this many run times, its fills included."""
 _LOAD_EXPONENT = 3
+_MAX_TAPE_SCARCITY = 3.0
 _SLICE_WORK = 30_000
 """The moves of one slice, times the jobs and reads that each move simulates."""
 _FAILED_MOVES_PER_ITEM = 6
@@ -185,25 +188,29 @@ class Backlog:
             plan_search.Drive(time - now, cartridge, positions.get(cartridge or "", -1))
             for time, cartridge in zip(tape.free_times, tape.cartridges, strict=True)
         ]
-        datasets: dict[tuple[int, ...], int] = {}
-        jobs = self._build_jobs(now, inputs, tape, policy.pin_weight / capacity, datasets)
+        jobs, slot_time = self._add_load_weights(self._build_jobs(now, inputs, tape))
+        mount_time = len({read.cartridge for read in reads}) * config.tape.mount_time
+        tape_time = (mount_time + sum(read.duration for read in reads)) / len(drives)
+        # Where slots are plentiful, an extra mount that starts a job earlier cannot shorten the whole plan.
+        tape_scarcity = min(max(tape_time / slot_time, 1), _MAX_TAPE_SCARCITY)
         return plan_search.Model(
             jobs,
             reads,
             cached_groups,
             drives,
-            self._build_sites(now, jobs, datasets),
+            self._build_sites(now),
             config.tape.mount_time,
             config.tape.seek_time,
             _DELIVERY_TIME,
             config.recall_window,
-            policy.drive_weight / len(drives),
+            policy.drive_weight * tape_scarcity**2 / len(drives),
             self._build_shared_groups(inputs, groups, capacity),
         )
 
     def _build_shared_groups(
         self, inputs: list[JobInput], groups: list[FileGroup], capacity: float
     ) -> list[plan_search.SharedGroup]:
+        """Price second replicas: the time for which each site holds a group, less that for which any site does."""
         policy, weights = self._resources.policy, defaultdict[tuple[int, ...], float](float)
         indexes = {job_input.job.job_id: index for index, job_input in enumerate(inputs)}
         for group in groups:
@@ -215,90 +222,63 @@ class Backlog:
             weights[tuple(indexes[job_id] for job_id in sorted(group.job_ids))] -= policy.duplicate_weight * fraction
         predict_runtime = self._resources.runtimes.predict_runtime
         return [
-            plan_search.SharedGroup(members, 1.6 * predict_runtime(inputs[members[0]]), weight)
+            plan_search.SharedGroup(members, _HOLD_RUNTIMES * predict_runtime(inputs[members[0]]), weight)
             for members, weight in weights.items()
             if len(members) > 1 and weight
         ]
 
-    def _describe_job(
-        self, job_input: JobInput, site: str, runtime: float, datasets: dict[tuple[int, ...], int]
-    ) -> plan_search.ModelJob:
-        job = job_input.job
-        dataset = datasets.setdefault((job.file_ids[0], job.file_ids[-1], job.total_size), len(datasets))
-        size = min(
-            int(self._resources.space.compute_footprints(site, job_input.sizes).sum()), self._get_pin_limit(site)
-        )
-        return plan_search.ModelJob(site, _count_slots(job_input), dataset, size, runtime)
-
-    def _get_pin_limit(self, site: str) -> int:
-        return int(self._resources.policy.pin_fraction * self._resources.space.estimate_capacity(site))
-
-    def _build_jobs(
-        self,
-        now: float,
-        inputs: list[JobInput],
-        tape: TapeEstimate,
-        byte_weight: float,
-        datasets: dict[tuple[int, ...], int],
-    ) -> list[plan_search.ModelJob]:
-        resources, index, jobs = self._resources, self._resources.index, []
+    def _build_jobs(self, now: float, inputs: list[JobInput], tape: TapeEstimate) -> list[plan_search.ModelJob]:
+        resources, jobs = self._resources, []
         weights = [1 / math.sqrt(1 + rank) for rank in range(len(inputs))]
         scale = resources.policy.turnaround_weight / sum(weights)
         for job_input, weight in zip(inputs, weights, strict=True):
             job, assessment = job_input.job, self._assessments[job_input.job.job_id]
-            site, ready_at, is_admitted = (
-                str(assessment.site),
-                assessment.ready_at,
-                job.job_id in resources.table.bookings,
-            )
-            if job_input.sum_cold_size(index) or not is_admitted:
-                ready_at = tape.estimate_end(job_input.sum_by_cartridge(index.is_recalling[job_input.file_ids]), {})
-                if assessment.reason.code in ("data_unreachable", "recall_quota"):
-                    ready_at = assessment.ready_at
-            is_missing = index.sealed[job_input.file_ids] & index.site_bits[site] == 0
-            runtime = resources.runtimes.predict_runtime(job_input) * bool(job_input.worker_count)
+            ready_at = assessment.ready_at
+            if job_input.sum_cold_size(resources.index):
+                is_recalling = resources.index.is_recalling[job_input.file_ids]
+                ready_at = tape.estimate_end(job_input.sum_by_cartridge(is_recalling), {})
+            if job.job_id not in resources.table.bookings:
+                ready_at = max(ready_at, now + self._estimate_fill_time(job_input, str(assessment.site)))
             jobs.append(
-                self._describe_job(job_input, site, runtime, datasets)._replace(
-                    is_admitted=is_admitted,
-                    fill_time=resources.estimate_fill_time(site, int(job_input.sizes[is_missing].sum())),
+                plan_search.ModelJob(
+                    site=str(assessment.site),
+                    slot_count=_count_slots(job_input),
+                    runtime=resources.runtimes.predict_runtime(job_input) * bool(job_input.worker_count),
                     ready_time=max(ready_at - now, 0),
-                    weight=scale * weight + byte_weight * job.total_size * is_admitted,
+                    weight=scale * weight,
                     is_first=job.job_id in self._first_ids,
                 )
             )
-        return self._add_load_weights(jobs)
+        return jobs
 
-    def _add_load_weights(self, jobs: list[plan_search.ModelJob]) -> list[plan_search.ModelJob]:
-        """Favor early work at the busiest sites. A plan that leaves them no slack loses a run time to any delay."""
+    def _estimate_fill_time(self, job_input: JobInput, site: str) -> float:
+        index, links = self._resources.index, self._resources.context.config.links
+        size = int(job_input.sizes[index.sealed[job_input.file_ids] & index.site_bits[site] == 0].sum())
+        rate = max((link.rate for link in links if site in link.sites), default=math.inf)
+        return size and _DELIVERY_TIME + size / rate
+
+    def _add_load_weights(self, jobs: list[plan_search.ModelJob]) -> tuple[list[plan_search.ModelJob], float]:
+        """Favor early work at the busiest sites, where any delay costs a run time. Also return the largest load."""
         config, loads = self._resources.context.config, defaultdict[str, float](float)
-        policy = self._resources.policy
         shares = [job.slot_count / max(config.get_site(job.site).slots, 1) for job in jobs]
-        works = [
-            job.runtime * min(share * (1 + policy.packing_weight * share), 1)
-            for job, share in zip(jobs, shares, strict=True)
-        ]
+        # A large job also takes the slots that no other job fits into.
+        works = [job.runtime * min(share * (1 + share), 1) for job, share in zip(jobs, shares, strict=True)]
         for job, work in zip(jobs, works, strict=True):
             loads[job.site] += work
-        scale = policy.load_weight / max(*loads.values(), 1e-3) ** (_LOAD_EXPONENT + 1)
+        max_load = max(*loads.values(), 1e-3)
+        scale = self._resources.policy.load_weight / max_load ** (_LOAD_EXPONENT + 1)
         return [
             job._replace(weight=job.weight + scale * work * loads[job.site] ** _LOAD_EXPONENT)
             for job, work in zip(jobs, works, strict=True)
-        ]
+        ], max_load
 
-    def _build_sites(
-        self, now: float, jobs: list[plan_search.ModelJob], datasets: dict[tuple[int, ...], int]
-    ) -> dict[str, plan_search.Site]:
-        running_jobs = [
-            self._describe_job(booking.job_input, booking.site, end - now, datasets)
-            for booking, end in self._resources.get_timeline(now).expected_ends.items()
-        ]
-        sites = {}
-        for site in self._resources.context.config.sites:
-            running = [job for job in running_jobs if job.site == site.name]
-            free_size, pin_counts = self._get_pin_limit(site.name), [0] * len(datasets)
-            for job in running + [job for job in jobs if job.site == site.name and job.is_admitted]:
-                free_size -= 0 if pin_counts[job.dataset] else job.size
-                pin_counts[job.dataset] += 1
-            free_count = site.slots - sum(job.slot_count for job in running)
-            sites[site.name] = plan_search.Site(free_count, free_size, pin_counts, running)
-        return sites
+    def _build_sites(self, now: float) -> dict[str, plan_search.SiteSlots]:
+        releases = defaultdict(list)
+        for booking, end in self._resources.get_timeline(now).expected_ends.items():
+            releases[booking.site].append((end - now, _count_slots(booking.job_input)))
+        return {
+            site.name: plan_search.SiteSlots(
+                site.slots - sum(count for _, count in releases[site.name]), releases[site.name]
+            )
+            for site in self._resources.context.config.sites
+        }

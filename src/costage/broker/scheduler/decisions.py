@@ -80,9 +80,7 @@ class Decider:
             decisions = [self._defer_job(plan, *obstacle) for plan in idle_plans]
             return min(decisions, key=lambda decision: decision.booking.expected_start)
         tape = resources.tape.build_estimate(now)
-        needs_recalls = job_input.sum_cold_size(resources.index) > 0
-        limit_budgets = self.claims.limit_recall_budgets if needs_recalls else self.claims.limit_budgets
-        budgets = limit_budgets(resources.estimate_budgets(now), job_input.job.job_id)
+        budgets = self.claims.limit_budgets(resources.estimate_budgets(now), job_input.job.job_id)
         # Budgets are estimates, and a plan that uses all of one may overfill a server.
         for fraction in (1.0, 0.6):
             limits = {site: fraction * size for site, size in budgets.items()}

@@ -140,7 +140,6 @@ class JobInputs:
 
     def add_input(self, job_input: JobInput) -> None:
         self._inputs[job_input.job.job_id] = job_input
-        self._index.sizes[job_input.file_ids] = job_input.sizes
 
     def get_input(self, job_id: int) -> JobInput:
         """The result lacks the input files that are outputs and were removed before it was loaded."""

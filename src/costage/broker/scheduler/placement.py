@@ -42,6 +42,10 @@ class Placer:
         }
         return Booking(job_input, site, sources, source_rates, has_parity)
 
+    def list_holders(self, site: str, held: SiteMasks) -> list[str]:
+        """Return the sites in `held`, the nearest to `site` first."""
+        return sorted(self._index.list_sites(held), key=lambda source: self._context.config.get_distance(site, source))
+
     def place_files(
         self,
         job_input: JobInput,
@@ -52,12 +56,12 @@ class Placer:
         *,
         has_parity: bool = True,
         first_source: str | None = None,
-        streams_later_files: bool = False,
     ) -> Booking | None:
         """Return a plan within `budgets` and `capacities`, or None.
 
         `held` has the sites that hold each file already, and `budgets` the footprint that each site can add. Files
         are copied to `site` while they fit; with `first_source`, those held elsewhere are read remotely instead.
+        If the workers' first files are known, only the later files at `first_source` are.
         """
         site_bits = self._index.site_bits
         sources = np.zeros_like(held)
@@ -81,15 +85,15 @@ class Placer:
                 positions = positions[order][footprints[order].cumsum() <= budgets[source]]
             sources[positions] = site_bits[source]
 
-        holders = sorted(self._index.list_sites(held), key=lambda source: source != first_source)
+        holders = sorted(self.list_holders(site, held), key=lambda source: source != first_source)
         destinations = sorted(budgets, key=lambda source: (source not in self._mover_sites, -budgets[source]))
         steps = [(use_replicas, site), (add_replicas, site)]
         if job_input.job.spec.kind is not JobKind.STAGE:
-            if streams_later_files and first_source:
+            if first_source:
                 use_replicas(site)
                 is_streamed = (held & site_bits[first_source] > 0) & job_input.is_read_later
                 sources[select_files(first_source, is_streamed)] = site_bits[first_source]
-            remote_index = 1 if first_source and not streams_later_files else 2
+            remote_index = 1 if first_source and not job_input.is_read_later.any() else 2
             steps[remote_index:remote_index] = [(use_replicas, source) for source in holders if source != site]
             steps += [(add_replicas, source) for source in destinations if source != site]
         for step, source in steps:

@@ -1,4 +1,4 @@
-"""Local search for the order of tape reads and of job starts, on a model of the drives and of each site's resources.
+"""Local search for the order of tape reads and of job starts, on a model of the drives and of each site's slots.
 
 Times are seconds from the present. Jobs and reads are indexes into the lists of the `Model`.
 """
@@ -12,24 +12,17 @@ from typing import NamedTuple
 
 _END_EXPONENT = 32
 """The cost has the norm of the end times: close to the makespan, but it also rewards moving the second last job."""
-_ENDED, _NEEDS_SPACE, _STAGED = range(3)
 
 
 class ModelJob(NamedTuple):
     site: str
     slot_count: int
-    dataset: int
-    """Equal for jobs with the same files, which share their `size` of cache space."""
-    size: int
     runtime: float
-    is_admitted: bool = True
-    fill_time: float = 0.0
-    """For how long before its start it needs that space."""
-    ready_time: float = 0.0
+    ready_time: float
     """When the transfers that need no further tape read have ended."""
-    weight: float = 0.0
+    weight: float
     """The cost of each second until its end."""
-    is_first: bool = False
+    is_first: bool
     """No other job of its site may have priority over it."""
 
 
@@ -67,14 +60,10 @@ class Drive(NamedTuple):
     position: int
 
 
-class Site(NamedTuple):
+class SiteSlots(NamedTuple):
     free_count: int
-    free_size: int
-    """The cache space that further jobs can pin."""
-    pin_counts: list[int]
-    """By dataset, the admitted and running jobs."""
-    running_jobs: list[ModelJob]
-    """Each has its remaining time as `runtime`."""
+    releases: list[tuple[float, int]]
+    """The end time and the slot count of each running job."""
 
 
 class Model(NamedTuple):
@@ -82,7 +71,7 @@ class Model(NamedTuple):
     reads: list[Read]
     cached_groups: list[CachedGroup]
     drives: list[Drive]
-    sites: dict[str, Site]
+    sites: dict[str, SiteSlots]
     mount_time: float
     seek_time: float
     delivery_time: float
@@ -136,51 +125,26 @@ def simulate_tape(model: Model, read_order: list[int]) -> TapeSchedule:
 
 
 def _simulate_site(model: Model, order: list[int], ready_times: list[float], end_times: list[float]) -> None:
-    """Give each job cache space and then slots, with the priority of `order`, and set its `end_times` entry."""
-    jobs = [model.jobs[index] for index in order]
-    site = model.sites[jobs[0].site]
-    free_count, free_size, pin_counts = site.free_count, site.free_size, site.pin_counts.copy()
-    events = [
-        (ready_times[index], _STAGED, rank)
-        if job.is_admitted
-        else (max(ready_times[index] - job.fill_time, 0), _NEEDS_SPACE, rank)
-        for rank, (index, job) in enumerate(zip(order, jobs, strict=True))
-    ]
-    events += [(job.runtime, _ENDED, rank) for rank, job in enumerate(site.running_jobs, len(jobs))]
-    events.sort()
-    jobs += site.running_jobs
-    unstaged: list[int] = []
-    staged: list[int] = []
-    fill_ends: dict[int, float] = {}
+    """Start each job as soon as it is ready and fits, with the priority of `order`, and set its `end_times` entry."""
+    jobs = model.jobs
+    free_count, releases = model.sites[jobs[order[0]].site]
+    slot_counts = [jobs[index].slot_count for index in order]
+    # An event has the count of released slots, or the complement of the rank of a job that becomes ready.
+    events = sorted(releases + [(ready_times[index], ~rank) for rank, index in enumerate(order)])
+    waiting: list[int] = []
     while events:
-        time, kind, rank = heappop(events)
-        if kind == _ENDED:
-            job = jobs[rank]
-            free_count += job.slot_count
-            pin_counts[job.dataset] -= 1
-            free_size += 0 if pin_counts[job.dataset] else job.size
+        time, value = heappop(events)
+        if value < 0:
+            insort(waiting, ~value)
         else:
-            insort(staged if kind == _STAGED else unstaged, rank)
-        if events and events[0][0] == time:
-            continue
-        for rank in unstaged and unstaged.copy():
-            if not pin_counts[(job := jobs[rank]).dataset]:
-                if job.size > free_size:
-                    continue
-                free_size -= job.size
-                fill_ends[job.dataset] = time + job.fill_time
-            unstaged.remove(rank)
-            pin_counts[job.dataset] += 1
-            if (ready_time := max(fill_ends.get(job.dataset, 0), ready_times[order[rank]])) > time:
-                heappush(events, (ready_time, _STAGED, rank))
-            else:
-                insort(staged, rank)
-        for rank in staged and staged.copy():
-            if (job := jobs[rank]).slot_count <= free_count:
-                staged.remove(rank)
-                free_count -= job.slot_count
-                end_times[order[rank]] = end = time + job.runtime
-                heappush(events, (end, _ENDED, rank))
+            free_count += value
+        if waiting and not (events and events[0][0] == time):
+            for rank in waiting.copy():
+                if (slot_count := slot_counts[rank]) <= free_count:
+                    waiting.remove(rank)
+                    free_count -= slot_count
+                    end_times[order[rank]] = end = time + jobs[order[rank]].runtime
+                    heappush(events, (end, slot_count))
 
 
 class PlanSearch:

@@ -121,7 +121,7 @@ class Planner:
         held = self.find_held_replicas(now, job_input)
         capacities = self._resources.get_timeline(now).capacities
         known_sources = set()
-        for first_source in (None, *self._index.list_sites(held[held & self._index.site_bits[site] == 0])):
+        for first_source in (None, *self._placer.list_holders(site, held[held & self._index.site_bits[site] == 0])):
             self._resources.space.work += 0.1 + len(held) / 1000
             booking = self._placer.place_files(
                 job_input,
@@ -131,7 +131,6 @@ class Planner:
                 capacities,
                 has_parity=idle_plan.has_parity,
                 first_source=first_source,
-                streams_later_files=bool(self._resources.policy.streams_later_files and job_input.is_read_later.any()),
             )
             if booking and booking.sources.tobytes() not in known_sources:
                 known_sources.add(booking.sources.tobytes())
@@ -179,7 +178,7 @@ class Planner:
         cost += weighted_size / max(booking.job.total_size, 1)
         if self.has_slow_startup(booking, calendars):
             return cost + policy.startup_price
-        return cost * (policy.streams_later_files or 1)
+        return cost * (policy.hidden_startup_factor if booking.job_input.is_read_later.any() else 1)
 
     def _compute_space_cost(self, now: float, booking: Booking) -> float:
         """Second replicas cost in proportion to the part of the available space that they take."""

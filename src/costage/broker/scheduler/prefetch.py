@@ -13,7 +13,6 @@ from costage.broker.scheduler.lifecycle import JobLifecycle
 from costage.broker.scheduler.planner import Planner
 from costage.broker.scheduler.resources import Resources
 from costage.broker.scheduler.space_claims import SpaceClaims
-from costage.broker.scheduler.space_forecast import PlannedUse, SpaceForecast
 from costage.broker.scheduler.staging import list_contents
 from costage.broker.scheduler.tape_queue import CartridgeLoad, TapeEstimate
 from costage.broker.storage.space import Integers
@@ -49,36 +48,15 @@ class Prefetcher:
         """Requested files that no mover has on order yet. They may still wait for evictions."""
         self._blocked_since = math.inf
         """Since when reads have been due, and none has had cache space."""
-        self._forecast: SpaceForecast | None = None
-        self._uses: dict[int, PlannedUse] = {}
-
-    def _update_forecast(self, now: float) -> None:
-        resources, self._uses = self._resources, {}
-        for job_id, start in sorted(self._backlog.start_times.items(), key=lambda item: item[1]):
-            if (assessment := self._lifecycle.assessments.get(job_id)) and assessment.site:
-                job_input, start = resources.inputs.get_input(job_id), max(start, now)
-                lead = resources.estimate_fill_time(assessment.site, job_input.job.total_size)
-                fill_time = now if job_id in resources.table.bookings else max(start - lead, now)
-                end = start + resources.runtimes.predict_runtime(job_input)
-                self._uses[job_id] = PlannedUse(job_input.file_ids, assessment.site, fill_time, start, end)
-        duration = max(resources.policy.forecast_windows * resources.context.config.recall_window, 1)
-        self._forecast = SpaceForecast(now, duration, resources, list(self._uses.values()))
-
-    def _get_hold_end(self, site: str, job_id: int) -> float:
-        use = self._uses.get(job_id)
-        return math.inf if use is None else use.fill_time if use.site == site else use.start_time
 
     def handle_tick(self, now: float, claims: SpaceClaims) -> None:
         tape = self._resources.tape
         self._recent_chunks = list(filter(self._is_unassigned, self._recent_chunks))
         cartridges = {chunk.cartridge for chunk in self._recent_chunks}
         tape.planned_cartridges = {mover: name for mover, name in tape.planned_cartridges.items() if name in cartridges}
-        policy = self._resources.policy
         if now < self._next_feed_time or not self._backlog.read_order:
             return
         self._next_feed_time = now + _FEED_INTERVAL
-        if policy.forecast_windows and (self._forecast is None or now > self._forecast.time + 1):
-            self._update_forecast(now)
         self._feed_drives(now, claims)
         for job_id, start_time in sorted(self._backlog.start_times.items(), key=lambda item: item[1]):
             assessment = self._lifecycle.assessments.get(job_id)
@@ -146,7 +124,7 @@ class Prefetcher:
                 size = sum(int(group.sizes.sum()) for group in groups)
                 if size <= resources.tape.positioning_time * resources.context.config.tape.drive_rate:
                     for group in groups:
-                        self._recall_chunk(now, group, self._list_served_jobs(now, group), claims, 0)
+                        self._recall_chunk(now, group, self._list_served_jobs(now, group), claims, mount_size=0)
 
     def _list_served_jobs(self, now: float, group: FileGroup) -> list[JobInput]:
         """Return the queued jobs for which `group` may be prefetched, and record the others as unserved."""
@@ -161,7 +139,10 @@ class Prefetcher:
     def _recall_chunk(
         self, now: float, group: FileGroup, inputs: list[JobInput], claims: SpaceClaims, mount_size: int
     ) -> bool:
-        """Request the first files of `group`, each for the first job that needs it. Return whether any has space."""
+        """Request the first files of `group`, each for the first job that needs it. Return whether any has space.
+
+        `mount_size` has the planned bytes of a cartridge that needs a mount, and is 0 for a mounted one.
+        """
         resources, indexes = self._resources, np.flatnonzero(self._index.incomplete[group.file_ids] == 0)
         chunk_size = _CHUNK_LEAD_COUNT * resources.tape_lead * resources.context.config.tape.drive_rate
         min_space = min(_MOUNT_CHUNK_COUNT * chunk_size, mount_size)
@@ -185,14 +166,9 @@ class Prefetcher:
         ceilings, size = resources.forecast.get_ceilings(), int(job_input.sizes[is_copied].sum())
         rate = sum(ceilings[Resource("link", source, site)] for source in index.list_sites(held[is_copied]))
         if rate and start_time - now < resources.policy.fill_ahead * (size / rate + resources.tape_lead / 2):
-            budget = claims.limit_recall_budgets(resources.estimate_budgets(now), job_input.job.job_id).get(site, 0)
-            hold_end = self._get_hold_end(site, job_input.job.job_id)
-            if self._forecast:
-                budget = min(budget, self._forecast.get_spare_size(site, hold_end))
+            budget = claims.limit_budgets(resources.estimate_budgets(now), job_input.job.job_id).get(site, 0)
             if job_input.sizes[held & bit == 0].sum() < budget and self._can_prefetch(now, job_input):
-                is_requested = self._request_replicas(now, site, job_input.file_ids[is_copied], claims)
-                if is_requested and self._forecast:
-                    self._forecast.add_hold(site, hold_end, size)
+                self._request_replicas(now, site, job_input.file_ids[is_copied], claims)
 
     def _request_replicas(self, now: float, site: str, file_ids: Integers, claims: SpaceClaims) -> bool:
         resources, space = self._resources, self._resources.space
@@ -254,14 +230,7 @@ class Prefetcher:
         self, now: float, job: Job, chunk: FileGroup, readers: list[JobInput], claims: SpaceClaims, min_space: float
     ) -> bool:
         resources, size = self._resources, int(chunk.sizes.sum())
-        budgets = claims.limit_recall_budgets(resources.estimate_budgets(now), job.job_id)
-        if forecast := self._forecast:
-            budgets = {
-                site: forecast.get_spare_size(site, self._get_hold_end(site, job.job_id))
-                + resources.policy.forecast_overdraft * resources.space.estimate_capacity(site)
-                for site, budget in budgets.items()
-                if budget >= size
-            }
+        budgets = claims.limit_budgets(resources.estimate_budgets(now), job.job_id)
         budgets = {site: budget for site, budget in budgets.items() if budget >= size and self._is_near(job, site)}
         if sum(budgets.values()) < min_space:
             return False
@@ -269,7 +238,5 @@ class Prefetcher:
             if self._request_replicas(now, site, chunk.file_ids, claims):
                 resources.quotas.charge_recall(now, job.user, size)
                 self._recent_chunks.append(chunk)
-                if forecast:
-                    forecast.add_hold(site, self._get_hold_end(site, job.job_id), size)
                 return True
         return False

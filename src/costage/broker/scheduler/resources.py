@@ -1,6 +1,5 @@
 """The derived views of the cluster that all parts of the scheduler share."""
 
-import math
 from collections import Counter
 from collections.abc import Mapping
 
@@ -19,8 +18,6 @@ from costage.broker.storage.space import OUTPUT_RESERVE
 _STOP_LATENCY = 3.0
 """The time for a stop to reach the agent and for its report to return, on top of the grace period."""
 _MIN_TAPE_LEAD = 2.5
-_FILL_LATENCY = 1.5
-_FILL_LINK_FRACTION = 0.75
 
 
 class Resources:
@@ -44,11 +41,6 @@ class Resources:
     def tape_lead(self) -> float:
         """How long before a drive runs out of work its next recalls are requested."""
         return max(self.policy.tape_lead_mounts * self.tape.positioning_time, _MIN_TAPE_LEAD)
-
-    def estimate_fill_time(self, site: str, size: float) -> float:
-        """Return the typical time to copy `size` bytes from another site."""
-        rate = max((link.rate for link in self.context.config.links if site in link.sites), default=math.inf)
-        return size and _FILL_LATENCY + size / (_FILL_LINK_FRACTION * rate)
 
     def get_timeline(self, now: float) -> Timeline:
         if self._timeline is None or (self._timeline[0], self._timeline[1].now) != (self.table.version, now):

@@ -1,7 +1,6 @@
 """The booking of cache space for the first queued job that lacks it, so that later jobs cannot delay that job."""
 
 import math
-from collections import Counter
 from collections.abc import Mapping
 from dataclasses import dataclass
 
@@ -84,11 +83,6 @@ class SpaceClaims:
     def __init__(self, resources: Resources) -> None:
         self._resources = resources
         self.claims: dict[str, SpaceClaim] = {}
-        self.fill_sizes: Counter[str] = Counter()
-        """By site, the space for the fills of the next jobs to start. A recall would retain it for a whole window."""
-
-    def limit_recall_budgets(self, budgets: Mapping[str, float], job_id: int) -> dict[str, float]:
-        return self.limit_budgets({site: size - self.fill_sizes[site] for site, size in budgets.items()}, job_id)
 
     def limit_budgets(self, budgets: Mapping[str, float], job_id: int) -> dict[str, float]:
         """Return the part of `budgets` that the claims of other jobs leave to `job_id`."""
