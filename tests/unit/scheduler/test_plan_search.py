@@ -106,9 +106,10 @@ def test_deferred_eviction_spares_a_replica_that_has_become_the_last(create_mode
     assert all(model.state.files.get_replica(victim.file_id, "east") == victim for victim in victims)
 
 
-def test_one_drive_does_not_fill_a_small_cache_with_parts_of_datasets():
-    report = build_report(simulate_workload(thrash.generate_workload(2.0, 8, 10, random.Random(1))))
-    assert (report.state_counts, report.tape.amplification) == ({"completed": 10}, 1)
+@pytest.mark.parametrize("job_count", [10, 24])
+def test_prefetch_does_not_fill_a_small_cache_with_parts_of_datasets(job_count):
+    report = build_report(simulate_workload(thrash.generate_workload(2.0, 8, job_count, random.Random(1))))
+    assert (report.state_counts, report.tape.amplification) == ({"completed": job_count}, 1)
 
 
 def test_main_workload_completes_without_a_violation():

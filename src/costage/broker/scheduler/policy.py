@@ -41,7 +41,7 @@ class Policy:
     """The same for the time for which they fill it with second replicas."""
     load_weight: float = 1.0
     """The same for the mean end time of the busiest site's work."""
-    drive_weight: float = 0.7
+    drive_weight: float = 1.0
     """The same for the mean drive's end time, which makes every mount cost."""
     admission_overtakes: int = 32
     """How many jobs may be admitted before the first, by fair share, that waits for tape or cache space."""

@@ -73,7 +73,7 @@ class Prefetcher:
         """Request the next planned files of each drive that is about to be idle. Later choices stay open."""
         resources = self._resources
         tape, horizon = resources.tape.build_estimate(now), now + resources.tape_lead
-        blocked_ids = []
+        premature_ids, blocked_ids = self._find_premature_jobs(now), []
         for chunk in self._recent_chunks:
             _add_load(tape, chunk.select_files(np.flatnonzero(self._index.pending[chunk.file_ids])))
         self._finish_cartridges(now, tape, claims)
@@ -87,7 +87,7 @@ class Prefetcher:
             if cartridge in tape.end_times and (tape.end_times[cartridge] > horizon or not is_mounted):
                 continue
             group = self._select_cold_files(group)
-            if not (inputs := self._list_served_jobs(now, group)):
+            if group.job_ids <= premature_ids or not (inputs := self._list_served_jobs(now, group)):
                 continue
             if fed_sizes[cartridge] > max_size:
                 _add_load(tape, group)
@@ -106,9 +106,27 @@ class Prefetcher:
             blocked_ids.append(inputs[0].job.job_id)
             _add_load(tape, group)
         self._blocked_since = min(self._blocked_since, now) if blocked_ids and not fed_sizes else math.inf
-        if now - self._blocked_since >= resources.policy.space_wait_leads * resources.tape_lead:
+        is_idle = not (resources.table.bookings or resources.context.state.recalls)
+        if is_idle or now - self._blocked_since >= resources.policy.space_wait_leads * resources.tape_lead:
             # Only admission can claim space, or take it from later jobs.
             self._backlog.unserved_ids.update(blocked_ids)
+
+    def _find_premature_jobs(self, now: float) -> set[int]:
+        """Return the jobs whose files would outlast their recall window, and then be evicted for earlier jobs."""
+        backlog, window = self._backlog, self._resources.context.config.recall_window
+        job_ids = {
+            job_id for job_id, time in backlog.start_times.items() if time > backlog.ready_times[job_id] + window
+        }
+        if job_ids:
+            cold_sizes: Counter[int] = Counter()
+            for group in map(self._select_cold_files, backlog.read_order):
+                cold_sizes[min(group.job_ids, key=backlog.start_times.__getitem__)] += int(group.sizes.sum())
+            free_size = sum(self._resources.estimate_budgets(now).values())
+            for rank, job_id in enumerate(sorted(+cold_sizes, key=backlog.start_times.__getitem__)):
+                free_size -= cold_sizes[job_id]
+                if free_size >= 0 or not rank:
+                    job_ids.discard(job_id)
+        return job_ids
 
     def _select_cold_files(self, group: FileGroup) -> FileGroup:
         return group.select_files(np.flatnonzero(self._index.find_cold_files(group.file_ids)))
