@@ -198,7 +198,7 @@ def _iterate_batches(file: InputFile, parts: list[_Part]) -> Iterator[_Batch]:
         while (index := index + 1) < len(parts) and (batch_size := batch_size + parts[index][1][1]) <= _BATCH_SIZE:
             batch.append(parts[index])
         headers, ranges = zip(*batch, strict=True)
-        if len(batch) > 1:
+        if len(batch) > 1 or ranges[0][1] < BLOCK_SIZE:
             yield [b"".join(chunk for pair in zip(headers, file.read_ranges(ranges), strict=True) for chunk in pair)]
             continue
         start, end = ranges[0][0], sum(ranges[0])

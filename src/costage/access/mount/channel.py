@@ -46,7 +46,7 @@ class Request(NamedTuple):
     body: memoryview
     """Valid until the handler returns."""
     after_reply: list[Callable[[], None]]
-    """Work that overlaps with the caller's own."""
+    """Optional work that overlaps with a sole caller's own. With several callers, another thread would wait for it."""
 
 
 Reply = Sequence[Buffer]
@@ -139,6 +139,8 @@ class Channel:
             has_sole_caller = self._begin_request(request)
             should_poll = has_sole_caller and time.monotonic() < poll_deadline
             self._answer_request(request)
+            for function in request.after_reply if has_sole_caller else ():
+                function()
             with self._lock:
                 del self._active_requests[threading.get_ident()]
                 if self._count_listeners() > (1 if has_sole_caller else _MAX_IDLE_THREAD_COUNT):
@@ -172,8 +174,6 @@ class Channel:
         else:
             if reply is not None and not self._send_reply(request.id, 0, reply):
                 self._on_lost_reply(request)
-            for function in request.after_reply:
-                function()
 
     def _send_reply(self, request_id: int, error_number: int, reply: Reply = ()) -> bool:
         """Return False if the request was interrupted, or the directory unmounted."""
