@@ -25,6 +25,13 @@
 | `stat` could show a file only on tape just after `stage --wait`: the broker reports the job, and a lagging agent the file. | Reading the tests for races | The agent catches up before it passes on a completed staging job. |
 | `costage rm -r 'DIRECTORY/*/'` also removed the files beside the subdirectories, and `[^1]` matched only what a shell excludes. | Comparing the code with fsspec's glob | The glob keeps its final slash, and `[^` is refused. |
 | After fsspec's `put` raised, its other uploads continued, and could replace a version that the caller saved next. | Reading the code | An error waits for the started transfers. |
+| A download of an incomplete output looked complete, and so did its upload. | Reading the code | A directory or glob with one is refused. The local copy has the sticky bit, which `put` turns back into the mark. |
+| A program with an open directory could `stat` a removed or replaced output on the mount for 10 s. | Reading the code | Only `ls`, `du` and `tree` are answered from their listing. |
+| fsspec's transfers continued after Ctrl-C, and delayed the interpreter's exit while they waited for tape. | Reading the code | They share the commands' threads, which cancel before each commit or rename. |
+| fsspec's `get`, `cat` of a glob and `cp -r` on the mount recalled few files at a time. | Using 300 small cold files | Joint recalls: the first two take 6 and 4 s. See [the mount](mount.md#recalling-ahead). |
+| fsspec's `cat` of 111 outputs took 9.6 s, and `rm` of 100 took 17 s. | The same | 16 at a time; `cat` takes 1.3 s. |
+| Each open of an output on the mount asked etcd three times. | The same | An entry has its `content_id`, so no `stat` follows the open. |
+| A job with `{filelist}` or `{FILES}` recalled its dataset and passed the text on. | The same | Submission refuses it. |
 
 One limit remains: a worker of `Client.reserve` that can reach no agent until after the release raises its error, but
 cannot change the reservation's final state.

@@ -35,6 +35,12 @@ Each range read names the path again, so an output that is overwritten during an
 versions. Caching the open file would return old bytes after an acknowledged overwrite. The file system instead remembers
 the content id of its first range read, and raises on a change. Instances are not cached, so each uproot file has its own.
 
+## The time of an analysis
+
+Of the example's 1.0 s on a local file, fsspec adds about 75 ms: nine steps wait 7 to 10 ms each for 10 MB, and one read of 500
+basket headers takes 10 ms. A file of 20,000 events needs five dependent reads of 1 to 2 ms, where 1.1x would allow 2 ms in
+all. Keeping the file's first pages would save two of them, and only for files that uproot wrote, so it was not built.
+
 ## `exists` swallows every error
 
 An expired token would look like a missing file. `exists` and `isfile` are overridden.

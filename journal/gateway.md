@@ -2,7 +2,7 @@
 
 Figures are from an otherwise idle 8-core virtual machine (AMD EPYC, OpenSSL 3.0, no kernel TLS).
 
-## One HTTPS stream cannot reach half of the Python API
+## One HTTPS stream on the system's OpenSSL
 
 The gateway takes 1.4 to 1.5 s a GB, and the Python API 0.36 to 0.46 s. The first guess was that aiohttp's TLS was the limit.
 Servers that only send one buffer from memory show that the clients need as long:
@@ -48,11 +48,48 @@ took four readers of 500 MB each from 1.89 to 2.02 s to 1.48 to 1.59 s, on 8 cor
 also ran the clients and the block servers. One stream went from 1.19 to 1.32 s a GB to 1.37 to 1.44 s, for the loopback
 reason above. These runs, which are also those of docs/performance.md, precede the 256 KiB writes.
 
+## A newer OpenSSL, straight into the socket
+
+The conclusion that the clients are the limit was half wrong: both ends were, because both used OpenSSL 3.0, which has no
+AES-GCM for the vector AES instructions. The `cryptography` wheel brings OpenSSL 4.1, and pyOpenSSL exposes it. With partial
+writes off, one call encrypts and sends a megabyte without the GIL. Servers that send 400 MiB from memory, in CPU seconds a
+GB; the wall times of these single runs were disturbed by other processes:
+
+| pyOpenSSL server | Its own | `http.client` | aiohttp on uvloop | libcurl 8.24, OpenSSL 3.5 | curl 8.23, OpenSSL 3.6 | davix of conda-forge | rclone 1.73 | obstore 0.12 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| On the socket (chosen) | 0.51 to 0.80 | 1.31 | 1.36 | 0.79 | 0.69 | 0.86 | 1.22 | 1.86 |
+| With `TCP_CORK` | 0.39 to 0.78 | 1.29 | 1.69 | 0.74 | 0.72 | 0.72 | 1.36 | 1.48 |
+| With `TCP_CORK` and AES-128 | 0.58 to 0.75 | 1.26 | 1.38 | 0.57 | 0.64 | 1.00 | 1.45 | 2.29 |
+| A memory BIO, 256 KiB a system call | 0.52 to 0.77 | 1.36 | 1.38 | 0.72 | 0.86 | 0.86 | 1.45 | 3.27 |
+
+Records are already at TLS's maximum of 16 KiB, and the kernel still has no TLS. We left the cipher to the client instead of forcing
+the shorter key. In the gateway, with libcurl, two or three runs each, in seconds:
+
+| Design | One stream, 1 GB | Four streams, 2 GB |
+| --- | --- | --- |
+| Python API | 0.37 to 0.43 | 0.32 to 0.35 |
+| The new transport; the I/O thread receives, the event loop sends | 0.90 to 0.96 | |
+| The same with `TCP_CORK` | 1.09 | 1.72 |
+| The I/O thread receives, a blocking thread sends | 1.03 | 1.17 |
+| A thread receives on the download's own connections, the event loop sends | 0.84 to 0.86 | 1.22 |
+| The same, and a second blocking thread sends | 0.88 | 1.57 |
+| One thread receives and sends | 1.04 | 0.76 |
+| **Chosen: two threads for a sole download, else one** | 0.89 | 1.01 |
+
+The prototypes never left their own connections. The chosen design returns to the planner after a stall or a slow
+measurement; we did not confirm that this explains 1.01 against 0.76 s. Merely giving each download a direct reader gained
+nothing (1.88 s): the profile showed it unused, while the planner reconstructed blocks of servers that its own saturated thread
+made look slow. So a long download starts on the direct path. `http.client` stays at 1.4 s a GB, all of it its own CPU time.
+
 ## Small requests
 
 Each GET asked the agent for the file's entry and changed threads four times. Keeping archive entries for 60 s and saving
 two of those changes took 200 files of 10 kB from 26 to 32% of the Python API's rate to 46 to 54%, on an idle 32-core
 virtual machine.
+
+Opening and reading in one thread, and sending the headers with the body, gained nothing measurable (40%). Reading a small
+body without the I/O thread then cut the gateway's CPU time from 2.6 to 1.8 ms a request, for 48% with `http.client` and 56% with
+libcurl. The gateway performs the API's own read of 1 ms, so the ratio cannot be much above a half.
 
 ## Stage requests are jobs
 

@@ -126,4 +126,32 @@ has at most 256. Half of the API's rate allows 0.6 to 0.75 ms.
 | The replying thread receives the next block afterwards | The same gain in four runs, with more code. |
 | Poll `/dev/fuse` for 0.5 ms after a reply instead of sleeping (commit 4701c42) | Four runs suggested a gain of 15%. Ten alternating runs of 800 MB gave medians of 0.77 s with it and 0.76 s without, at 15% more CPU time. Reverted. |
 
-One mount carries about 1.7 GB/s in all, also for four readers. Its I/O thread needs 0.57 s a GB, mostly in `recv`.
+## One thread for a sole caller
+
+With the I/O thread, one mount carried about 1.7 GB/s in all. Polling had failed above, and we suspected the other idle
+threads: the kernel wakes them in turn, so each request ran on another core. Three runs each, when the API took 0.37 s a GB:
+
+| Design | 1 GB, s | The mount's CPU, s | uproot, s (local: 0.97) |
+| --- | --- | --- | --- |
+| Before | 0.91 | 1.01 | 1.46 |
+| One thread | 0.99 | 1.09 | 1.40 |
+| One thread that polls for 0.5 ms | 0.79 | 1.14 | 1.29 |
+| One thread that receives the next block after its reply | 0.84 | 0.72 | |
+| **All three** | 0.73 | 0.74 | |
+
+One thread alone gains nothing; it makes the other two work. After eight requests from one caller, no second thread listens
+unless a request takes 5 to 10 ms. Polling lasts 0.3 ms, and only while the previous request came that quickly, so a paced
+reader costs little. The finished version took 0.66 to 0.86 s.
+
+For four readers of 500 MB, a direct reader for each file took 1.23 s instead of 1.59 s. Receiving after the reply made it
+2.33 s, since the caller's next request reached another thread, which waited for the lock. It is now for sole callers only: 1.10 s.
+The mount's CPU time is then 1.2 s a GB, 70% of it in the kernel.
+
+Not tried, because each needs root to change the kernel's settings: FUSE over io_uring, and a `max_pages_limit` above 256,
+which would save the second request of each unaligned megabyte.
+
+## Recalling ahead
+
+`cp -r` of 300 cold files of 20 kB did not finish in 40 s, since each `open` recalled one file. Recalling a directory when
+it is listed would break "`ls` never recalls", and recalling it at the first `open` could read terabytes for one file. The mount
+instead waits for four cold files opened in listing order, and then keeps as many recalls ahead as files were opened.
