@@ -13,8 +13,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from costage.model.config import ClusterConfig, MoverConfig, load_config
-from costage.model.errors import CostageError, UnavailableError, UsageError
-from costage.model.layout import count_blocks
+from costage.model.errors import CostageError, UsageError
 from costage.model.records import FileInfo, ReplicaLocation, ServerState
 from costage.mover import messages
 from costage.mover.drive_runner import DriveRunner
@@ -23,15 +22,13 @@ from costage.mover.scheduler import DriveScheduler
 from costage.mover.send_rates import SendRates
 from costage.mover.spool import Spool, SpoolDamagedError
 from costage.protocol.block import PieceKey
-from costage.protocol.block_admin import CopyFile, CopyReplica, CopyServer
-from costage.protocol.capabilities import RequestClass, load_authority
+from costage.protocol.capabilities import load_authority
 from costage.protocol.mover_api import MoverOrders, MoverReport
 from costage.protocol.rpc_async import AsyncRpcClient, BrokerClient
 from costage.protocol.service_api import REPORT_INTERVAL
 from costage.protocol.tls import create_client_context
 from costage.protocol.tokens import TokenIssuer
 from costage.tape.drive import open_drive
-from costage.transfer.admin import ServerAdmin
 from costage.transfer.pool import ConnectionPool
 from costage.transfer.writer import ReplicaWriter, StragglerSet
 
@@ -209,32 +206,6 @@ class Mover:
         readers = [self._spool.open_file(file)]
         pacer = self._send_rates.pacers[destination.site]
         pacer.server_rates = {name: server.rate for name, server in cluster_map.servers.items()}
-        layout = cluster_map.layouts[destination.layout_id]
-        servers = {name: cluster_map.servers[name] for name in layout.servers}
-        if file.size and layout.parity_count and destination.site != self._pool.site:
-            key = PieceKey(file.content_id, destination.generation)
-            # After any failure, the ordinary write below sends all blocks.
-            with contextlib.suppress(UnavailableError):
-                async with ReplicaWriter(
-                    self._pool,
-                    layout,
-                    servers,
-                    key,
-                    file.size,
-                    readers[0].read_block,
-                    block_numbers=range(count_blocks(file.size)),
-                    send_slots=self._send_slots[destination.site],
-                    pacer=pacer,
-                ) as writer:
-                    errors = await writer.wait_until_finished()
-                if not errors:
-                    replica = CopyReplica(destination.generation, layout)
-                    endpoints = [CopyServer(each.name, each.site, each.address) for each in servers.values()]
-                    request = CopyFile(
-                        file.content_id, file.size, [replica], replica, endpoints, RequestClass.RESERVED_WRITE
-                    )
-                    await ServerAdmin(self._pool, servers[layout.get_server(file.content_id, -1)]).copy_file(request)
-                    return
         writer = ReplicaWriter(
             self._pool,
             cluster_map.layouts[destination.layout_id],
