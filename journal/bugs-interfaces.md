@@ -32,6 +32,7 @@
 | fsspec's `cat` of 111 outputs took 9.6 s, and `rm` of 100 took 17 s. | The same | 16 at a time; `cat` takes 1.3 s. |
 | Each open of an output on the mount asked etcd three times. | The same | An entry has its `content_id`, so no `stat` follows the open. |
 | A job with `{filelist}` or `{FILES}` recalled its dataset and passed the text on. | The same | Submission refuses it. |
+| `ls -1` piped into `--files-from` named `a` instead of `a ` or `a,`. | Using odd names | `ls -1` quotes such a path. |
 
 One limit remains: a worker of `Client.reserve` that can reach no agent until after the release raises its error, but
 cannot change the reservation's final state.

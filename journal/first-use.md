@@ -34,4 +34,3 @@ one line within a second. A cold 1 GB file took 15 s to `get` and compare, and 7
 
 - Estimates count bytes and mounts, not files: a job on 3,000 small cold files is told "now", and takes 26 s.
 - `rm -r` of 3,000 outputs takes 18 s.
-- A name that ends in a space needs quotes in a file list, and `ls --paths-only` prints none.

@@ -155,3 +155,4 @@ which would save the second request of each unaligned megabyte.
 `cp -r` of 300 cold files of 20 kB did not finish in 40 s, since each `open` recalled one file. Recalling a directory when
 it is listed would break "`ls` never recalls", and recalling it at the first `open` could read terabytes for one file. The mount
 instead waits for four cold files opened in listing order, and then keeps as many recalls ahead as files were opened.
+The copy now takes 8.6 s, and `tar` 8.3 s.

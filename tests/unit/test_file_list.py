@@ -4,7 +4,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from costage.cli._file_list import parse_file_list, read_file_list
+from costage.cli._file_list import parse_file_list, quote_path, read_file_list
 from costage.model.errors import UsageError
 
 
@@ -52,3 +52,8 @@ def test_any_text_gives_absolute_paths_or_a_usage_error(text):
 def test_extra_columns_are_named_as_the_cause(line):
     with pytest.raises(UsageError, match="without other columns"):
         parse_file_list(line, "list")
+
+
+def test_listed_paths_keep_their_final_characters():
+    paths = ["/data/a", "/data/a ", "/data/a,", '/data/a";', "/data/a'"]
+    assert parse_file_list("\n".join(map(quote_path, paths)), "list") == paths

@@ -7,6 +7,13 @@ from costage.model.paths import normalize_path
 
 MAX_FILE_LIST_SIZE = 15 * 2**20
 """Leaves room for the rest of a submission within the control API's request limit."""
+_PADDING = " \t,;\N{NO-BREAK SPACE}\N{BYTE ORDER MARK}"
+"""Spreadsheets pad rows with separators, and lists pasted from code have quotes and commas."""
+
+
+def quote_path(path: str) -> str:
+    """Return the line that names `path` in a list."""
+    return path if path == path.strip(_PADDING) else f'"{path}"'
 
 
 def read_file_list(list_path: str) -> list[str]:
@@ -26,8 +33,7 @@ def parse_file_list(text: str, source: str) -> list[str]:
     """Return the paths of a list with one path, glob or URL a line. Empty lines and `#` comments are skipped."""
     paths = []
     for line_number, line in enumerate(text.splitlines(), start=1):
-        # Spreadsheets pad rows with separators, and lists pasted from code have quotes and commas.
-        item = line.strip(" \t,;\N{NO-BREAK SPACE}\N{BYTE ORDER MARK}")
+        item = line.strip(_PADDING)
         if len(item) > 1 and item[0] == item[-1] and item[0] in "\"'":
             item = item[1:-1]
         if not item or item.startswith("#"):

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 
 import click
 
+from costage.cli._file_list import quote_path
 from costage.cli._files import complete_path, expand_paths, format_locations, format_path
 from costage.cli._output import escape_controls, json_option, print_json
 from costage.client.client import Client
@@ -46,4 +47,4 @@ def command(paths: tuple[str, ...], recursive: bool, paths_only: bool, as_json: 
             size = "-" if entry.is_directory else format_size(entry.size)
             suffix = "" if entry.is_complete else "  (incomplete)"
             line = f"{size:>8}  {format_locations(entry) or '-':<{location_width}}  {escape_controls(line)}{suffix}"
-        click.echo(line)
+        click.echo(quote_path(line) if paths_only else line)
