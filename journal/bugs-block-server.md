@@ -5,6 +5,7 @@
 | A server refused every site name that its configuration lacked. | Reads from a laptop, or from a site added later, blocked for ever. | Reading an output with `COSTAGE_SITE` unset | Any other site is served over TLS. |
 | A job above its allowance waited for the link's unreserved tokens, also after its own allowance had returned. | Best-effort readers could delay a reserved remote read. | Reading the scheduler after a miss in the greedy reader benchmark | The earlier of the two times releases the job. |
 | The scrubber read at 3% of the configured rate without a limit. | Five servers configured for 10 GB/s were allowed to scrub 1.5 GB/s. | xxh3 in the profile of a server that only served reads | At most 20 MB/s. |
+| A fill's coordinator crashed while it still owed a straggler its pieces. The repairs that had been requested read only their own site, so each waited 30 s for the crashed server. | Two jobs were revoked although other sites had had the files. | A trace of the main benchmark; the cause was inferred from the code, and reproduced in the simulator | Local repairs are cancelled and inspected again when a server stops answering. |
 | Servers accepted a write grant without a limit on size or generation. | None yet, since nothing issued one. | Reading the code | Removed. |
 | The inventory took 60 bytes a piece, beside 48 write buffers. | With 24 buffers a server still peaked at 210 MB. | `benchmarks.server_resources` | 24 bytes a piece, 16 buffers. |
 

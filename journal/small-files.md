@@ -52,6 +52,16 @@ The main benchmark's compute sites now peak at 94 to 95% of their disks, of the 
 replica's first row by free space would recover the rest. It was not built, because admission computes a job's space on
 each server before its replicas exist.
 
+The same computation for larger servers, with log-normal file sizes:
+
+| Mean file size | 100 MB servers | 200 MB | 400 MB | 1 GB | 100 MB, best of four layouts |
+| --- | --- | --- | --- | --- | --- |
+| 0.5 MB | 65% | 32% | 11% | 1.7% | 29% |
+| 2 MB | 26% | 6.7% | 0.3% | 0% | 0% |
+| 14 and 50 MB | 0% | 0% | 0% | 0% | 0% |
+
+A choice among four layouts was not built: it would enlarge the control state for servers far smaller than any real disk.
+
 ## Costs
 
 - A 2 MB file has 6.8 pieces instead of 3.3, each with two fsyncs. After the cuts in `staging-rate.md`, the servers take

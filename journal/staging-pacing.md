@@ -77,3 +77,17 @@ straggler cannot carry the unavoidable reads in any case; that run gave 65% and 
   not tell the broker about it.
 - A straggler that coordinates a fill still requests blocks at its configured rate, until the agent notices it.
 - The pacer added the first `await` to the writer's send loop, and with it a false seal (`bugs-tape.md`).
+
+## Fills beside a straggler
+
+In the main benchmark, fills took 2 to 6 s instead of 0.6 while a straggler was at either end. A server at 20% alone did not
+reproduce that; reserved reads take most of its rate, so we used 4%. 140 MB over a link of 24 MB/s, one or two runs each:
+
+| Version | No straggler | At the source | At the destination | Link bytes a byte, no straggler |
+| --- | --- | --- | --- | --- |
+| Before | 7.5 to 7.6 s | 9.9 to 10.4 s | 11.5 s | 1.01 |
+| Fills know their sources' configured rates, and local repairs of cached files get a fifth of their share | 7.9 s | 10.5 s | 10.6 s | 1.01 |
+| Chosen: and 1 s of slack instead of 3, and a second coordinator after 1 s instead of 2 | 7.7 s | 8.3 s | 11.0 s | 1.02 |
+| And twice the requests in flight | 7.5 s | 7.6 s | 11.1 s | 1.07 |
+
+We expected the second row to do the work. A straggler at the destination still costs 3 s; the cause was not traced.

@@ -88,3 +88,27 @@ With 4 MB files one mover reaches 328 to 349 MB/s, against 298 to 338 for the ol
 and below the target. Its drive thread is busy nearly all the time, with no dominant term: writing 15%, hashing and tags 20%,
 opening files 12%, the ledger 5%, the simulated drive a quarter. Each of its system calls also waits for the GIL, which the
 sending thread holds. A separate sending process is the next thing to try.
+
+## The gap between files, and requests for each file
+
+A drive idled 4.1 ms between two files of 2 MB: 1.7 for the last chunk, 1.6 for the round trip through the event loop, and
+0.8 for the ledger and the checks. Each file also cost a mover's report, an etcd commit, and one request to each of its
+servers for each inspection.
+
+150 files of 2 MB were recalled by three drives and then filled to a second site, with the versions side by side on a loaded
+8-core machine, once. The three changes ran together; each is listed with the figures that it aimed at.
+
+| Change | Figure | Before | After |
+| --- | --- | --- | --- |
+| The drive's thread calls the scheduler itself, under a lock | Mean gap | 6.1 ms | 3.4 ms |
+| A streaming mover reports every 0.8 s, and at once only for the last file of a request | Broker, movers: CPU-s of the recalls | 1.54, 3.57 | 1.06, 3.15 |
+| Inspections start at multiples of 1 s, or of 0.25 s while fills queue | Agents, servers: CPU-s of the fills | 1.79, 6.41 | 1.24, 5.76 |
+| | The same of the recalls | 1.76, 4.59 | 1.22, 4.27 |
+
+A third version added a GIL switch interval of 0.1 ms, which cut the gap to 2.4 ms and was kept, and `SCHED_BATCH` for the
+disk threads, which saved 4% of the servers' time and was not. A server's remaining profile is flat: 45% kernel, of which
+fsync is 8 to 12 points, and 38% interpreter.
+
+With 4 MB files and a drive of 600 MB/s, drive use rose from 48-56% to 60-66%, but the rate did not: 284 to 329 MB/s before, 272
+to 328 after (three alternating runs on 8 cores of a 32-core machine, whose other cores were busy). The limit moved to the sending
+thread, which ends 2 to 4 s after the drive. Half of its time is TLS and socket writes.

@@ -15,3 +15,26 @@ are read many times, though, and a disk can stay slow for hours.
 
 A substitute rebuilds one block at a time at repair priority, and reads its operands one after another. A straggler that
 recovers needs no message: clients stop asking, so rebuilding stops.
+
+## Results
+
+`python -m benchmarks.reading.straggler --loads 0.85 --file-size 80MB --file-count 50 --policies parity both`, one run each on
+an idle 32-core virtual machine. The workers read each byte four to five times. The cells are the slowest and the median wait.
+
+| Case | Parity alone | With substitutes |
+| --- | --- | --- |
+| Random, fixed straggler, 40 s, 8 cores | 19.7%, 10.7% | 13.3%, 8.3% |
+| Random, straggler that moves every 5 s | 17.3%, 11.9% | 17.8%, 11.9% |
+| Sparse, fixed straggler, 60 s, 16 cores | 12.9%, 9.7% | 12.9%, 9.3% |
+
+The target of 2% is missed. At 98% load, the spare capacity that builds the copies hardly exists until they do, so the gain
+needs a slowdown that lasts longer than these runs.
+
+Runs at a quarter of the rates on a loaded machine show the final state: once all copies existed, the mean wait of each 5 s
+was 2 to 11%, against 13 to 16% without. They do not show how soon. We first took their 25 s for the time to converge, but in the
+runs that we checked the job had been revoked, and repairs precede a revoked job's reads.
+
+| Attempt to converge sooner | Result |
+| --- | --- |
+| Rebuild at reserved priority, up to 8% of each server | Complete in about 20 s, during which the mean wait was up to 37% (CPU-bound). Rejected: with data that is read once, that load on reserved readers would never end. |
+| Three rebuilds at a time, so that none waits behind the busiest server | Two runs were inconclusive, for the same reason. Not kept. |
