@@ -67,7 +67,7 @@ async def test_buffered_and_threaded_writes_arrive_in_order(tmp_path, version):
         connection.transport.write(CONTENT)
         assert connection.protocol.is_paused
         download = asyncio.create_task(connection.reader.read())
-        await connection.transport.send_from_thread([b"", b"thread", memoryview(CONTENT)[1:]])
+        await connection.transport.send_from_thread(chunk for chunk in (b"", b"thread", memoryview(CONTENT)[1:]))
         assert not connection.protocol.is_paused
         await connection.check_upload()
         connection.transport.write(CONTENT[2:])
@@ -85,6 +85,25 @@ async def test_failed_read_ends_the_connection(tmp_path):
             await connection.transport.send_from_thread(iterate_chunks())
         connection.transport.write(b"error reply")
         assert await connection.reader.read() == b"first"
+
+
+async def test_abandoned_reply_is_closed_by_its_own_thread(tmp_path):
+    def iterate_chunks():
+        threads.append(threading.current_thread())
+        try:
+            while True:
+                yield CONTENT
+        finally:
+            threads.append(threading.current_thread())
+
+    threads = []
+    async with Connection(tmp_path) as connection:
+        sending = asyncio.create_task(connection.transport.send_from_thread(iterate_chunks()))
+        await connection.reader.readexactly(1)
+        connection.writer.transport.abort()
+        with pytest.raises(ConnectionResetError):
+            await sending
+    assert threads == [threads[0]] * 2
 
 
 async def test_descriptor_is_not_reused_while_a_cancelled_sender_runs(tmp_path):

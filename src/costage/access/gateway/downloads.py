@@ -5,7 +5,7 @@ import email.utils
 import html
 import posixpath
 import secrets
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from urllib.parse import quote
@@ -117,7 +117,7 @@ def _open_body(client: Client, entry: Entry, parts: list[_Part]) -> tuple[_Batch
     return first_batch, None if is_whole else batches
 
 
-def _iterate_chunks(batch: _Batch | None, later_batches: Iterator[_Batch]) -> Iterator[Buffer]:
+def _iterate_chunks(batch: _Batch | None, later_batches: Iterator[_Batch]) -> Generator[Buffer, None, None]:
     """For a sole download, a second thread reads the next batch. Several downloads are faster without theirs."""
     _active_bodies.add(later_batches)
     try:

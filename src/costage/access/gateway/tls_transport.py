@@ -9,7 +9,7 @@ import contextlib
 import itertools
 import socket
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Generator
 from pathlib import Path
 
 from OpenSSL import SSL
@@ -80,7 +80,7 @@ class TlsTransport(asyncio.Transport):
             self._loop.add_writer(self._socket.fileno(), self._continue_sending)
             self._protocol.pause_writing()
 
-    async def send_from_thread(self, chunks: Iterable[Buffer]) -> None:
+    async def send_from_thread(self, chunks: Generator[Buffer, None, None]) -> None:
         """Produce and send `chunks`, which may block, in one thread. That keeps them in one core's cache.
 
         The thread has the connection to itself until it ends. Any failure or cancellation aborts the connection.
@@ -93,6 +93,9 @@ class TlsTransport(asyncio.Transport):
                     self._tls.sendall(chunk)
             except SSL.Error as error:
                 raise ConnectionResetError(f"cannot send the reply: {error}") from None
+            finally:
+                # Closing may wait for a read, which would deadlock if the garbage collector ran it in the I/O thread.
+                chunks.close()
             self._socket.setblocking(False)
 
         if self._is_closing:
