@@ -46,8 +46,10 @@ The changes without a figure of their own were measured only together.
 | A reader with a local copy stays during the first 10 s, and while the local network is the bottleneck. | On separate machines, workers that started together overloaded their site and then opened TLS connections to three others. Behind a client interface at 85% load, the slowest wait fell from 1.05-1.07 s to 0.37-0.53 s (three runs). |
 
 Probes of a silent site (`bugs-read-path.md`) at first also cleared a link's delay. In one run of `congested_link` with
-them, a sparse reader still waited 7.8 s after the fault. We suspect that they sent it back to the drained link, and have
-not confirmed it. They now apply to a link only if the file has no other replica; one run since then gave 0.6 s.
+them, a sparse reader still waited 7.8 s after the fault. We blamed the probes, which now apply to a link only if the file
+has no other replica, but later runs still gave 3.0 and 10.6 s. A trace showed that the held delay was about as large as the
+cost of the other site, because the congested link's requests had been cancelled after 0.3 s. Any brief delay there sent
+some parts back. The held delay is now three times the measured one.
 
 Ranking servers by the queue depth in their replies was dropped for healthy servers: with deadlines, most of that queue is
 read-ahead that an urgent read overtakes.

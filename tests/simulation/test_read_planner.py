@@ -163,3 +163,16 @@ def test_random_faults_delay_reads_but_leave_no_wrong_byte_and_no_state(seed):
         assert not read.parts
     assert simulator.run_until(lambda: not simulator.active_fetches and planner.next_tick_at == math.inf, timeout=60)
     assert not any(estimate.pending_bytes for estimate in planner.routes.estimates.values())
+
+
+def test_brief_delay_of_the_other_site_does_not_return_a_reader_to_a_congested_link():
+    simulator = ReadSimulator({"west": 9, "north": 9})
+    keys = [(number, ((0, 2**19),)) for number in range(10)]
+    simulator.link_rates["west"] = 10e6
+    for _ in range(3):
+        simulator.read_parts(keys)
+    simulator.run_until(lambda: not simulator.active_fetches, 1.0)
+    sent_bytes = [server.sent_bytes for server in simulator.servers.values() if server.site == "west"]
+    simulator.planner.routes.estimates["north0"].site.delay = 0.2
+    simulator.read_parts(keys)
+    assert [server.sent_bytes for server in simulator.servers.values() if server.site == "west"] == sent_bytes

@@ -32,6 +32,8 @@ _SITE_PROBE_INTERVALS = (2.0, 20.0)
 _SITE_PROBE_DURATION = 0.5
 _MAX_SITE_PROBE_SIZE = 8 << 20
 _MIN_HELD_DELAY = 0.15
+_HELD_DELAY_FACTOR = 3
+"""A link's measured delay is a lower bound, because its requests are cancelled once another site has answered."""
 BACKGROUND_SLACK = 3.5
 """A request with a later deadline than this, and so than read-ahead and fills, uses only spare capacity."""
 _MIN_BACKGROUND_SIZE = 4 << 20
@@ -126,8 +128,8 @@ class SiteEstimate:
             self.probe_end, self.held_delay = math.inf, 0.0
         if self.probe_end < math.inf:
             return now < self.probe_end and self.pending_bytes < _MAX_SITE_PROBE_SIZE
-        if self.round_trip and self.delay > max(self.held_delay, _MIN_HELD_DELAY):
-            self.held_delay = self.delay
+        if self.round_trip and self.delay > max(self.held_delay / _HELD_DELAY_FACTOR, _MIN_HELD_DELAY):
+            self.held_delay = _HELD_DELAY_FACTOR * self.delay
             self.probe_at = measured_at + min(20 * self.delay, _SITE_PROBE_INTERVALS[1])
         if now < self.probe_at or max(self.delay, self.held_delay) < _MAX_LINK_DELAY:
             return False
