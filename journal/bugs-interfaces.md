@@ -25,6 +25,8 @@
 | `stat` could show a file only on tape just after `stage --wait`: the broker reports the job, and a lagging agent the file. | Reading the tests for races | The agent catches up before it passes on a completed staging job. |
 | `costage rm -r 'DIRECTORY/*/'` also removed the files beside the subdirectories, and `[^1]` matched only what a shell excludes. | Comparing the code with fsspec's glob | The glob keeps its final slash, and `[^` is refused. |
 | After fsspec's `put` raised, its other uploads continued, and could replace a version that the caller saved next. | Reading the code | An error waits for the started transfers. |
+| A worker thread that starved in fsspec's parallel reads got no notice: each transfer thread had its own meter. | Reading the code | Transfer threads inherit their caller's worker id. |
+| An abandoned download was closed by the garbage collector, which then joined its read-ahead thread from any thread, the I/O thread included. | Reading the code, after the gateway's memory grew under random disconnects | The sending thread closes it. |
 | A download of an incomplete output looked complete, and so did its upload. | Reading the code | A directory or glob with one is refused. The local copy has the sticky bit, which `put` turns back into the mark. |
 | A program with an open directory could `stat` a removed or replaced output on the mount for 10 s. | Reading the code | Only `ls`, `du` and `tree` are answered from their listing. |
 | fsspec's transfers continued after Ctrl-C, and delayed the interpreter's exit while they waited for tape. | Reading the code | They share the commands' threads, which cancel before each commit or rename. |

@@ -5,7 +5,7 @@ import email.utils
 import html
 import posixpath
 import secrets
-from collections.abc import Callable, Generator, Iterator, Sequence
+from collections.abc import Callable, Generator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from urllib.parse import quote
@@ -38,8 +38,9 @@ _ENTRY_CACHE_TIME = 60.0
 _Part = tuple[bytes, Range]
 """A range of the file, and the bytes that precede it in the body."""
 _Batch = Sequence[Buffer]
+_Batches = Generator[_Batch, None, None]
 
-_active_bodies: set[Iterator[_Batch]] = set()
+_active_bodies: set[_Batches] = set()
 _archive_entries: dict[str, Entry] = {}
 
 
@@ -100,10 +101,10 @@ async def handle_get(request: web.Request) -> web.StreamResponse:
     return response
 
 
-def _open_body(client: Client, entry: Entry, parts: list[_Part]) -> tuple[_Batch, Iterator[_Batch] | None] | None:
+def _open_body(client: Client, entry: Entry, parts: list[_Part]) -> tuple[_Batch, _Batches | None] | None:
     """Return the first batch and any later ones, or None if `entry`, which the headers describe, has been replaced."""
 
-    def read_batches() -> Iterator[_Batch]:
+    def read_batches() -> _Batches:
         with file:
             yield from _iterate_batches(file, parts)
 
@@ -117,7 +118,7 @@ def _open_body(client: Client, entry: Entry, parts: list[_Part]) -> tuple[_Batch
     return first_batch, None if is_whole else batches
 
 
-def _iterate_chunks(batch: _Batch | None, later_batches: Iterator[_Batch]) -> Generator[Buffer, None, None]:
+def _iterate_chunks(batch: _Batch | None, later_batches: _Batches) -> Generator[Buffer, None, None]:
     """For a sole download, a second thread reads the next batch. Several downloads are faster without theirs."""
     _active_bodies.add(later_batches)
     try:
@@ -130,6 +131,7 @@ def _iterate_chunks(batch: _Batch | None, later_batches: Iterator[_Batch]) -> Ge
                 batch = read_batch()
     finally:
         _active_bodies.discard(later_batches)
+        later_batches.close()
 
 
 async def _stat_path(request: web.Request, path: str) -> Entry:
@@ -190,7 +192,7 @@ def _plan_body(response: web.StreamResponse, ranges: list[Range] | None, size: i
     return parts, trailer
 
 
-def _iterate_batches(file: InputFile, parts: list[_Part]) -> Iterator[_Batch]:
+def _iterate_batches(file: InputFile, parts: list[_Part]) -> _Batches:
     """Yield the body in batches of bounded size. Consecutive small ranges make one vector read."""
     index = 0
     while index < len(parts):
