@@ -9,7 +9,7 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from tests.history.file_load import COPY_INTERFACES, FileLoad
+from tests.history.file_load import COPY_INTERFACES, DIRECTORY_INTERFACES, FileLoad
 from tests.history.interfaces import INTERFACES
 from tests.history.job_load import JobLoad
 from tests.history.record import Recorder
@@ -32,6 +32,9 @@ def generate_load(scenario, site, files, jobs):
     steps += [files.read_archive] * 3 + [jobs.run_job] * 2 + [files.create_exclusive_output]
     if set(COPY_INTERFACES) & set(scenario.interfaces):
         steps.append(files.copy_output)
+    if set(DIRECTORY_INTERFACES) & set(scenario.interfaces):
+        steps.append(files.read_directory)
+    steps.append(files.read_sparse_ranges)
     with ThreadPoolExecutor(len(steps)) as executor:
         list(executor.map(repeat_step, range(len(steps)), steps))
 

@@ -12,8 +12,9 @@ import zlib
 import numpy as np
 
 BLOCK_SIZE = 2**20
-MAX_FILE_SIZE = 8 * BLOCK_SIZE
-MAX_BLOCK_COUNT = 16
+MAX_BLOCK_COUNT = 18
+MAX_FILE_SIZE = MAX_BLOCK_COUNT * BLOCK_SIZE
+"""Sizes from 9 to 16 MiB are not supported: they have more than `MAX_BLOCK_COUNT` blocks."""
 MAGIC = b"\xc5HISTOR"
 LABEL = struct.Struct("<7sBQQ")
 """Magic, block index, key, file size."""
@@ -26,6 +27,8 @@ def get_size(name):
 
 def get_block_size(size):
     """Repeats the documented rule, because the checks import nothing from costage."""
+    if size > 16 * BLOCK_SIZE:
+        return BLOCK_SIZE
     return BLOCK_SIZE // 4 if size <= 2 * BLOCK_SIZE else BLOCK_SIZE // 2
 
 

@@ -18,6 +18,11 @@ def corrupt_disks(scenario):
     return [Fault("corrupt-disk", [name, "--mode=flip"], [name], offset=10, duration=18) for name in servers]
 
 
+def kill_servers(scenario):
+    servers = [scenario.list_processes("blockserver", site)[index] for index, site in enumerate(scenario.slots)]
+    return [Fault("kill", servers, servers, offset=16, duration=12)]
+
+
 def stall_storage(scenario):
     """Brokers and agents are paused too, so that only the client library can notice."""
     names = [name for role in ("broker", "agent", "blockserver") for name in scenario.list_processes(role)]
@@ -35,6 +40,7 @@ def restart_movers(scenario):
 
 EXPERIMENTS = {
     "integrity": (corrupt_disks, "wrong_data"),
+    "substitutes": (kill_servers, "wrong_data"),
     "durability": (lambda scenario: [], "too_few_copies"),
     "reservations": (stall_storage, "starved_without_notice"),
     "one-recall": (restart_movers, "repeated_recall"),

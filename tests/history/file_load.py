@@ -1,14 +1,16 @@
 """A client's operations on archive files and outputs. Each public method performs one random step."""
 
 import itertools
+import tempfile
 import time
 from collections import deque
 from contextlib import suppress
+from pathlib import Path
 
 import costage
 from tests.history.content import BLOCK_SIZE, HEADER_SIZE, compute_digest, generate_content, get_size
 from tests.history.interfaces import AbortedWriteError
-from tests.history.scenario import EDGE_SIZES, OUTPUT_DIRECTORY
+from tests.history.scenario import EDGE_SIZES, LARGE_PATH, OUTPUT_DIRECTORY
 
 SHARED_DIRECTORY = f"{OUTPUT_DIRECTORY}/shared"
 SHARED_PATHS = [f"{SHARED_DIRECTORY}/output{index}" for index in range(8)]
@@ -17,8 +19,10 @@ MAX_KEPT_COUNT = 300
 MAX_KEPT_SIZE = 30e6
 EXCLUSIVE_INTERVAL = 5.0
 COPY_INTERVAL = 2.0
-COPY_INTERFACES = ("fsspec", "mount", "https")
-FILE_INTERFACES = ("python", *COPY_INTERFACES)
+DIRECTORY_READ_INTERVAL = 5.0
+DIRECTORY_INTERFACES = ("command", "fsspec", "mount")
+COPY_INTERFACES = (*DIRECTORY_INTERFACES, "https")
+FILE_INTERFACES = ("python", "fsspec", "mount", "https")
 INTERFACE_WEIGHTS = {"python": 6, "fsspec": 3, "mount": 3, "https": 3, "command": 1}
 
 
@@ -142,7 +146,24 @@ class FileLoad:
         if generator.random() < 0.3:
             self.read_file(path, interface)
             return
-        ranges = choose_ranges(generator, get_size(path))
+        self._read_ranges(path, choose_ranges(generator, get_size(path)), interface)
+
+    def read_sparse_ranges(self, generator):
+        """Read pages of a few blocks, since a substitute of this topology has space for only one."""
+        ranges = [(5 * index * BLOCK_SIZE + generator.randrange(BLOCK_SIZE), 5000) for index in range(3, -1, -1)]
+        self._read_ranges(LARGE_PATH, ranges, self._choose_interface(generator, FILE_INTERFACES))
+
+    def read_directory(self, generator):
+        """Read many small cold files in one call, which batches their recalls."""
+        time.sleep(DIRECTORY_READ_INTERVAL)
+        dataset = self._scenario.get_small_dataset(time.time())
+        interface, paths = self._choose_interface(generator, DIRECTORY_INTERFACES), self._scenario.list_files(dataset)
+        operation = self._recorder.record_operation("read", path=dataset, paths=paths, interface=interface)
+        with tempfile.TemporaryDirectory() as directory, operation as result:
+            self._interfaces[interface].download_directory(dataset, f"{directory}/copy")
+            result["digests"] = [compute_digest(path.read_bytes()) for path in sorted(Path(directory).glob("copy/*"))]
+
+    def _read_ranges(self, path, ranges, interface):
         with self._recorder.record_operation("read", path=path, ranges=ranges, interface=interface) as result:
             result["digests"] = list(map(compute_digest, self._interfaces[interface].read_ranges(path, ranges)))
 

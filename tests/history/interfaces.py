@@ -46,6 +46,11 @@ def run_costage(*arguments, input=b""):
     raise (FileNotFoundError if "no such" in message.lower() else CommandError)(message)
 
 
+def run_cp(*arguments):
+    if (result := subprocess.run(["cp", *arguments], capture_output=True, text=True)).returncode:
+        raise CommandError(result.stderr)
+
+
 def wait_for_agent():
     while True:
         with suppress(costage.UnavailableError):
@@ -130,6 +135,14 @@ class CommandInterface:
     def remove_file(self, path):
         run_costage("rm", path)
 
+    def copy_file(self, path, new_path):
+        with tempfile.TemporaryDirectory() as directory:
+            run_costage("get", path, Path(directory, "copy"))
+            run_costage("put", Path(directory, "copy"), new_path)
+
+    def download_directory(self, directory, local_directory):
+        run_costage("get", "--recursive", directory, local_directory)
+
     def stat_file(self, path):
         return describe_entry(**json.loads(run_costage("stat", "--json", path)))
 
@@ -157,6 +170,9 @@ class FsspecInterface(FileInterface):
 
     def copy_file(self, path, new_path):
         self._create_file_system().copy(path, new_path)
+
+    def download_directory(self, directory, local_directory):
+        self._create_file_system().get(directory, local_directory, recursive=True)
 
     def stat_file(self, path):
         return describe_entry(**self._create_file_system().info(path))
@@ -202,9 +218,10 @@ class MountInterface(FileInterface):
         os.rename(self._mount_point + path, self._mount_point + new_path)
 
     def copy_file(self, path, new_path):
-        command = ["cp", self._mount_point + path, self._mount_point + new_path]
-        if (result := subprocess.run(command, capture_output=True, text=True)).returncode:
-            raise CommandError(result.stderr)
+        run_cp(self._mount_point + path, self._mount_point + new_path)
+
+    def download_directory(self, directory, local_directory):
+        run_cp("--recursive", self._mount_point + directory, local_directory)
 
     def stat_file(self, path):
         status = os.stat(self._mount_point + path)

@@ -19,7 +19,10 @@ WORKER_RATE = 2e6
 
 def describe_status(status):
     notices = [{"kind": notice.kind, "reason": notice.reason, "rate": notice.rate} for notice in status.notices]
-    return {name: getattr(status, name) for name in STATUS_FIELDS} | {"notices": notices}
+    return {name: getattr(status, name) for name in STATUS_FIELDS} | {
+        "notices": notices,
+        "sources": [*status.source_sizes],
+    }
 
 
 class JobLoad:

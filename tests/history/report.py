@@ -14,6 +14,16 @@ def format_counts(values):
     return f"{counts.total()} ({', '.join(f'{name} {count}' for name, count in counts.most_common())})"
 
 
+def list_remote_plans(history):
+    """Return "mixed" or "remote" for each job that ran with a source at another site."""
+    return {
+        job_id: "mixed" if status.site in status.sources else "remote"
+        for job_id, statuses in history.job_statuses.items()
+        for status in statuses
+        if status.state == "running" and {*status.sources} - {status.site}
+    }.values()
+
+
 def summarize_history(history):
     reads = [read for read in history.list_events("read") if read.has_succeeded]
     writes = [write for write in history.list_events("write") if write.has_succeeded]
@@ -33,6 +43,7 @@ def summarize_history(history):
         "of these, copies": sum(bool(write.source) for write in writes),
         "stats and listings": format_counts(event.interface for event in history.list_events("stat", "list")),
         "jobs": format_counts(statuses[-1].state for statuses in history.job_statuses.values()),
+        "of these, run with remote reads": format_counts(list_remote_plans(history)),
         "starved workers": len(list_starved_workers(history)),
         "tape passes": sum(map(len, history.tape_passes.values())),
         "of these, repeats within the window": len(list_repeated_passes(history)),

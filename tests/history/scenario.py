@@ -12,11 +12,17 @@ OUTPUT_DIRECTORY = f"/outputs/{USER}"
 EDGE_SIZES = (0, 1, BLOCK_SIZE - 1, BLOCK_SIZE, BLOCK_SIZE + 1, 2 * BLOCK_SIZE + 4)
 EDGE_DATASET = "/data/edges"
 HOT_DATASETS = ("/data/hot0", "/data/hot1")
+LARGE_DATASET = "/data/large"
+LARGE_PATH = f"{LARGE_DATASET}/file0-18000000"
+"""Only files above 16 MiB have full-size blocks, substitutes and direct scans in the gateway."""
 CORRUPT_DATASET = "/data/corrupt"
 CORRUPT_PATH = f"{CORRUPT_DATASET}/file0-1500000"
 """Permanently corrupt on tape."""
 COLD_DATASET_INTERVAL = 6.0
 """All clients turn to a new cold dataset at this interval, so their recalls collide."""
+SMALL_DATASET_PREFIX = "/data/small"
+SMALL_DATASET_INTERVAL = 15.0
+SMALL_FILE_COUNT = 10
 
 
 @dataclass
@@ -58,17 +64,26 @@ class Scenario:
     def get_cold_dataset(self, time):
         return f"/data/cold{int(min(max(time - self.start, 0), self.duration) / COLD_DATASET_INTERVAL)}"
 
+    def get_small_dataset(self, time):
+        return f"{SMALL_DATASET_PREFIX}{int(min(max(time - self.start, 0), self.duration) / SMALL_DATASET_INTERVAL)}"
+
     def list_files(self, dataset):
+        if dataset == LARGE_DATASET:
+            return [LARGE_PATH]
         if dataset == CORRUPT_DATASET:
             return [CORRUPT_PATH]
         generator = random.Random(f"{self.seed} {dataset}")
         sizes = [generator.randrange(count) * BLOCK_SIZE + generator.randrange(4096, BLOCK_SIZE) for count in (2, 4, 7)]
         sizes = EDGE_SIZES if dataset == EDGE_DATASET else sizes
+        if dataset.startswith(SMALL_DATASET_PREFIX):
+            sizes = [generator.randrange(4096, 100_000) for _ in range(SMALL_FILE_COUNT)]
         return [f"{dataset}/file{index}-{size}" for index, size in enumerate(sizes)]
 
     def list_datasets(self):
         cold_datasets = [f"/data/cold{index}" for index in range(int(self.duration / COLD_DATASET_INTERVAL) + 1)]
-        return [EDGE_DATASET, CORRUPT_DATASET, *HOT_DATASETS, *cold_datasets]
+        small_count = int(self.duration / SMALL_DATASET_INTERVAL) + 1
+        small_datasets = [f"{SMALL_DATASET_PREFIX}{index}" for index in range(small_count)]
+        return [EDGE_DATASET, CORRUPT_DATASET, *HOT_DATASETS, *cold_datasets, LARGE_DATASET, *small_datasets]
 
     def choose_dataset(self, generator, now):
         weights = {
@@ -79,5 +94,6 @@ class Scenario:
             HOT_DATASETS[1]: 10,
             EDGE_DATASET: 12,
             CORRUPT_DATASET: 2,
+            LARGE_DATASET: 3,
         }
         return generator.choices(list(weights), weights.values())[0]

@@ -11,6 +11,7 @@ from costage.model import layout
 from tests.history.checks import find_violations
 from tests.history.checks.history import History
 from tests.history.content import (
+    BLOCK_SIZE,
     MAX_FILE_SIZE,
     compute_expected_digest,
     compute_expected_metadata,
@@ -105,7 +106,7 @@ def test_checks_import_nothing_from_costage():
 
 
 def test_each_block_of_the_layout_has_a_label():
-    for size in range(0, MAX_FILE_SIZE + 1, 4096):
+    for size in [*range(0, 9 * BLOCK_SIZE + 1, 4096), *range(MAX_FILE_SIZE, 16 * BLOCK_SIZE, -4096)]:
         assert len(list_labelled_blocks(size)) == layout.count_blocks(size)
 
 
@@ -130,6 +131,19 @@ def test_blocks_and_parity_are_found_on_disk_only_when_intact():
 )
 def test_read_content(history, received, expected_rules):
     history.add_event("read", 1, 2, path=PATH, ranges=[(500, 100)], digests=[compute_expected_digest(*received)])
+    assert history.find_rules() == expected_rules
+
+
+@pytest.mark.parametrize(
+    ("received_count", "cached_count", "expected_rules"),
+    [(2, 1, set()), (1, 1, {"wrong_data"}), (2, 2, {"delayed_read"})],
+)
+def test_directory_read(history, received_count, cached_count, expected_rules):
+    paths = [PATH, "/data/hot0/file1-5000"]
+    for path in paths[:cached_count]:
+        history.add_copy(path, "east", 1)
+    digests = list(map(compute_expected_digest, paths[:received_count]))
+    history.add_event("read", 10, 50, path="/data/hot0", paths=paths, digests=digests)
     assert history.find_rules() == expected_rules
 
 

@@ -8,6 +8,7 @@ from tests.history.checks.durability import list_changes
 from tests.history.checks.history import CLOCK_TOLERANCE, Violation
 from tests.history.content import is_fully_labelled
 from tests.history.fault_schedule import DISK_LOSS_KINDS
+from tests.history.record import Event
 from tests.history.scenario import CORRUPT_PATH, OUTPUT_DIRECTORY
 
 MAX_DELAY = 30
@@ -76,9 +77,10 @@ def check_read_delays(history):
             if (end := history.find_kill_time(read)) == math.inf:
                 yield Violation("blocked_read", "the read did not return after all faults had ended", read)
                 continue
-        reachable_count = 0
+        reachable_count, file_reads = 0, [Event(read, path=path) for path in read.paths or [read.path]]
         for second in range(int(end - read.start)) if end - read.start > MAX_DELAY else ():
-            reachable_count = reachable_count + 1 if _is_copy_reachable(history, read, read.start + second) else 0
+            is_reachable = all(_is_copy_reachable(history, each, read.start + second) for each in file_reads)
+            reachable_count = reachable_count + 1 if is_reachable else 0
             if reachable_count > MAX_DELAY:
                 yield Violation("delayed_read", f"a disk copy was reachable for {MAX_DELAY} s of the wait", read)
                 break

@@ -11,7 +11,8 @@ MAX_CORRUPT_PASS_COUNT = 4
 def check_archive_reads(history):
     for read in history.list_events("read"):
         if read.has_succeeded and not read.path.startswith(OUTPUT_DIRECTORY):
-            expected = [compute_expected_digest(read.path, *extent) for extent in read.ranges or [()]]
+            paths = read.paths or [read.path]
+            expected = [compute_expected_digest(path, *extent) for path in paths for extent in read.ranges or [()]]
             if read.digests != expected:
                 yield Violation("wrong_data", f"expected the lengths and digests {expected}", read)
 

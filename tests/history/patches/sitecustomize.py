@@ -9,6 +9,12 @@ def skip_verification(tags):
     tags.verify_block = tags.verify_pages = lambda *arguments: True
 
 
+def store_zeros_in_substitutes(substitute):
+    from costage.model.tags import tag_block
+
+    substitute.reconstruct_block = lambda content_id, number, length, _: tag_block(content_id, number, bytes(length))
+
+
 def skip_second_site(upload):
     write_replica = upload.Uploader._write_replica
 
@@ -65,6 +71,7 @@ PATCHES = {
     "segments": ("costage.broker.archiver", archive_often),
     "file-pages": ("costage.store.pages", move_file_pages_to_segments),
     "integrity": ("costage.model.tags", skip_verification),
+    "substitutes": ("costage.blockserver.substitute", store_zeros_in_substitutes),
     "durability": ("costage.client.upload", skip_second_site),
     "reservations": ("costage.client.starvation", ignore_starvation),
     "one-recall": ("costage.mover.spool", discard_spool_at_restart),
