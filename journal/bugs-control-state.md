@@ -81,3 +81,10 @@ before it acknowledges it, and that conditions are evaluated only afterwards. It
 
 Found by reading, and reproduced through a slow proxy. A client's WebSocket ping waits behind its own upload, so any request
 that took over 9 s to send closed the channel, on every retry. Servers now send a pong every 3 s unasked.
+
+## At the design target
+
+| Bug | Found by | Fix |
+| --- | --- | --- |
+| Many overfull servers stalled every leader past its lease, and nothing was evicted for them. | The scale benchmark with a year of outputs | [Scale](control-plane-scale.md) |
+| `admin restore` wrote every file page to etcd, about 1 GB. | Reading | It saves the excess as segments, as a checkpoint does. |

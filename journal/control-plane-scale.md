@@ -92,7 +92,51 @@ every page was rejected, because each checkpoint of a small cluster would then d
 | zlib (not built) | 12 | A page's decompression, and an agent's audits read pages at random |
 | Chosen: byte planes, of which constant and equal ones are shared | 21 | 8.6 µs |
 
-The writer's memory fell from 4.4 to 1.9 GB. Not solved: with these outputs in the whole emulated cluster, the cold start took
-190 s, and the workers had not all started when the run was stopped about four minutes later. The cause was not examined. Each agent
-indexes its 16 M replicas in Python dictionaries.
-With the first user's year, 5.8 M outputs at a tenth of the size, jobs start as usual; a broker takes 0.8 GB and an agent 1.1 GB.
+The writer's memory fell from 4.4 to 1.9 GB.
+
+### The whole cluster with these outputs
+
+On one machine the cold start took 190 s, and the workers had not all started four minutes later. We suspected the agents'
+dictionaries of 16 M replicas. They explained the cold start. CPU time at a tenth of the size, one run each:
+
+| Step | Before | After | Change |
+| --- | --- | --- | --- |
+| An agent's index | 11.1 s, 287 MB | 0.17 s, 57 MB | Buckets of sorted 8-byte entries (`model/id_sets.py`) |
+| A broker's space ledger | 4.3 s | 1.3 s | One scan for all sites, of only the needed byte planes; two `bincount` calls for the last stripe instead of eight |
+| A broker's replica index | 3.3 s | 0.87 s | The same scan |
+| A reload after a lost term | 1.9 s, 120 MB | 0.47 s, 6 MB | Unchanged pages are shared, and not compared |
+
+One sorted array with a dictionary of recent changes was rejected, because merging them stalls the agent for seconds.
+
+The workers still did not start. `benchmarks.hosts.scale`, on eight machines, showed a second cause that a tenth of the size
+had hidden. The benchmark added the outputs to caches that were 93% full, and so overfilled servers, as the loss of a few servers also does. The broker
+searched for victims once for each such server, found too few in its pool of 2,048 candidates, evicted nothing, and repeated
+that in every tick of about 10 s. Each leader lost its term and reloaded, which took it to 7.2 GB. A site now gets one search, and a partial
+result is evicted. With that the cluster recovered, but evicted datasets that the benchmark expects to be cached, so the
+benchmark's servers now have space for the outputs too.
+
+Reading found four more steps that were linear in the outputs and did not yield. None was measured at full size.
+
+| Step | Now |
+| --- | --- |
+| The index for output recovery, after a restore | Built in a thread: 0.9 s and 49 MB at a tenth of the size |
+| The cache classes of the status page; eviction's scans | They skip outputs. |
+| An agent queued every replica of a changed layout | It queues 2,000 at a time. |
+
+### Bursts and failover with these outputs
+
+Eight machines 30 ms apart. The first two rows are one run each, under a sampling profiler.
+
+| Version | p99 of 1,000 submissions | Failover |
+| --- | --- | --- |
+| After the changes above | 1.62 s | 6.7 s |
+| Queue marks only for the pages that queued jobs use; standbys keep the tape queue and touch the pin columns | 0.36 s | 5.6, 5.7 s |
+| A new leader's first round precedes its other work; the failed leader does not count in the rank delay (0.1 s) | 0.31 to 0.67 s | 3.6 to 4.9 s |
+
+The tail was not the submissions' own cost. Each planning round allocated three arrays over all file ids, and the kernel
+cleared their huge pages inside one slice. That had 16% of the broker's time in the burst, and 0.9 s of a failover. By the same profiles, the tape queue
+cost a failover 0.3 s and the plans 0.3 s; server maps for idle movers and an output check without outputs cost a burst 5%.
+A quarter of what remains is catalog queries, on a page cache smaller than the catalog.
+
+The slowest failover went to a broker that had only just finished its own restart. Of the median 4.0 s, 2.5 s is the
+timeout, and about 0.8 s builds the movers' orders and restarts the staging.

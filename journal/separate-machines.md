@@ -50,6 +50,11 @@ The socket counters showed two costs of the rolling restart, neither of which ma
   cause is a location that was looked up during the restart, which a client keeps for 60 s.
 - Each worker received 35 to 73 MB of lookup replies, against 5 MB in a minute without faults.
 
+The testbed confirmed that cause. After a restart of three of five local servers, a reader still took 75 to 85% of its bytes from another site
+for the 20 s that we watched. A location whose best replica is unusable now expires after 5 s, and the share was 0% from 4 s on. Lookups
+name the digests of the layouts that the client has, and replies list only those layouts' servers: 9 kB instead of 70 kB for two
+replicas on 40 servers each. The run with 1,000 servers was not repeated.
+
 ## The main benchmark on 100 machines
 
 Options: `server_counts=[26,24,23,22]`, `archive_server_count=0`, `worker_rate=1e6`, `request_size=262144`,
