@@ -18,6 +18,8 @@
 | A started job displaced a waiting one in the planned order, and the next search crashed the broker. It lasted from 37a7acc to 9f6c9ac. | The cluster model, and 2 of 600 simulator seeds. | Only waiting jobs are permuted. A test now runs the main workload on the model. |
 | After a failover, or when a silent site returned, the first round protected no job, so a long job could backfill ahead of the first. | Reading the code, then a model test. | A round that lacks the previous reasons protects the first job that it finds waiting at each site. |
 | A user's small jobs kept using the recall quota, so that user's large job waited forever. | Reading promise 3 against the code, then a model test. | Each user's first job that needs tape claims its part of the quota. |
+| A brief shortage of cache space gave several jobs all of their recalls at once, which queued 50 s of work on one drive. | A trace of the cluster model, seed 3. | Drives wait while any of them finds space. |
+| With working sets of twice the cache, the tape amplification was 1.00 only for the order that the search happened to find; another weight gave 1.10. | The thrash workload in the cluster model, before that change landed. | No job is prefetched into space that earlier jobs need, if its files would outlast their window. |
 
 One test was wrong. It cut a site off in the first second of a worker's life and expected the notice 7 s later, but
 starvation is defined over 10 s. It now cuts the site off after 5 s, with the same limit.

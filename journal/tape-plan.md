@@ -65,4 +65,5 @@ runs each, on seeds 201 to 204, it gave 62.1% of the bound and 142 s, against 61
 - Four times the cache gives 4 points in the model. The search prices space, but does not simulate a full site or a link.
 - Cartridges that are mounted during the first 30 s are needed again by jobs that arrive later.
 - One real run, seed 201 without faults, took 173 s with 68 mounts and 42 s of idle drives. The model plans 128 s for it. The cause is not known.
-- Not built: dropping the parity of retained replicas, and starting a job before its last files are sealed.
+
+`fills-and-space.md` continues from here.

@@ -1,4 +1,4 @@
-"""The scheduler's tuning parameters. `journal/{scheduling-policy,tape-plan}.md` have the measurements behind them."""
+"""The scheduler's tuning parameters. `journal/{scheduling-policy,tape-plan,fills-and-space}.md` measure them."""
 
 from dataclasses import dataclass
 
