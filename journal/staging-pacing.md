@@ -91,3 +91,6 @@ reproduce that; reserved reads take most of its rate, so we used 4%. 140 MB over
 | And twice the requests in flight | 7.5 s | 7.6 s | 11.1 s | 1.07 |
 
 We expected the second row to do the work. A straggler at the destination still costs 3 s; the cause was not traced.
+
+The shorter delays cause more hedges on a busy link. Beside a remote job, link bytes a byte rose from 1.11-1.12 to 1.13-1.17, and
+that job's slowest wait from 0.36-0.37 s to 0.38-0.41 s (two runs each).
