@@ -81,6 +81,9 @@ measurement; we did not confirm that this explains 1.01 against 0.76 s. Merely g
 nothing (1.88 s): the profile showed it unused, while the planner reconstructed blocks of servers that its own saturated thread
 made look slow. So a long download starts on the direct path. `http.client` stays at 1.4 s a GB, all of it its own CPU time.
 
+The gain of one stream did not carry over to a 32-core virtual machine that ran four workloads side by side: there libcurl itself
+needed 1.04 to 1.16 CPU-s a GB, for 30% of the API's rate, and we do not know why. Four streams rose from 1.3 to 2.0 to 2.3 GB/s.
+
 ## Small requests
 
 Each GET asked the agent for the file's entry and changed threads four times. Keeping archive entries for 60 s and saving
@@ -89,7 +92,7 @@ virtual machine.
 
 Opening and reading in one thread, and sending the headers with the body, gained nothing measurable (40%). Reading a small
 body without the I/O thread then cut the gateway's CPU time from 2.6 to 1.8 ms a request, for 48% with `http.client` and 56% with
-libcurl. The gateway performs the API's own read of 1 ms, so the ratio cannot be much above a half.
+libcurl. The 32-core machine gave 58 to 66% and 70 to 72%.
 
 ## Stage requests are jobs
 
