@@ -40,4 +40,5 @@ In the last two rows, "before" makes every blocking read due at once. The median
 
 A starting job paces itself at 94% of its link, while the agent leaves unreserved readers what the job's steady rate does
 not need: 188 and 46 MB/s of 200 in `greedy_readers`. Servers now charge a job's reads above its steady rate to the link's
-unreserved bucket. This change's own gain was not measured.
+unreserved bucket. Together with the deadlines and the corrected rate measurement (`bugs-read-path.md`), sequential workers
+wait 0.8 to 1.4%. This change's own gain was not measured.

@@ -49,7 +49,8 @@ Probes of a silent site (`bugs-read-path.md`) at first also cleared a link's del
 them, a sparse reader still waited 7.8 s after the fault. We blamed the probes, which now apply to a link only if the file
 has no other replica, but later runs still gave 3.0 and 10.6 s. A trace showed that the held delay was about as large as the
 cost of the other site, because the congested link's requests had been cancelled after 0.3 s. Any brief delay there sent
-some parts back. The held delay is now three times the measured one.
+some parts back. The held delay is now three times the measured one, which a simulated test confirms. Real runs since then
+shared a saturated machine and gave 0.5, 2.9 and 11.5 s, so they do not show a gain.
 
 Ranking servers by the queue depth in their replies was dropped for healthy servers: with deadlines, most of that queue is
 read-ahead that an urgent read overtakes.
