@@ -107,10 +107,10 @@ class HostRun:
                 self._start_service(name)
             case kind, True:
                 self._kill_service(name)
-                if kind != "kill":
+                if kind != "kill" and data_directory.exists():  # A starting service may not have created it.
                     cleanup.detach_mounts(data_directory)
                     shutil.rmtree(data_directory)
-                if kind == "rollback":
+                if kind == "rollback" and (backup / "snapshot").exists():
                     subprocess.run(["cp", "-a", backup / "snapshot", data_directory], check=True)
                     # An old disk is durable: a later power loss must not truncate its files.
                     subprocess.run(["sync", "--file-system", data_directory], check=True)
