@@ -19,8 +19,9 @@ def corrupt_disks(scenario):
 
 
 def kill_servers(scenario):
-    servers = [scenario.list_processes("blockserver", site)[index] for index, site in enumerate(scenario.slots)]
-    return [Fault("kill", servers, servers, offset=16, duration=12)]
+    """At least one of any two servers of a site has a data block of the stripe that sparse readers use."""
+    groups = [[scenario.list_processes("blockserver", site)[index] for site in scenario.slots] for index in range(2)]
+    return [Fault("kill", names, names, offset=10 + 10 * index, duration=8) for index, names in enumerate(groups)]
 
 
 def stall_storage(scenario):

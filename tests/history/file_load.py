@@ -150,7 +150,7 @@ class FileLoad:
 
     def read_sparse_ranges(self, generator):
         """Read pages of a few blocks, since a substitute of this topology has space for only one."""
-        ranges = [(5 * index * BLOCK_SIZE + generator.randrange(BLOCK_SIZE), 5000) for index in range(3, -1, -1)]
+        ranges = [(index * BLOCK_SIZE + generator.randrange(BLOCK_SIZE), 5000) for index in (10, 2, 1, 0)]
         self._read_ranges(LARGE_PATH, ranges, self._choose_interface(generator, FILE_INTERFACES))
 
     def read_directory(self, generator):
