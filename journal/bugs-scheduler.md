@@ -20,6 +20,7 @@
 | A user's small jobs kept using the recall quota, so that user's large job waited forever. | Reading promise 3 against the code, then a model test. | Each user's first job that needs tape claims its part of the quota. |
 | A brief shortage of cache space gave several jobs all of their recalls at once, which queued 50 s of work on one drive. | A trace of the cluster model, seed 3. | Drives wait while any of them finds space. |
 | With working sets of twice the cache, the tape amplification was 1.00 only for the order that the search happened to find; another weight gave 1.10. | The thrash workload in the cluster model, before that change landed. | No job is prefetched into space that earlier jobs need, if its files would outlast their window. |
+| A job whose start deadline passed during an outage of the broker was launched afterwards, without a notice. | The history checker on 15 machines. | Every launch checks the deadline, and the job is revoked. |
 
 One test was wrong. It cut a site off in the first second of a worker's life and expected the notice 7 s later, but
 starvation is defined over 10 s. It now cuts the site off after 5 s, with the same limit.

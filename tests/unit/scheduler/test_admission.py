@@ -148,6 +148,17 @@ def test_job_that_misses_its_start_deadline_is_revoked(model):
     assert not model.state.job_plans and not model.state.recalls
 
 
+def test_job_whose_start_deadline_passes_during_a_broker_outage_is_revoked(model):
+    model.wait_for_state(model.submit("/data/a", worker_count=20, runtime=5, time_limit=6), "running")
+    job_id = model.submit("/data/cold0", rate=1e6)
+    deadline = model.wait_for_state(job_id, "admitted").start_deadline
+    model.advance_until(lambda: model.count_sealed("east") == 22)
+    assert model.get_job(job_id).state == "admitted"
+    model.restart_broker(downtime=deadline + 5 - model.now)
+    view = model.wait_for_state(job_id, "revoked")
+    assert (view.reason_code, view.started_at) == ("start_deadline", None)
+
+
 def test_cancelled_job_holds_its_slots_until_its_workers_have_exited(model):
     job_id = model.submit("/data/a", worker_count=20, runtime=100)
     model.advance(1)

@@ -127,6 +127,8 @@ class PlanningRound:
     def _plan_admitted_job(self, booking: Booking) -> None:
         """Start the job if it can start. Its sources stay open until then, since free space and links change."""
         now, resources, planner, job = self.decider.now, self._resources, self._planner, booking.job
+        if now > booking.start_deadline:
+            return  # The supervisor revokes it.
         options = [booking]
         if resources.policy.replans_admitted_jobs and booking.source_rates.keys() - {booking.site}:
             budgets = self.decider.claims.limit_budgets(resources.estimate_budgets(now), job.job_id)

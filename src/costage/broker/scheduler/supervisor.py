@@ -194,17 +194,20 @@ class Supervisor:
 
     def _advance_waiting_job(self, now: float, booking: Booking) -> None:
         """Planning rounds start jobs in their order. A job whose deadline is near starts whatever that order is."""
+        if now > booking.start_deadline:
+            reason = self.find_start_obstacle(now, booking)
+            cause = (
+                reason.text if reason else f"it could start only {format_duration(now - booking.start_deadline)} late"
+            )
+            wait = format_duration(now - booking.job.submitted_at)
+            text = f"missed its start deadline, {wait} after submission: {cause}"
+            self._lifecycle.revoke_job(now, booking.job.job_id, Reason("start_deadline", text))
+            return
         if booking.is_staged:
             self.overruns.revoke_for_start(now, booking, booking.booked_start)
-        if now < booking.start_deadline - 3 * self._resources.stop_time:
-            return
-        reason = self.find_start_obstacle(now, booking)
-        if reason is None:
+        is_due = now >= booking.start_deadline - 3 * self._resources.stop_time
+        if is_due and self.find_start_obstacle(now, booking) is None:
             self._lifecycle.launch_job(now, booking)
-        elif now > booking.start_deadline:
-            wait = format_duration(now - booking.job.submitted_at)
-            text = f"missed its start deadline, {wait} after submission: {reason.text}"
-            self._lifecycle.revoke_job(now, booking.job.job_id, Reason("start_deadline", text))
 
     def describe_staging(self, now: float, booking: Booking) -> Reason:
         assessment = self._planner.assess_booking(booking, Reason("", ""), now)
