@@ -74,3 +74,14 @@ run during which the host was contended; ratios are given only between like runs
 | 202 | 136, 165* | 224 (1.65x) | 188 (1.38x) |
 | 203 | 147, 169* | 240* (1.42x) | 210* (1.24x) |
 | 204 | 144, 153 | 230* | 206* |
+
+## With mixed plans
+
+After `fills-and-space.md`, on seed 301, side by side on 8 cores each of an idle 32-core virtual machine, once:
+
+| Zipf exponent | costage | XCache | Stage-then-run |
+| --- | --- | --- | --- |
+| 0.6 | 163 | 238 (1.46x) | not run |
+| 1.4 | 132 | 207 (1.56x) | 182 (1.38x) |
+
+costage reached 65 and 50% of the bound in these runs.

@@ -60,6 +60,11 @@ So these runs confirm the second half of the model's gain on one seed of three. 
 remotely, and they account for at least 7 of the 12 that missed their rate. In seed 303, nine jobs
 each need more than half of one site's slots and run one after another, which the bound ignores.
 
+## What it costs
+
+In `benchmarks.sizing`, the maximum turnaround of a week rose from 3.3 to 4.6 h with 6 drives and from 8.8 to 13.9 h with 4,
+and the p95 by at most 0.2 h. The earlier figures predate `tape-plan.md`, so either change may be the cause.
+
 ## Not built
 
 - Starting before the last files have left tape. A worker's first file is nearly always among the last on a cartridge, so
