@@ -20,3 +20,14 @@
 
 The first 14 cluster tests (restarts of each role, partitions, cancellation, corruption) all passed at their first run.
 Every bug above needs two faults, or a fault that neither crashes nor disconnects anything.
+
+## A complete copy that nobody sealed
+
+Found by the history checker on 15 machines. A mover wrote every piece of a file, and its site was cut off and erased
+before it reported that. Only a mover sealed a recall's destination, so the copy stayed unsealed and the file was read again.
+
+The agent now inspects the destinations of assigned recalls three times in each `server_lost_timeout`, and at once when a
+recall gets a cause, and seals those that are readable. A mover that starts without its ledger waits 2 s before it repeats a
+read. Withholding the orders at the broker was rejected: an overtaken report would have withdrawn them from a working mover.
+
+The simulator had missed this because it permits a second read after any loss of a spool. A scenario test now counts the reads.

@@ -10,12 +10,14 @@ from costage.agent.storage.restripes import Restriper
 from costage.agent.storage.surplus import MAX_STATE_AGE
 from costage.model.identity import Identity
 from costage.model.records import ReplicaState
+from costage.mover.messages import SendSucceeded
 from costage.protocol.admin_api import SetDraining
 from costage.protocol.block import PieceKey
 from tests.simulation.simulator.brokers import SERVICE
 from tests.simulation.simulator.clients import Client
 from tests.simulation.simulator.cluster import Cluster
 from tests.simulation.simulator.kernel import Task
+from tests.simulation.simulator.movers import Mover
 from tests.simulation.simulator.servers import BlockServer
 
 
@@ -228,3 +230,34 @@ def test_repair_that_waits_for_a_crashed_server_is_repeated_from_another_site(mo
     parity_server.crash()
     cluster.kernel.advance_time(4.0)
     assert key in data_server.disk.pieces
+
+
+@pytest.mark.parametrize("outage_factor", [0.0, 3.0], ids=["restarted", "lost"])
+def test_mover_that_loses_its_disk_before_it_reports_a_sent_file_causes_no_second_read(monkeypatch, outage_factor):
+    cluster, senders, read_paths = Cluster(0, is_idle=True), [], []
+    cluster.wait_for_convergence()
+    handle_event, read_file = Mover._handle_event, Mover._read_file
+
+    def drop_first_success(mover, event):
+        if isinstance(event, SendSucceeded) and not senders:
+            senders.append(mover)
+        else:
+            handle_event(mover, event)
+
+    def record_read(mover, entry, cause):
+        read_paths.append(entry.file.path)
+        return read_file(mover, entry, cause)
+
+    monkeypatch.setattr(Mover, "_handle_event", drop_first_success)
+    monkeypatch.setattr(Mover, "_read_file", record_read)
+    cluster.tape_error_counts.clear()
+    path = max(cluster.files, key=lambda file: file.size).path
+    cluster.workload.start_action(lambda client, identity: client.read_file(identity, path))
+    advance_until(cluster, lambda: senders)
+
+    senders[0].crash()
+    senders[0].replace_disk(senders[0].create_disk())
+    cluster.kernel.advance_time(outage_factor * cluster.config.server_lost_timeout)
+    cluster.start_process(senders[0])
+    cluster.wait_for_convergence()
+    assert read_paths == [path]

@@ -17,7 +17,7 @@ def test_every_replica_of_a_changed_layout_is_inspected_through_a_bounded_queue(
     file_ids = list(range(0, 500_000, 1000))
     for file_id in file_ids:
         state.apply(Replica(file_id, "east", ReplicaState.SEALED, file_id + 1, 1, 1000, file_id))
-    storage = reconciler.StorageReconciler(MagicMock(), "east", state)
+    storage = reconciler.StorageReconciler(MagicMock(server_lost_timeout=600.0), "east", state)
     storage._inspector._judge_replica = lambda replica, *arguments: inspected_ids.append(replica.file_id)
     state.apply(replace_server(layout, "server-0", capacities))
     while pending_count := storage.build_report().pending_repair_count:

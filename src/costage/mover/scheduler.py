@@ -26,6 +26,8 @@ DRIVE_CHECK_INTERVAL = 1.0
 PREFETCH_INTERVAL = 0.5
 MOUNT_RETRY_INTERVAL = 0.2
 SEND_RETRY_INTERVAL = 0.5
+SEAL_GRACE_TIME = 2.0
+"""After a start without the spool, agents get this long to seal the files that the earlier process had sent."""
 MAX_SENDS_PER_SITE = 64
 """Most of them only wait for their fsync."""
 
@@ -141,6 +143,9 @@ class DriveScheduler:
         self._orders = {order.file.content_id: order for order in reply.orders}
         self._batch_sizes = Counter(map(_get_batch_key, reply.orders))
         self._sweep.clear()
+        for content_id, each in self._orders.items() if report.has_new_ledger else ():
+            if each.cause is RecallCause.COPIES_LOST and content_id not in self._ledger:
+                self._read_retry_times[content_id] = now + SEAL_GRACE_TIME
         returned_ids, confirmed_results = set(report.returned_file_ids), set(report.results)
         self._returned = {key: order for key, order in self._returned.items() if order.file.file_id not in returned_ids}
         commands: list[Command] = []

@@ -56,6 +56,8 @@ class StorageReconciler:
         self._degraded_ids: set[int] = set()
         self._unreachable_servers: set[str] = set()
         self._verifying_servers: set[str] = set()
+        self._recall_check_interval = config.server_lost_timeout / 3
+        self._next_recall_check_time = -math.inf
         self._moved_replicas: list[tuple[IdSet, list[str]]] = []
         """For each change of a layout, the file ids still to inspect, and the servers that have lost cells."""
         for server in state.servers.values():
@@ -110,6 +112,10 @@ class StorageReconciler:
             if replica := self._index.get_replica(file_id):
                 self._reconcile_replica(now, replica)
         self._queue_moved_replicas()
+        if now >= self._next_recall_check_time:
+            self._next_recall_check_time = now + self._recall_check_interval
+            for recall in self._state.recalls.values():
+                self._inspect_destination(recall)
         self._auditor.continue_audits(now)
         self._mark_reconciled_servers()
         self._deleter.start_deletions(now)
@@ -163,6 +169,8 @@ class StorageReconciler:
                     self._changed_ids[record.file_id] = None
             case Replica() | Recall():
                 self._copies.handle_source_change(record.file_id)
+                if isinstance(new, Recall) and new.cause:
+                    self._inspect_destination(new)
             case Restripe(replica=Replica(site=self._site)):
                 self._restriper.remove_target(record.generation)
                 if new is None:
@@ -186,6 +194,11 @@ class StorageReconciler:
                 if file_ids := self._index.layout_file_ids.get(record.layout_id):
                     self._moved_replicas.append((file_ids.copy(), holder_names))
                     self._queue_moved_replicas()
+
+    def _inspect_destination(self, recall: Recall) -> None:
+        """A mover may be lost after its last write and before its report. Sealing its copy prevents a second recall."""
+        if recall.site == self._site and (recall.mover or recall.cause):
+            self._inspector.request_inspection(recall.file_id)
 
     def _queue_moved_replicas(self) -> None:
         """Keep the inspector's queue filled. A layout may have millions of replicas, too many to queue at once."""
@@ -274,8 +287,9 @@ class StorageReconciler:
 
     def _handle_verdict(self, replica: Replica, verdict: Verdict) -> None:
         file_id = replica.file_id
-        # The mover or the uploading client, not the agent, seals a replica that it is writing.
-        if replica.state is ReplicaState.FILLING and file_id not in self._copy_counts:
+        is_recalled = verdict.is_readable and file_id in self._state.recalls
+        # A mover or an uploading client is still writing the replica, and only the commit seals an upload.
+        if replica.state is ReplicaState.FILLING and file_id not in self._copy_counts and not is_recalled:
             return
         self._degraded_ids.discard(file_id)
         if verdict.is_readable and replica.state is not ReplicaState.SEALED:
