@@ -85,7 +85,7 @@ the new plan search. Another 2,200 seeds with `--faults` weighted towards drains
 came from an ordinary seed of CI.
 
 At fab372f, seeds 0 to 9,999 all pass under these checks, in 14 minutes on 6 cores. They injected 90,040 faults into
-46,444 admissions, 75,475 saves and 227,986 verified reads, and drained 2,682 servers.
+46,444 admissions, 75,475 saves and 227,986 verified reads, and drained 2,682 servers. The same seeds all pass at 5a6df19.
 
 Each change of a core draws new runs, so the mutation tests search for a seed. The rarest mutations show in one seed of
 ten, and `repeated recall` once showed in none of 40. It now also evicts (3 of 6 seeds), and the search covers 150 seeds.
