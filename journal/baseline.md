@@ -45,3 +45,54 @@ simulated tape. A star marks a run during which the host was heavily contended.
 
 Three baseline runs had a failed or unfinished job. Its second run of seed 301 took 293 s and outlasted an interrupt at 275 s.
 With seed 303, ab8d182 runs for 33 to 54 s after the last tape read.
+
+The summary of those runs, without the baseline's contended ones:
+
+| Median and range | Target | Nine runs | The `baseline` tag, six runs |
+| --- | --- | --- | --- |
+| On-rate goodput | | 54.7 MB/s (50.1 to 66.4) | 5.6 MB/s (2.5 to 7.7) |
+| Of the bound | 80% | **54%** (48 to 64) | 5% (3 to 8) |
+| Jobs on-rate | 95% | **93%** (75 to 100) | 10% (7 to 17) |
+| Jobs revoked, of 60 | 2% | 0 | 3 (2 to 5) |
+| Runs with a failed job or a repeated recall | 0 | 0 | 1 |
+| Makespan | | 161 s (121 to 178) | 191 s (150 to 293) |
+| Turnaround: median, p95, maximum | | 72, 124, 150 s | 83, 161, 185 s |
+
+Without faults, 97, 78 and 100% of the jobs were on-rate. Seeds 201 to 204 gave 62% of the bound (55 to 74, twelve runs). On a
+contended host, three runs gave 31 to 37%, with 57 to 65% of the jobs on-rate and one job revoked.
+
+## Against 5a6df19
+
+The same method, with new seeds. `docs/performance.md` has the summary. A run without faults used the fourth group of 8 cores,
+beside 5a6df19's runs only. The virtual CPUs waited 25, 4 and 5 s for the host during the baseline's runs, and 86, 43 and 4 s
+during 5a6df19's. No run reached its timeout.
+
+| Seed | Baseline, MB/s | 5a6df19, MB/s | Its jobs on-rate, of 60 | Its makespans | Without faults |
+| --- | --- | --- | --- | --- | --- |
+| 401 | 3.9, 10.8, 5.3 | 55.7, 62.9, 59.5 | 49, 54, 53 | 149, 142, 149 s | 75.8 MB/s, 59 on-rate |
+| 402 | 6.8, 7.1, 5.1 | 59.3, 63.8, 58.4 | 52, 57, 55 | 126, 132, 139 s | 70.8 MB/s, 58 on-rate |
+| 403 | 5.1, 2.0, 6.1 | 67.4, 68.5, 62.8 | 52, 50, 53 | 138, 130, 151 s | 73.1 MB/s, 57 on-rate |
+
+5a6df19 completed every job, with no violation. The baseline lost one job to SIGSEGV and repeated one recall. Median
+turnaround did not improve. The seeds differ from the previous section's, so neither the higher goodput nor the lower share of
+on-rate jobs (88% against 93%) can be attributed to the commits since ab8d182.
+
+## Sparse readers: no regression
+
+Sparse readers had waited 24% beside a straggler and 20% beside greedy readers, on an overloaded machine. To separate the code
+from the load, 7ff10bc and bc95f2b ran alternately for 20 s on an idle one. The slowest worker's wait:
+
+| Benchmark | 7ff10bc | bc95f2b |
+| --- | --- | --- |
+| `reading.straggler --loads 0.85 --patterns sparse --stragglers 1 --file-count 80`, 20 cores | 5.9, 4.2, 3.8% | 3.4, 3.2, 3.2% |
+| `greedy_readers --bottlenecks servers --patterns sparse`, 12 cores | 0.73, 0.59, 0.67% | 0.71, 0.75, 0.71% |
+
+## Other figures that 5a6df19's replaced
+
+These were not measured alternately.
+
+| Figure | Earlier | 5a6df19 |
+| --- | --- | --- |
+| 40 sequential readers beside a straggler at 85% load | 0.7 to 1.8%, on 8 cores | 1.0%, on 16 |
+| One cached reader | 4.0 to 4.6 GB/s, 76% of a raw socket, 1.6x pipelined XCache | 4.2 GB/s, 65%, 1.2x |
+| Eight cached readers | 0.51 to 0.58 CPU-s/GB, 0.50x xrdcp | 0.49, 0.45x |
