@@ -126,6 +126,44 @@ A first correction let such a swap last for ever. A second model rejected it, be
 The swap now lasts until the observer sees the piece change. The recall rules report nothing in the same record with that
 correction, and still all seven recalls of the failed run. The full run was not repeated.
 
+### After substitutes and late fills
+
+The manual had gained mechanisms that the load did not reach.
+
+| Mechanism | Coverage |
+| --- | --- |
+| Substitutes, 1 MiB blocks, and the gateway's direct scans | All need a file above 16 MiB. One was added, with a sparse reader at each site. A planted defect makes substitutes store zeros with valid tags, which shows that clients do read from them. |
+| Recalls of many small files in one call, and the mover's batched results | New: `get --recursive`, fsspec's `get` and `cp --recursive` on the mount, of ten cold files |
+| `get` and `put` keep an output incomplete | New: the commands copy outputs too |
+| Jobs that start without their fills | The report counts the jobs that ran with remote sources. It cannot tell why they did. |
+| etcd's vote without a quorum | Power losses of all control machines, and of the whole cluster |
+| Partial eviction | Not shown. It matters at sites with thousands of files on each server. |
+
+| Run | Minutes | Faults | Verified reads | Acknowledged writes | Jobs | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 15 machines, seed 81, commit 60a3014 | 9.3 | 120 | 19,788 | 2,636 | 141 | **Failed:** one `repeated_recall`, one `missed_deadline`, and one error of the injector |
+| 15 machines, seed 82, commit 5a6df19 | 30.5 | 417 | 69,586 | 8,056 | 445 | **No violation** |
+| Testbed, seed 72, commit 5a6df19 | 4 | 44 | 7,992 | 951 | 65 | No violation. All six defects were caught, and their control runs gave no violation. |
+| Testbed, seed 73, low thresholds, the same commit | 2.2 | 25 | 4,380 | 505 | 44 | No violation |
+
+No rule changed between these runs. Seed 81 was not repeated, so the two fixes rest on their own regression tests and on seed 82.
+The injector had erased a mover that was still starting and had no data directory. That run's disks were checked twice:
+85 s after the load, 17 versions without a name still waited for the periodic audit, and after 3.2 minutes none did.
+
+The full run had 257 power losses of machines, among them seven of the whole cluster, 23 partitions and five sites erased
+under load. Four times a server's machine was also limited to 3 MB/s, which the fault count omits. 243 writes were
+acknowledged less than 1 s before a power loss. Each of 6 starved workers got its notice in time, and each of 59 repeated
+recalls had a real and logged cause. 43 jobs ran with remote sources, only 3 of them with a mixed plan. The longest read took
+39 s. The disks were audited 4 minutes after the load. Then the five machines of the active broker's site were destroyed,
+and all 1,076 outputs were read back.
+
+Changes to existing tests between 7ff10bc and 5a6df19 were compared with their earlier form, and none is weaker. The scale
+benchmark's servers got more space after a failure. Kept: its set-up had exceeded the stated 93%, and the
+[bug that this exposed](control-plane-scale.md) was fixed first.
+
+The 50 s run in `make test` applies four rules with time limits, which a stalled machine could break. Exempting it from them
+was rejected, because they check promises. It passed five times of five with the extended load on a busy machine.
+
 ## Bugs
 
 | Bug | Found by | Fix |
@@ -134,6 +172,8 @@ correction, and still all seven recalls of the failed run. The full run was not 
 | **Lost etcd quorum.** A member that restarted on a full disk took etcd's exit for damage, removed itself and deleted its intact data. Ten seconds later another site was destroyed, which left one of two voters. | `blocked_operation`, seed 38 | The launcher exits instead, unless it can allocate 128 MiB. Seed 38 then kept its quorum. |
 | **A read blocked for ever.** A piece was truncated and then reappeared. The server told the agent that it had the block, but served reads from its cached, empty index. With a second block lost, the replica was neither readable nor judged damaged, so no recall started. | `blocked_read`, seed 19 | The server reopens a piece whose index on the disk differs. |
 | **A false seal.** After the block servers had lost power, a mover's stale connections all failed while its last stripe waited for the link pacer. With no piece left to commit, the writer ended without an error, which its caller took for a seal. The mover deleted its spool file, and the file was recalled again. Outputs use no pacer. | `repeated_recall`, 15 machines, seed 51 | The writer cannot return unsealed. |
+| **A second recall beside an intact copy.** A mover had committed every piece at another site, when its own site was cut off and then erased. Only the mover's report could seal that replica, so the file was read again 23 s later. | `repeated_recall`, 15 machines, seed 81 | The destination's agent inspects and seals such replicas. |
+| A job was launched 43 s after its start deadline, which had passed during an outage of etcd. Only a job that still could not start was revoked. | `missed_deadline`, the same run | It is revoked. |
 | Workers that waited 9 s, read the rest of their data and then stopped reading got no starvation notice: windows were evaluated only inside reads. | `starved_without_notice`, the same run | A timer evaluates them too. |
 | A starved job on the mount got its only notice, SIGTERM, after 2.1 to 2.8 s: the agent first waited 2 s for reads to raise an error, which mounted reads never do. | `starved_without_notice`, seed 16 and 15 machines | The job's supervisor sends the signal itself. |
 | After an agent lost its disk, its jobs were reported failed but ran on: 6 workers in 5 slots. | `oversubscribed_slots`, seed 16 and 15 machines | The supervisor stops when its directory disappears. |
@@ -186,8 +226,8 @@ The manual had meanwhile promised more than the load exercised. It now also cove
 
 - One user, the local compute backend, three sites and no clock skew. Other tests cover access control, fair share and
   Slurm, and the simulator covers skew.
-- Files have at most 7 MiB, and workers read 2 MB/s, so direct reads are exercised only with `--low-thresholds`.
+- One file has 18 MB and the others at most 7 MiB. Workers read 2 MB/s, so direct reads are exercised only with `--low-thresholds`.
 - That a revocation was necessary, or hit the fewest jobs.
-- The disks of outputs below 384 bytes, which have no header. Those are only read back, so the checker missed that empty
+- The disks of outputs below 432 bytes, which have no header. Those are only read back, so the checker missed that empty
   outputs were not rebuilt.
 - The disks are sampled every 0.2 s, and show the page cache. Only the power losses test fsync.
