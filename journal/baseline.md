@@ -96,3 +96,10 @@ These were not measured alternately.
 | 40 sequential readers beside a straggler at 85% load | 0.7 to 1.8%, on 8 cores | 1.0%, on 16 |
 | One cached reader | 4.0 to 4.6 GB/s, 76% of a raw socket, 1.6x pipelined XCache | 4.2 GB/s, 65%, 1.2x |
 | Eight cached readers | 0.51 to 0.58 CPU-s/GB, 0.50x xrdcp | 0.49, 0.45x |
+| 300 workers read one 1 MB file; the busiest server's share | 1.6 to 2.1 s; 11 to 14%, on 8 cores | 0.69 s; 5%, on 16 |
+| Peak block server memory | 181 to 186 MB | 162 MB |
+| A 4 KiB read, p50 / p99 in ms: cached; GIL-bound; cold | 0.73 / 1.8; 1.6 / 5.0; 1.9 / 4.2, through the I/O thread | 0.33 / 0.64; 0.71 / 1.6; 0.59 / 1.5 |
+
+`cached_reads --scenarios sparse` gave 277 requests/s, 0.56x XCache, on a contended host. Alternately on an idle one, 7ff10bc
+gave 773, 681 and 670 requests/s (0.97, 1.01 and 0.98x), and 5a6df19 gave 692, 690 and 686 (1.03, 0.82 and 0.85x). costage's
+rates overlap, and XCache's own varied from 653 to 885 requests/s.
