@@ -50,6 +50,12 @@ class EtcdConfig(ProcessConfig, frozen=True):
 class ServerConfig(ProcessConfig, frozen=True):
     capacity: Size
     rate: Rate
+    host: str = ""
+    """The failure domain, which the disks of one machine share. Defaults to the host of `address`."""
+
+    def __post_init__(self) -> None:
+        if not self.host:
+            msgspec.structs.force_setattr(self, "host", split_address(self.address)[0])
 
 
 class MoverConfig(ProcessConfig, frozen=True):
