@@ -46,6 +46,8 @@ class OpenFiles:
 
     def __init__(self, session: Session, nodes: NodeTable, tree: Tree, cache_policy: CachePolicy) -> None:
         self.cache_policy = cache_policy
+        self.device_id = 0
+        """The `st_dev` of the mount, which is known once it exists."""
         self._session = session
         self._nodes = nodes
         self._tree = tree
@@ -171,7 +173,7 @@ class OpenFiles:
             node.spool.writers.record_write(request.thread_id)
             node.spool.truncate_data(size)
             if not has_handle:
-                node.spool.handle_close(request.thread_id, request.node_id)
+                node.spool.handle_close(request.thread_id, (self.device_id, request.node_id))
 
     def fsync_file(self, request: Request) -> Reply:
         # fsync(2) covers the writes of all descriptors, also when it is called on a read-only one.
@@ -183,7 +185,7 @@ class OpenFiles:
         """Save here and not in RELEASE, whose result the kernel discards."""
         if spool := self._find_spool(request):
             try:
-                spool.handle_close(request.thread_id, request.node_id)
+                spool.handle_close(request.thread_id, (self.device_id, request.node_id))
             except CostageError as error:
                 # Shells ignore the result of `close`, and an exiting process cannot receive it.
                 record_incident("output_failed", str(error))

@@ -20,6 +20,7 @@ from costage.access.mount.nodes import NodeTable
 from costage.access.mount.processes import get_program_name
 from costage.access.mount.tree import Tree
 from costage.client.client import Client
+from costage.model.linux import get_cached_file_identity
 from costage.model.paths import OUTPUT_ROOT, normalize_path
 from costage.protocol.user_api import Entry
 
@@ -46,8 +47,10 @@ def serve_mount(
         tree.keep_directory(normalize_path(path))
     if identity.job_id and (list_path := os.environ.get("COSTAGE_FILE_LIST")):
         tree.load_inputs(Path(list_path).read_text(encoding="utf-8").split("\n")[:-1])
-    operations = _Operations(nodes, tree, OpenFiles(client.session, nodes, tree, CachePolicy(direct_io)))
+    files = OpenFiles(client.session, nodes, tree, CachePolicy(direct_io))
+    operations = _Operations(nodes, tree, files)
     with open_device(directory) as descriptor:
+        files.device_id, _ = get_cached_file_identity(directory)
         Channel(descriptor, operations.handlers, operations.undo_open).serve_requests()
 
 

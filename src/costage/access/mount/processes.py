@@ -7,6 +7,8 @@ import signal
 from collections.abc import Iterable
 from pathlib import Path
 
+from costage.model.linux import get_cached_file_identity
+
 _PF_EXITING = 4
 _TERMINATION_SIGNALS = (signal.SIGKILL, signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGQUIT)
 _TERMINATION_MASK = sum(1 << (number - 1) for number in _TERMINATION_SIGNALS)
@@ -55,17 +57,16 @@ def get_exit_status(thread_id: int) -> int | None:
     return os.waitstatus_to_exitcode(int(fields[52]))
 
 
-def _is_write_descriptor(process_id: int, number: str, path: str, node_id: int) -> bool:
-    # A `stat` of the target would be a request to this same process.
-    if not os.readlink(f"/proc/{process_id}/fd/{number}").endswith((path, f"{path} (deleted)")):
+def _is_write_descriptor(process_id: int, number: str, file_identity: tuple[int, int]) -> bool:
+    # A bind mount gives the file another path, and a plain `stat` would be a request to this same process.
+    if get_cached_file_identity(f"/proc/{process_id}/fd/{number}") != file_identity:
         return False
     fields = _read_fields(f"/proc/{process_id}/fdinfo/{number}")
-    # Linux shows `ino` since 5.14.
-    return int(fields.get(b"ino", node_id)) == node_id and int(fields.get(b"flags", b"0"), 8) & os.O_ACCMODE != 0
+    return int(fields.get(b"flags", b"0"), 8) & os.O_ACCMODE != 0
 
 
-def find_write_descriptors(process_ids: Iterable[int], path: str, node_id: int) -> dict[int, list[int]]:
-    """Return the descriptors that write to the mounted `path`, for those processes and their descendants."""
+def find_write_descriptors(process_ids: Iterable[int], file_identity: tuple[int, int]) -> dict[int, list[int]]:
+    """Return the descriptors that write to the file with that device and inode, for the processes' whole trees."""
     descriptors: dict[int, list[int]] = {}
     pending_ids, visited_ids = set(process_ids), set()
     while pending_ids:
@@ -73,7 +74,7 @@ def find_write_descriptors(process_ids: Iterable[int], path: str, node_id: int) 
         visited_ids.add(process_id)
         for name in _list_directory(f"/proc/{process_id}/fd"):
             with contextlib.suppress(OSError):
-                if _is_write_descriptor(process_id, name, path, node_id):
+                if _is_write_descriptor(process_id, name, file_identity):
                     descriptors.setdefault(process_id, []).append(int(name))
         for name in _list_directory(f"/proc/{process_id}/task"):
             pending_ids |= set(map(int, _read_file(f"/proc/{process_id}/task/{name}/children").split())) - visited_ids

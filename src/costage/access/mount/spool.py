@@ -95,9 +95,9 @@ class Spool:
             if self._has_unsaved_changes:
                 self._save_version(is_complete=False)
 
-    def handle_close(self, thread_id: int, node_id: int) -> None:
+    def handle_close(self, thread_id: int, file_identity: tuple[int, int]) -> None:
         # A killed process must not wait for the lock, which a save holds for as long as the site is isolated.
-        match action := self.writers.classify_close(thread_id, self._uploader.path, node_id):
+        match action := self.writers.classify_close(thread_id, file_identity):
             case CloseAction.DISCARD:
                 self.is_discarded |= self.is_unfinished
             case CloseAction.CHECKPOINT:

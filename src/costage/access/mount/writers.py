@@ -47,13 +47,13 @@ class Writers:
                 self._writer_ids[thread_id] = get_process_id(thread_id)
             self._holder_ids.add(self._writer_ids[thread_id])
 
-    def classify_close(self, thread_id: int, path: str, node_id: int) -> CloseAction:
+    def classify_close(self, thread_id: int, file_identity: tuple[int, int]) -> CloseAction:
         with self._lock:
             closer_id, exit_status = get_process_id(thread_id), get_exit_status(thread_id)
             writer_ids = set(self._writer_ids.values())
             author_ids = writer_ids | self._opener_ids
             # The kernel has removed the closed descriptor from its table already.
-            descriptors = find_write_descriptors({closer_id, *self._holder_ids}, path, node_id)
+            descriptors = find_write_descriptors({closer_id, *self._holder_ids}, file_identity)
             self._is_redirection |= any({1, 2} & set(numbers) for numbers in descriptors.values())
             # Otherwise a process that merely inherited the file, such as a pool's worker, has no effect on it.
             is_for_children = self._is_redirection or self._opener_ids.isdisjoint(writer_ids)
