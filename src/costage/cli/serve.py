@@ -6,6 +6,7 @@ import datetime
 import importlib
 import json
 import logging
+import os
 import resource
 import signal
 import socket
@@ -17,6 +18,7 @@ import click
 import uvloop
 
 from costage.model.config import load_config, split_address
+from costage.model.durable import create_directory
 from costage.model.errors import UsageError
 from costage.model.roles import get_roles
 from costage.protocol.rpc_base import current_request_id
@@ -83,6 +85,19 @@ def _find_local_process(config_path: Path, role: str) -> str:
     return names[0]
 
 
+def _restrict_data_directory(config_path: Path, role: str, name: str) -> None:
+    """Hide the service's files from the other accounts of this host, under which jobs run."""
+    for process in load_config(config_path).list_processes():
+        if process.name == name:
+            directory = Path(process.data_directory)
+            create_directory(directory)
+            # Jobs must reach their own directories, which are below the agent's by default.
+            for path in set(directory.iterdir()) if role == "agent" else {directory}:
+                if path == directory or path.is_file() or path.name == "store":
+                    path.chmod(path.stat().st_mode & 0o700)
+    os.umask(0o066)
+
+
 @click.command("serve")
 @click.argument("role", type=click.Choice(list(SERVICE_MODULES)))
 @click.option(
@@ -107,5 +122,6 @@ def command(role: str, config_path: Path, name: str | None, log_level: str) -> N
     # The usual soft limit of 1,024 descriptors is below one connection a worker.
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    _restrict_data_directory(config_path, role, name)
     service_module = importlib.import_module(SERVICE_MODULES[role])
     uvloop.run(_run_until_signal(service_module.run_service(config_path, name)))
