@@ -1,5 +1,7 @@
 """Conversion of a user's arguments into a JobSpec, with the checks that must pass before any recall."""
 
+import ast
+import itertools
 import os
 import re
 import shutil
@@ -11,7 +13,7 @@ import msgspec
 from costage.model.errors import UsageError
 from costage.model.jobs import JobKind, JobSpec, RevokePolicy
 from costage.model.paths import URL_PREFIX, normalize_path
-from costage.model.shares import PLACEHOLDER, needs_mount
+from costage.model.shares import PLACEHOLDER, list_placeholders, needs_mount
 from costage.model.units import parse_duration, parse_rate, parse_size
 
 PathArgument = str | os.PathLike[str]
@@ -151,6 +153,22 @@ def _check_interpreter(executable: str, path: str, directory: str) -> None:
             raise UsageError(f"the interpreter {interpreter} in the first line of {executable} does not exist")
 
 
+def _check_python_source(source: str) -> None:
+    """Refuse a placeholder that Python would take for a variable of the script."""
+    try:
+        nodes = list(ast.walk(ast.parse(source)))
+    except (SyntaxError, ValueError):
+        return
+    variables = {node.id for node in nodes if isinstance(node, ast.Name) and isinstance(node.ctx, ast.Store)}
+    variables |= {node.arg for node in nodes if isinstance(node, ast.arg)}
+    fields = {ast.unparse(node.value) for node in nodes if isinstance(node, ast.FormattedValue)}
+    for name in variables & fields & set(list_placeholders([source])):
+        raise UsageError(
+            f"{{{name}}} is both a placeholder and a field of an f-string: "
+            f"write {{{{{name}}}}} for the Python variable, or rename that variable"
+        )
+
+
 def _check_command(command: Sequence[PathArgument], directory: str, environment: dict[str, str]) -> tuple[str, ...]:
     if isinstance(command, str) or not command:
         raise UsageError(f"invalid command {command!r}: expected a list of arguments, such as ['python', 'run.py']")
@@ -160,6 +178,9 @@ def _check_command(command: Sequence[PathArgument], directory: str, environment:
             raise UsageError(
                 f"unknown placeholder {argument}: expected {{files}}, {{file}}, {{file_list}} or {{index}}"
             )
+    for option, argument in itertools.pairwise(arguments):
+        if option == "-c" and list_placeholders([argument]):
+            _check_python_source(argument)
     executable = arguments[0].replace("{index}", "0")
     if "/" in executable:
         path = os.path.join(directory, executable)

@@ -4,12 +4,13 @@ import heapq
 import re
 from collections.abc import Sequence
 
-# `${file}` is a shell variable, not a placeholder.
-PLACEHOLDER = re.compile(r"(?<!\$)\{(files|file|file_list|index)\}")
+_NAMES = "files|file|file_list|index"
+# `${file}` is a shell variable, and `{{file}}` stands for the text `{file}`.
+PLACEHOLDER = re.compile(rf"(?<!\$)\{{(?:(?P<escaped>\{{(?:{_NAMES})\}})|(?P<name>{_NAMES}))\}}")
 
 
 def list_placeholders(command: Sequence[str]) -> list[str]:
-    return [name for argument in command for name in PLACEHOLDER.findall(argument)]
+    return [name for argument in command for _, name in PLACEHOLDER.findall(argument) if name]
 
 
 def needs_mount(command: Sequence[str]) -> bool:

@@ -36,6 +36,8 @@ class ShareResult(msgspec.Struct, frozen=True):
     reason_code: str = ""
     """Empty if the share succeeded and its outputs are saved."""
     reason: str = ""
+    replaced_files: tuple[str, ...] = ()
+    """Files of the submit directory that several workers seem to have overwritten."""
     version: Literal[1] = 1
 
 

@@ -56,8 +56,25 @@ def _import_file(argument: str, submit_directory: Path, private_directory: Path)
 def _match_files(directory: Path, pattern: str) -> set[Path]:
     if os.path.isabs(pattern) or ".." in Path(pattern).parts:
         raise ShareError("output_missing", f"--output {pattern!r} leaves the worker's directory")
-    matches = [directory / name for name in glob.glob(pattern, root_dir=directory, recursive=True)]
-    return {path for match in matches for path in (match, *match.rglob("*")) if path.is_file()}
+    names = glob.iglob(pattern, root_dir=directory, recursive=True)
+    return {path for name in names for path in _iterate_files(directory, directory / name)}
+
+
+def _iterate_files(directory: Path, path: Path) -> Iterator[Path]:
+    """Yield the files at and below `path`, through links. Unlike `rglob`, raise instead of skipping anything."""
+    name = str(path.relative_to(directory))
+    if os.fsencode(name).decode(errors="replace") != name:
+        raise ShareError("output_failed", f"the name of the output {os.fsencode(name)!r} is not UTF-8")
+    ancestors = [parent for parent in (path, *path.parents) if parent.is_relative_to(directory)]
+    if any(map(os.path.islink, ancestors)) and len(set(map(os.path.realpath, ancestors))) < len(ancestors):
+        raise ShareError("output_failed", f"the output {name!r} leads through a link to a directory that contains it")
+    if path.is_dir():
+        for child in path.iterdir():
+            yield from _iterate_files(directory, child)
+    elif path.is_file():
+        yield path
+    elif not path.exists():
+        raise ShareError("output_missing", f"the output {name!r} is a link to a missing file")
 
 
 def _hash_prefix(path: Path, size: int) -> bytes:

@@ -1,94 +1,65 @@
-"""The running worker processes of one supervisor."""
+"""The supervisor's side of its workers' reapers."""
 
-import contextlib
 import os
-import selectors
 import signal
-import subprocess
-import threading
-import time
-from pathlib import Path
+import socket
+import traceback
+from typing import BinaryIO, cast
+
+import msgspec
 
 from costage.worker.errors import ShareError
-from costage.worker.log import BoundedLog
+from costage.worker.process_tree import signal_processes
+from costage.worker.reaper import KILL_REQUEST_SIGNAL, CommandReply, CommandRequest, Reaper
 
-DRAIN_TIMEOUT = 1.0
-"""How long a descendant, such as `tee`, may keep writing after the worker process exits."""
+
+class WorkerProcess:
+    """Runs commands in turn. `reaper_id` is an ancestor of every process of this worker, and of no other's."""
+
+    def __init__(self) -> None:
+        """Fork the reaper, so this process must have one thread."""
+        own_socket, reaper_socket = socket.socketpair()
+        self.reaper_id = os.fork()
+        if not self.reaper_id:
+            try:
+                # A reaper exits at the end of its channel, so it must not hold the supervisor's end of any.
+                os.closerange(3, reaper_socket.fileno())
+                os.closerange(reaper_socket.fileno() + 1, os.sysconf("SC_OPEN_MAX"))
+                Reaper().serve_requests(cast(BinaryIO, reaper_socket.makefile("rwb")))
+            except ConnectionError:
+                pass
+            except BaseException:
+                traceback.print_exc()
+            finally:
+                os._exit(0)
+        reaper_socket.close()
+        with own_socket:
+            self._channel = own_socket.makefile("rwb")
+
+    def run_command(self, request: CommandRequest) -> int:
+        """Return the exit status, or minus the signal number, once no process of the command is left."""
+        self._channel.write(msgspec.json.encode(request) + b"\n")
+        self._channel.flush()
+        if not (line := self._channel.readline()).endswith(b"\n"):
+            raise ShareError("workers_lost", "the parent process of the command was killed")
+        reply = msgspec.json.decode(line, type=CommandReply)
+        if reply.reason_code:
+            raise ShareError(reply.reason_code, reply.reason)
+        return reply.exit_status
 
 
 class ProcessSet:
-    """Each process leads its own process group, so that a script's `kill 0` reaches no other worker."""
-
-    def __init__(self) -> None:
+    def __init__(self, worker_count: int) -> None:
         self.is_stopping = False
-        self._lock = threading.RLock()
-        self._group_ids: set[int] = set()
-
-    def run_command(
-        self, arguments: list[str], directory: Path, environment: dict[str, str], stdout: BoundedLog, stderr: BoundedLog
-    ) -> int:
-        """Return the exit status, or minus the signal number."""
-        with self._start_process(arguments, directory, environment) as process:
-            assert process.stdout and process.stderr
-            try:
-                _copy_output(process.pid, {process.stdout.fileno(): stdout, process.stderr.fileno(): stderr})
-            finally:
-                # The leader is not reaped yet, so no other group can have its id.
-                with self._lock:
-                    self._group_ids.remove(process.pid)
-                    _signal_group(process.pid, signal.SIGKILL)
-        return process.returncode
-
-    def _start_process(
-        self, arguments: list[str], directory: Path, environment: dict[str, str]
-    ) -> subprocess.Popen[bytes]:
-        self.raise_if_stopping()
-        try:
-            process = subprocess.Popen(
-                arguments,
-                cwd=directory,
-                env=environment,
-                stdin=subprocess.DEVNULL,
-                stdout=subprocess.PIPE,
-                stderr=subprocess.PIPE,
-                process_group=0,
-            )
-        except OSError as error:
-            raise ShareError("launch_failed", f"cannot start {arguments[0]!r}: {error}") from None
-        with self._lock:
-            self._group_ids.add(process.pid)
-            if self.is_stopping:
-                _signal_group(process.pid, signal.SIGKILL)
-        return process
+        self.workers = [WorkerProcess() for _ in range(worker_count)]
 
     def raise_if_stopping(self) -> None:
         if self.is_stopping:
             raise ShareError("terminated", "stopped by SIGTERM")
 
-    def stop_all(self, signal_number: int) -> None:
-        with self._lock:
-            self.is_stopping = True
-            for group_id in self._group_ids:
-                _signal_group(group_id, signal_number)
+    def terminate_commands(self) -> None:
+        self.is_stopping = True
+        signal_processes((worker.reaper_id for worker in self.workers), signal.SIGTERM)
 
-
-def _signal_group(group_id: int, signal_number: int) -> None:
-    with contextlib.suppress(ProcessLookupError, PermissionError):
-        os.killpg(group_id, signal_number)
-
-
-def _copy_output(process_id: int, logs: dict[int, BoundedLog]) -> None:
-    """Copy each pipe to its log until the process has exited and the pipes are closed or `DRAIN_TIMEOUT` has passed."""
-    with selectors.PollSelector() as selector, open(os.pidfd_open(process_id), "rb", buffering=0) as process_file:
-        selector.register(process_file, selectors.EVENT_READ)
-        for descriptor, log in logs.items():
-            selector.register(descriptor, selectors.EVENT_READ, log)
-        deadline = None
-        while selector.get_map() and (deadline is None or time.monotonic() < deadline):
-            for key, _ in selector.select(None if deadline is None else DRAIN_TIMEOUT):
-                if key.data and (data := os.read(key.fd, 1 << 20)):
-                    key.data.write(data)
-                    continue
-                selector.unregister(key.fd)
-                if key.fileobj is process_file:
-                    deadline = time.monotonic() + DRAIN_TIMEOUT
+    def kill_commands(self) -> None:
+        signal_processes((worker.reaper_id for worker in self.workers), KILL_REQUEST_SIGNAL)

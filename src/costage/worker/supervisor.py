@@ -15,15 +15,18 @@ from pathlib import Path
 
 import msgspec
 
-from costage.model.shares import needs_mount
+from costage.model.linux import become_subreaper
+from costage.model.shares import list_placeholders, needs_mount
 from costage.protocol.incidents import INCIDENT_FILE_VARIABLE, has_revocation, read_first_incident
+from costage.worker.collisions import CollisionWatcher
 from costage.worker.command import expand_commands
 from costage.worker.errors import ShareError
-from costage.worker.job_directory import JobDirectory, Launch, Share, ShareResult
-from costage.worker.log import BoundedLog
+from costage.worker.job_directory import STREAMS, JobDirectory, Launch, Share, ShareResult
 from costage.worker.mount import Mount
 from costage.worker.outputs import detect_overwrites, import_arguments, preload_client, save_outputs
-from costage.worker.processes import DRAIN_TIMEOUT, ProcessSet
+from costage.worker.process_tree import kill_descendants
+from costage.worker.processes import ProcessSet
+from costage.worker.reaper import DRAIN_TIMEOUT, CommandRequest
 
 _POLL_INTERVAL = 0.2
 
@@ -42,18 +45,25 @@ class Supervisor:
         self._mount_incident_path = directory.run_path / f"{rank}.mount_incidents"
         self._mount_list_path = directory.run_path / f"{rank}.mount_files"
         self._mount: Mount | None = None
-        self._processes = ProcessSet()
+        self._collision_watcher: CollisionWatcher | None = None
+        self._worker_count = int(launch.environment["COSTAGE_WORKER_COUNT"])
+        become_subreaper()
+        self._processes = ProcessSet(len(shares))
+        self._workers = {share.index: worker for share, worker in zip(shares, self._processes.workers, strict=True)}
 
     def run_shares(self) -> None:
         signal.signal(signal.SIGALRM, self._handle_grace_expiry)
         signal.signal(signal.SIGTERM, self._handle_sigterm)
         # Exclusive creation stops a second run of the same shares, such as after an operator requeues the Slurm job.
         with self._results_path.open("xb") as results, contextlib.ExitStack() as stack:
+            stack.callback(kill_descendants)
             try:
                 if needs_mount(self._launch.command):
                     self._start_mount(stack)
                 if self._launch.output_globs:
                     preload_client()
+                elif self._worker_count > 1:
+                    self._collision_watcher = CollisionWatcher(Path(self._launch.working_directory))
                 self._run_threads(os.fstat(results.fileno()))
             except ShareError as error:
                 for share in self._shares:
@@ -102,22 +112,29 @@ class Supervisor:
 
     def _handle_sigterm(self, *_: object) -> None:
         if not self._processes.is_stopping:
-            self._processes.stop_all(signal.SIGTERM)
+            self._processes.terminate_commands()
             signal.setitimer(signal.ITIMER_REAL, max(self._launch.grace_period, 0.001))
 
     def _handle_grace_expiry(self, *_: object) -> None:
-        self._processes.stop_all(signal.SIGKILL)
+        self._processes.kill_commands()
         raise _GracePeriodExpiredError
 
     def _record_share(self, share: Share) -> None:
         try:
             self._run_share(share)
-            result = ShareResult(share.index)
+            result = ShareResult(share.index, replaced_files=self._list_replaced_files(share))
         except ShareError as error:
             result = ShareResult(share.index, error.reason_code, str(error))
         except OSError as error:
             result = ShareResult(share.index, "supervisor_failed", str(error))
         self._append_result(result)
+
+    def _list_replaced_files(self, share: Share) -> tuple[str, ...]:
+        if not self._collision_watcher:
+            return ()
+        runs_per_file = "file" in list_placeholders(self._launch.command)
+        command_count = self._worker_count * (len(share.paths) if runs_per_file else 1)
+        return tuple(self._collision_watcher.list_replaced_files(self._worker_count, command_count))
 
     def _append_result(self, result: ShareResult) -> None:
         with self._results_path.open("ab") as results:
@@ -146,7 +163,8 @@ class Supervisor:
         if self._mount:
             mounted_paths = [self._mount.directory + path for path in share.paths]
             _write_lines(list_path, mounted_paths)
-        return expand_commands(command, share.index, mounted_paths, str(list_path))
+        link_directory = self._get_share_path(share, "links")
+        return expand_commands(command, share.index, mounted_paths, str(list_path), link_directory)
 
     def _run_commands(self, share: Share, commands: Iterable[list[str]], directory: Path) -> None:
         list_path, incident_path = self._get_share_path(share, "files"), self._get_share_path(share, "incidents")
@@ -161,13 +179,20 @@ class Supervisor:
         }
         if self._mount:
             environment["COSTAGE_MOUNT"] = self._mount.directory
-        with (
-            contextlib.closing(BoundedLog(self._directory.get_log_path(share.index, "stdout"))) as stdout,
-            contextlib.closing(BoundedLog(self._directory.get_log_path(share.index, "stderr"))) as stderr,
-        ):
-            for arguments in commands:
-                exit_status = self._processes.run_command(arguments, directory, environment, stdout, stderr)
-                self._check_outcome(exit_status, incident_path)
+        stdout_path, stderr_path = (str(self._directory.get_log_path(share.index, stream)) for stream in STREAMS)
+        is_private = bool(self._launch.output_globs)
+        for arguments in commands:
+            self._processes.raise_if_stopping()
+            request = CommandRequest(arguments, str(directory), environment, stdout_path, stderr_path, is_private)
+            try:
+                exit_status = self._workers[share.index].run_command(request)
+            except ShareError:
+                self._check_outcome(0, incident_path)  # An incident is the cause of a SIGTERM.
+                raise
+            self._check_outcome(exit_status, incident_path)
+        # The share's result vouches for its standard output.
+        with contextlib.suppress(FileNotFoundError), open(stdout_path, "rb") as stdout:
+            os.fsync(stdout.fileno())
 
     def _check_outcome(self, exit_status: int, incident_path: Path) -> None:
         """Raise unless the command read all that it asked for and succeeded."""

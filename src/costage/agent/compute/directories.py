@@ -2,9 +2,11 @@
 
 import contextlib
 import os
+import re
 import shutil
 import stat
 import time
+from collections import Counter
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
@@ -98,7 +100,23 @@ def read_outcome(directory: JobDirectory) -> tuple[list[ShareResult], str]:
             with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError, RecursionError):
                 results.append(msgspec.json.decode(line, type=ShareResult))
     log = read_worker_file(directory.supervisor_log_path, 0, _SUPERVISOR_LOG_SIZE_MAX)
-    return results, log.decode(errors="replace").strip().rpartition("\n")[2]
+    return _fail_colliding_shares(results), log.decode(errors="replace").strip().rpartition("\n")[2]
+
+
+def _fail_colliding_shares(results: list[ShareResult]) -> list[ShareResult]:
+    names = {name for result in results for name in result.replaced_files}
+    # Workers that each rewrite a file of their own, named after their index or input, leave similar names.
+    pattern_counts = Counter(re.sub(r"\d+", "0", name) for name in names)
+    shared_names = sorted(name for name in names if pattern_counts[re.sub(r"\d+", "0", name)] == 1)
+    if len(results) < 2 or not shared_names:
+        return results
+    reason = (
+        f"several workers overwrote {shared_names[0]!r} in the submit directory: "
+        "use --output, which gives each worker its own directory, or put {index} in the file's name"
+    )
+    return [
+        result if result.reason_code else ShareResult(result.index, "output_overwritten", reason) for result in results
+    ]
 
 
 def remove_expired_directories(paths: Iterable[Path]) -> None:

@@ -3,9 +3,11 @@
 import asyncio
 import contextlib
 import os
+import re
 import signal
 import subprocess
 import sys
+from collections.abc import Iterator
 from pathlib import Path
 
 from costage.agent.compute.accounts import Account
@@ -13,6 +15,7 @@ from costage.agent.compute.backend import Allocation, Interruption, build_superv
 from costage.agent.compute.directories import commit_handle
 from costage.model.config import AbsolutePath, Section
 from costage.worker.job_directory import JobDirectory
+from costage.worker.process_tree import kill_processes, list_descendants, read_process_file
 
 # Waits until the agent closes standard input or dies, and starts the supervisor only if the handle names this process.
 _GATE_SCRIPT = 'read -r _; read -r id _ <"$0" && [ "$id" = $$ ] && exec >"$1" 2>&1 && shift && exec "$@"'
@@ -50,15 +53,19 @@ def _find_session(directory: JobDirectory) -> int | None:
     return int(process_id) if boot_id == _read_boot_id() and _build_handle(int(process_id)) in (None, handle) else None
 
 
-def _kill_session(session_id: int) -> int:
-    """Return the number of live processes that got SIGKILL."""
-    live_count = 0
+def _iterate_job_processes(directory: JobDirectory, session_id: int) -> Iterator[int]:
+    # The variable identifies a process that has left the session, and whose reaper and supervisor were both killed.
+    variable = os.fsencode(f"BEARER_TOKEN_FILE={directory.token_path}")
     for process_id in map(int, filter(str.isdigit, os.listdir("/proc"))):
-        with contextlib.suppress(ProcessLookupError, FileNotFoundError, PermissionError):
-            if os.getsid(process_id) == session_id:
-                os.kill(process_id, signal.SIGKILL)
-                live_count += b"State:\tZ" not in Path(f"/proc/{process_id}/status").read_bytes()
-    return live_count
+        with contextlib.suppress(ProcessLookupError, PermissionError):
+            if os.getsid(process_id) == session_id or variable in read_process_file(process_id, "environ").split(b"\0"):
+                yield from (process_id, *list_descendants(process_id))
+
+
+def _kill_job_processes(directory: JobDirectory, session_id: int) -> int:
+    """Return the number of processes that got SIGKILL and have not exited yet."""
+    process_ids = kill_processes(lambda: _iterate_job_processes(directory, session_id))
+    return sum(bool(re.search(rb"State:\t[^Z]", read_process_file(process_id, "status"))) for process_id in process_ids)
 
 
 async def _wait_for_process(process_id: int) -> None:
@@ -100,7 +107,7 @@ class LocalBackend:
     async def wait_for_exit(self, directory: JobDirectory) -> Interruption | None:
         if session_id := _find_session(directory):
             await _wait_for_process(session_id)
-            while _kill_session(session_id):
+            while await asyncio.to_thread(_kill_job_processes, directory, session_id):
                 await asyncio.sleep(_EXIT_POLL_INTERVAL)
         if child := self._children.pop(directory.path, None):
             child.poll()
@@ -113,7 +120,7 @@ class LocalBackend:
 
     async def kill_job(self, directory: JobDirectory) -> None:
         if session_id := _find_session(directory):
-            _kill_session(session_id)
+            await asyncio.to_thread(_kill_job_processes, directory, session_id)
 
     async def count_usable_cpus(self) -> int | None:
         return None

@@ -1,0 +1,222 @@
+"""The process that runs one worker's commands. As their subreaper, it knows when the last descendant has exited."""
+
+import contextlib
+import os
+import re
+import selectors
+import signal
+import subprocess
+import time
+from pathlib import Path
+from typing import BinaryIO
+
+import msgspec
+
+from costage.model.linux import become_subreaper, set_parent_death_signal
+from costage.worker.errors import ShareError
+from costage.worker.log import ErrorLog, OutputLog
+from costage.worker.process_tree import (
+    kill_descendants,
+    list_descendants,
+    list_process_directory,
+    read_process_file,
+    signal_processes,
+)
+
+DRAIN_TIMEOUT = 1.0
+"""How long a descendant, such as `tee`, may keep writing after its command has failed."""
+DESCENDANT_TIMEOUT = 30.0
+"""The same after its command has succeeded. Waits for the mount do not count."""
+KILL_REQUEST_SIGNAL = signal.SIGUSR1
+_POLL_INTERVAL = 0.2
+
+
+class CommandRequest(msgspec.Struct, frozen=True):
+    arguments: list[str]
+    directory: str
+    environment: dict[str, str]
+    stdout_path: str
+    stderr_path: str
+    is_directory_private: bool
+
+
+class CommandReply(msgspec.Struct, frozen=True):
+    exit_status: int = 0
+    """Minus the signal number, if a signal killed the command."""
+    reason_code: str = ""
+    reason: str = ""
+
+
+class Reaper:
+    def __init__(self) -> None:
+        self._is_stopping = False
+        self._signal_descriptor, wakeup_descriptor = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
+        signal.set_wakeup_fd(wakeup_descriptor, warn_on_full_buffer=False)
+        signal.signal(signal.SIGCHLD, lambda *_: None)
+        signal.signal(signal.SIGTERM, self._terminate_descendants)
+        signal.signal(KILL_REQUEST_SIGNAL, self._kill_descendants)
+        set_parent_death_signal(KILL_REQUEST_SIGNAL)
+        become_subreaper()
+
+    def serve_requests(self, channel: BinaryIO) -> None:
+        for line in channel:
+            try:
+                reply = CommandReply(self._run_command(msgspec.json.decode(line, type=CommandRequest)))
+            except ShareError as error:
+                reply = CommandReply(reason_code=error.reason_code, reason=str(error))
+            except OSError as error:
+                reply = CommandReply(reason_code="supervisor_failed", reason=str(error))
+            channel.write(msgspec.json.encode(reply) + b"\n")
+            channel.flush()
+
+    def _terminate_descendants(self, *_: object) -> None:
+        if self._is_stopping:
+            return
+        self._is_stopping = True
+        # A signal to a group reaches all of a pipeline at once.
+        group_ids = set()
+        for process_id in list_descendants(os.getpid()):
+            with contextlib.suppress(ProcessLookupError):
+                group_ids.add(os.getpgid(process_id))
+        signal_processes((-group_id for group_id in group_ids - {os.getpgrp()}), signal.SIGTERM)
+
+    def _kill_descendants(self, *_: object) -> None:
+        self._is_stopping = True
+        kill_descendants()
+
+    def _raise_if_stopping(self) -> None:
+        if self._is_stopping:
+            raise ShareError("terminated", "stopped by SIGTERM")
+
+    def _run_command(self, request: CommandRequest) -> int:
+        self._raise_if_stopping()
+        try:
+            # In its own process group, a script's `kill 0` reaches no other worker.
+            process = subprocess.Popen(
+                request.arguments,
+                cwd=request.directory,
+                env=request.environment,
+                stdin=subprocess.DEVNULL,
+                stdout=subprocess.PIPE,
+                stderr=subprocess.PIPE,
+                process_group=0,
+            )
+        except OSError as error:
+            raise ShareError("launch_failed", f"cannot start {request.arguments[0]!r}: {error}") from None
+        with process, contextlib.closing(ErrorLog(Path(request.stderr_path))) as error_log:
+            command = _RunningCommand(process, OutputLog(Path(request.stdout_path)), error_log, self._signal_descriptor)
+            try:
+                self._raise_if_stopping()
+                while process.returncode is None:
+                    command.handle_events(None)
+                command.wait_for_descendants(request)
+            finally:
+                kill_descendants()
+                command.wait_for_children(DRAIN_TIMEOUT)
+        self._raise_if_stopping()
+        return process.returncode
+
+
+class _RunningCommand:
+    def __init__(
+        self, process: subprocess.Popen[bytes], output_log: OutputLog, error_log: ErrorLog, signal_descriptor: int
+    ) -> None:
+        assert process.stdout and process.stderr
+        self._process = process
+        self._stdout_name = os.readlink(f"/proc/self/fd/{process.stdout.fileno()}")
+        self._has_children = True
+        self._last_orphan_signal = 0
+        self._selector = selectors.PollSelector()
+        self._selector.register(process.stdout, selectors.EVENT_READ, output_log)
+        self._selector.register(process.stderr, selectors.EVENT_READ, error_log)
+        self._selector.register(signal_descriptor, selectors.EVENT_READ)
+
+    def handle_events(self, timeout: float | None) -> bool:
+        """Copy output to the logs and reap children. Return whether any descriptor was readable."""
+        events = self._selector.select(timeout)
+        for key, _ in events:
+            data = os.read(key.fd, 1 << 20)
+            if key.data:
+                # A log that has raised gets no more data.
+                self._selector.unregister(key.fd)
+                if data:
+                    key.data.write(data)
+                    self._selector.register(key.fd, key.events, key.data)
+        self._reap_children()
+        return bool(events)
+
+    def _reap_children(self) -> None:
+        try:
+            while (result := os.waitpid(-1, os.WNOHANG))[0]:
+                exit_status = os.waitstatus_to_exitcode(result[1])
+                if result[0] == self._process.pid:
+                    self._process.returncode = exit_status
+                elif exit_status < 0 and -exit_status != signal.SIGPIPE:
+                    self._last_orphan_signal = -exit_status
+        except ChildProcessError:
+            self._has_children = False
+
+    def wait_for_children(self, timeout: float) -> None:
+        deadline = time.monotonic() + timeout
+        while self._has_children and (remaining_time := deadline - time.monotonic()) > 0:
+            self.handle_events(remaining_time)
+        while not self._has_children and self.handle_events(0):
+            pass
+
+    def wait_for_descendants(self, request: CommandRequest) -> None:
+        """Raise unless every descendant of a successful command that could write a result ends by itself."""
+        self.wait_for_children(DRAIN_TIMEOUT)
+        # The command has killed the earlier ones itself, as with `kill $!`.
+        self._last_orphan_signal = 0
+        private_directory = os.path.realpath(request.directory) if request.is_directory_private else None
+        remaining_time = DESCENDANT_TIMEOUT
+        while self._has_children and not self._process.returncode:
+            process_ids = [item for item in list_descendants(os.getpid()) if _get_program_name(item) != "sleep"]
+            writer_ids = [item for item in process_ids if _may_write(item, self._stdout_name, private_directory)]
+            if not writer_ids and (remaining_time <= 0 or all(map(_is_daemon, process_ids))):
+                return
+            if remaining_time <= 0:
+                raise ShareError(
+                    "background_process",
+                    f"{_get_program_name(writer_ids[0])!r} could still write output {DESCENDANT_TIMEOUT:g} s after the "
+                    "command had exited, and was killed: wait for background processes, or end them",
+                )
+            self.wait_for_children(_POLL_INTERVAL)
+            remaining_time -= _POLL_INTERVAL * (not any(map(_waits_for_mount, process_ids)))
+            if self._last_orphan_signal:
+                raise ShareError(
+                    "background_process",
+                    f"signal {self._last_orphan_signal} killed a background process after the command had exited",
+                )
+
+
+def _read_process_link(process_id: int, name: str) -> str:
+    try:
+        return os.readlink(f"/proc/{process_id}/{name}")
+    except OSError:
+        return ""
+
+
+def _get_program_name(process_id: int) -> str:
+    return read_process_file(process_id, "comm").decode(errors="replace").strip()
+
+
+def _is_daemon(process_id: int) -> bool:
+    return _read_process_link(process_id, "cwd") == "/"
+
+
+def _waits_for_mount(process_id: int) -> bool:
+    return read_process_file(process_id, "wchan") == b"request_wait_answer"
+
+
+def _may_write(process_id: int, stdout_name: str, private_directory: str | None) -> bool:
+    if private_directory and Path(_read_process_link(process_id, "cwd")).is_relative_to(private_directory):
+        return True
+    for number in list_process_directory(process_id, "fd"):
+        target = _read_process_link(process_id, f"fd/{number}")
+        flags = re.search(rb"flags:\t(\d+)", read_process_file(process_id, f"fdinfo/{number}"))
+        is_file = target.startswith("/") and not target.startswith(("/dev/", "/memfd:")) and not _is_daemon(process_id)
+        is_output = "/outputs/" in target or (private_directory and Path(target).is_relative_to(private_directory))
+        if flags and int(flags[1], 8) & os.O_ACCMODE and (target == stdout_name or is_file or is_output):
+            return True
+    return _waits_for_mount(process_id)

@@ -1,0 +1,164 @@
+"""A job completes only with its whole result, and leaves no process behind."""
+
+import os
+import signal
+import stat
+import sys
+from pathlib import Path
+
+import psutil
+import pytest
+
+from costage.testbed import wait_until
+from tests.programs import INTERFACE_TOPOLOGY, require_programs
+
+NAMES = ["run 1.root", "Ångström.root", "a$(touch injected).root", 'it\'s "x".root']
+require_mount = require_programs("fusermount3")
+
+
+@pytest.fixture(scope="module")
+def topology():
+    return INTERFACE_TOPOLOGY
+
+
+@pytest.fixture(scope="module", autouse=True)
+def dataset(testbed, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("archive")
+    for name in NAMES:
+        (directory / name).write_text(f"{name}\n")
+    testbed.archive_directory(directory, "/data")
+
+
+@pytest.fixture
+def run_costage(testbed, tmp_path):
+    return lambda *arguments: testbed.run_command("east", ["costage", *arguments], cwd=tmp_path, timeout=120)
+
+
+@pytest.fixture
+def run_script(run_costage):
+    def run_script(script, *options, verb="run", worker_count=1):
+        return run_costage(
+            verb, "/data", f"--workers={worker_count}", "--rate=1MB/s", *options, "--", "bash", "-c", script
+        )
+
+    return run_script
+
+
+@pytest.fixture
+def read_output(run_costage):
+    def read_output(submission, name):
+        assert submission.returncode == 0, submission.stderr
+        return run_costage("cat", f"/outputs/demo/{submission.stdout.strip()}/0/{name}").stdout
+
+    return read_output
+
+
+def is_running(process_id):
+    return Path(f"/proc/{process_id}/exe").exists()
+
+
+def test_output_includes_what_a_background_process_writes_after_the_exit(run_script, read_output):
+    script = "echo first > out; setsid sh -c 'sleep 2; echo second >> out' &> /dev/null &"
+    assert read_output(run_script(script, "--output=out", "--wait", verb="submit"), "out") == "first\nsecond\n"
+
+
+@require_mount
+def test_process_substitution_completes_its_mounted_output(run_script, read_output):
+    script = ": {files}; exec > >(sleep 2; tee $COSTAGE_MOUNT$COSTAGE_OUTPUT_DIRECTORY/log); seq 3"
+    assert read_output(run_script(script, "--wait", verb="submit"), "log") == "1\n2\n3\n"
+
+
+def test_killed_background_writer_fails_the_job(run_script):
+    result = run_script("sh -c 'echo first; sleep 2; kill -9 $$; echo second' > out &", "--output=out")
+    assert result.returncode == 1 and "killed a background process" in result.stderr
+
+
+def test_outputs_below_a_linked_directory_are_saved(run_script, read_output):
+    script = "mkdir out plots; echo a > out/a; echo b > plots/b; ln -s ../plots out/plots"
+    assert read_output(run_script(script, "--output=out", "--wait", verb="submit"), "out/plots/b") == "b\n"
+
+
+@pytest.mark.parametrize(("target", "message"), [("missing", "link to a missing file"), (".", "that contains it")])
+def test_link_that_cannot_be_saved_fails_the_job(run_script, target, message):
+    result = run_script(f"mkdir out; echo a > out/a; ln -s {target} out/link", "--output=out")
+    assert result.returncode == 1 and message in result.stderr
+
+
+def test_large_standard_output_is_relayed_whole(run_script):
+    result = run_script("seq 10000000")
+    assert (result.returncode, result.stdout.count("\n"), len(result.stdout)) == (0, 10_000_000, 78_888_897)
+
+
+@require_mount
+def test_file_names_stay_text_in_any_quotes(run_script, tmp_path):
+    scripts = ['cat "{file}"', "cat '{file}'", "cat {file}", 'sh -c "cat {file}"', 'echo "$(cat "{file}")"']
+    result = run_script("; ".join(scripts))
+    assert sorted(result.stdout.splitlines()) == sorted(NAMES * len(scripts)), result.stderr
+    assert not (tmp_path / "injected").exists()
+
+
+def test_placeholder_that_is_a_python_variable_is_refused_unless_escaped(run_costage):
+    arguments = ["run", "/data", "--workers=1", "--", sys.executable, "-c"]
+    result = run_costage(*arguments, 'index = 7; print(f"{index}")')
+    assert result.returncode == 2 and "write {{index}}" in result.stderr
+    assert run_costage(*arguments, 'index = 7; print(f"{{index}}", {index})').stdout == "7 0\n"
+
+
+@pytest.mark.parametrize("write", ["echo {index} > histos", "rm -f histos; (echo {index}; sleep 1) > histos"])
+def test_workers_that_overwrite_each_other_fail_the_job(run_script, write):
+    result = run_script("sleep 0.{index}; " + write, worker_count=4)
+    assert result.returncode == 1 and "overwrote 'histos'" in result.stderr
+
+
+def test_workers_may_append_to_one_file_and_rewrite_their_own(run_script, tmp_path):
+    script = "touch started; for n in 1 2 3 4; do echo $n >> log; echo $n > state-{index}; sleep 0.1; done"
+    assert run_script(script, worker_count=4).returncode == 0
+    assert len((tmp_path / "log").read_text().split()) == 16
+
+
+@pytest.mark.parametrize("end", ["exit", "cancel", "kill_supervisor", "kill_supervisor_and_reaper"])
+def test_no_process_outlives_its_job(run_script, run_costage, tmp_path, end):
+    script = "(setsid sh -c 'trap \"\" TERM; echo $$ > child; exec sleep 600' &> /dev/null &); "
+    script += "until [ -s child ]; do sleep 0.05; done; echo $PPID > parent; until [ -e exit ]; do sleep 0.1; done"
+    job_id = run_script(script, verb="submit").stdout.strip()
+    wait_until(lambda: (tmp_path / "parent").exists() and (tmp_path / "parent").read_text())
+    child_id, parent_id = (int((tmp_path / name).read_text()) for name in ("child", "parent"))
+    parent = psutil.Process(parent_id)
+    wrappers = [process for process in (parent.parent(), parent) if "costage.worker" in process.cmdline()]
+    try:
+        if end == "exit":
+            (tmp_path / "exit").touch()
+        elif end == "cancel":
+            run_costage("cancel", job_id)
+        else:
+            for signal_number in (signal.SIGSTOP, signal.SIGKILL):
+                for process in wrappers[:1] if end == "kill_supervisor" else wrappers:
+                    process.send_signal(signal_number)
+        assert run_costage("wait", job_id).returncode == (end != "exit")
+        wait_until(lambda: not is_running(child_id), 10)
+    finally:
+        if is_running(child_id):
+            os.kill(child_id, signal.SIGKILL)
+
+
+def test_other_accounts_can_read_no_file_of_a_service(testbed):
+    def list_readable_files(path):
+        mode = path.lstat().st_mode
+        if stat.S_ISDIR(mode):
+            return [file for child in path.iterdir() for file in list_readable_files(child)] if mode & 0o011 else []
+        return [path] if mode & 0o044 and path.name != "handle" else []
+
+    assert [file for path in (testbed.directory / "data").iterdir() for file in list_readable_files(path)] == []
+    assert list((testbed.directory / "data").glob("*/attempts-v1.sqlite"))
+
+
+@require_mount
+@pytest.mark.skipif(os.geteuid() != 0, reason="a bind mount needs root")
+def test_killed_writer_behind_a_bind_mount_completes_nothing(run_script, run_costage):
+    writer = "import os; file = open('bound/part', 'wb', 0); file.write(b'half'); "
+    writer += "os.close(os.dup(file.fileno())); os.abort()"
+    script = ": {files}; mkdir bound; unshare -m sh -c 'mount --bind $COSTAGE_MOUNT$COSTAGE_OUTPUT_DIRECTORY bound; "
+    script += f'ulimit -c 0; exec "$@"\' sh {sys.executable} -c "{writer}"'
+    job_id = run_script(script, "--wait", verb="submit").stdout.strip()
+    entry = run_costage("stat", "--json", f"/outputs/demo/{job_id}/0/part").stdout
+    assert '"is_complete": false' in entry
