@@ -11,7 +11,7 @@ from typing import Any
 
 from costage.broker.storage.space import compute_parity_sizes
 from costage.model.config import ClusterConfig, MoverConfig, TapeConfig
-from costage.model.jobs import JobKind, JobPlan, JobState, NoticeKind, RevokePolicy
+from costage.model.jobs import JobKind, JobPlan, JobState, NoticeKind, find_stop_notice
 from costage.model.records import Replica, ReplicaLocation, ReplicaState
 from costage.model.state import Change, ClusterState
 from costage.protocol.mover_api import MoverReport, RecallOrder, RecallResult
@@ -245,7 +245,7 @@ class SiteModel:
             run.remaining_time -= speed * duration
             run.wait_time += (1 - speed) * duration
             is_revoked = any(notice.kind is NoticeKind.REVOKED for notice in status.notices)
-            if status.state.is_final or (is_revoked and spec.on_revoke is not RevokePolicy.CONTINUE):
+            if status.state.is_final or find_stop_notice(status.notices, spec.on_revoke):
                 run.state = JobState.REVOKED if is_revoked else status.state
             elif run.remaining_time <= 0:
                 run.state = JobState.COMPLETED

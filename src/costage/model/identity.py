@@ -30,6 +30,8 @@ class Identity(msgspec.Struct, frozen=True):
     job_id: int | None = None
     is_service: bool = False
     is_admin: bool = False
+    attempt: int = 0
+    """The attempt of `job_id`, with which the token ends."""
 
     @property
     def is_privileged(self) -> bool:

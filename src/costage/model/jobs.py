@@ -1,12 +1,15 @@
 """Job records of the control state."""
 
 import enum
+from collections.abc import Iterable
 
 import msgspec
 
 from costage.model.records import Record
 
 ANY_SITE = "any"
+OVERRUN_CODE = "time_limit"
+STARVATION_CODE = "starved"
 
 
 class JobKind(enum.StrEnum):
@@ -120,6 +123,13 @@ class Notice(msgspec.Struct, frozen=True):
     """The rate of each worker from now on."""
 
 
+def find_stop_notice(notices: Iterable[Notice], policy: RevokePolicy) -> Notice | None:
+    """Return the revocation that stops the workers. An overrun stops even those that continue after other ones."""
+    revocations = (notice for notice in notices if notice.kind is NoticeKind.REVOKED)
+    continues = policy is RevokePolicy.CONTINUE
+    return next((notice for notice in revocations if not continues or notice.reason_code == OVERRUN_CODE), None)
+
+
 class JobStatus(Record, frozen=True):
     """The mutable part of a job.
 
@@ -144,6 +154,8 @@ class JobStatus(Record, frozen=True):
     """The agent has reported that this attempt runs."""
     retry_id: str = ""
     """The `submission_id` of the latest retry."""
+    finished_tasks: bytes = b""
+    """A bitmap, over all attempts. Use `list_unfinished_tasks`, since a record of release 0.1 has none."""
 
 
 class RecallCharge(Record, frozen=True):

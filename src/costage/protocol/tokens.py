@@ -32,6 +32,8 @@ class _Claims(msgspec.Struct):
     profile_version: Annotated[str, msgspec.Meta(pattern=r"^1\.")] = msgspec.field(name="wlcg.ver")
     nbf: _Timestamp = 0
     scope: str = ""
+    costage_scope_exp: _Timestamp | None = None
+    """From this time, the token has no scopes: it reads only the dataset of its job."""
 
 
 class _IssuerFile(msgspec.Struct, forbid_unknown_fields=True):
@@ -49,8 +51,10 @@ class TokenIssuer:
         self._key = _convert_key(load_private_key(Path(security_directory, tls.TOKEN_KEY_FILE)))
         self._service_tokens: dict[str, tuple[str, float]] = {}
 
-    def issue_token(self, identity: Identity, lifetime: float = DEFAULT_LIFETIME) -> str:
-        """Return a token that verifies as `identity` for `lifetime` seconds."""
+    def issue_token(
+        self, identity: Identity, lifetime: float = DEFAULT_LIFETIME, scopes_expire_at: float | None = None
+    ) -> str:
+        """Return a token that verifies as `identity` for `lifetime` seconds, without scopes from `scopes_expire_at`."""
         now = time.time()
         claims = {
             "wlcg.ver": "1.0",
@@ -63,6 +67,8 @@ class TokenIssuer:
             "scope": " ".join(identity.scopes),
             "costage": [identity.job_id, identity.is_service, identity.is_admin],
         }
+        if identity.job_id is not None:
+            claims |= {"costage_attempt": identity.attempt, "costage_scope_exp": scopes_expire_at}
         return jwt.encode(claims, self._key, algorithm="ES256")
 
     def get_service_token(self, name: str) -> str:
@@ -98,6 +104,8 @@ class TokenVerifier:
             raise AuthenticationError(f"the token of {identity.user} expired at {_format_timestamp(claims.exp)}")
         if now + CLOCK_SKEW_ALLOWANCE < claims.nbf:
             raise AuthenticationError(f"the token of {identity.user} is invalid until {_format_timestamp(claims.nbf)}")
+        if claims.costage_scope_exp is not None and now >= claims.costage_scope_exp:
+            return msgspec.structs.replace(identity, scopes=())
         return identity
 
     def verify_header(self, authorization: str | None) -> Identity:
@@ -109,7 +117,7 @@ class TokenVerifier:
         issuer_name = jwt.decode(token, options={"verify_signature": False}).get("iss")
         if issuer_name == CLUSTER_ISSUER:
             payload = _verify_signature(token, self._cluster_key, ["ES256"], CLUSTER_AUDIENCE)
-            user, privileges = payload["sub"], payload["costage"]
+            user, privileges = payload["sub"], (*payload["costage"], payload.get("costage_attempt", 0))
         elif issuer_name in self._issuers:
             issuer, key_set = self._issuers[issuer_name]
             key = key_set[jwt.get_unverified_header(token).get("kid", "")]
@@ -121,6 +129,10 @@ class TokenVerifier:
         if msgspec.convert(user, Name).endswith("\n"):
             raise AuthenticationError(f"invalid token: {user!r} is not a user name")
         return Identity(user, tuple(claims.scope.split()), *privileges), claims
+
+
+def get_token_expiry(verified_token: str) -> float:
+    return float(jwt.decode(verified_token, options={"verify_signature": False})["exp"])
 
 
 def parse_bearer_header(authorization: str | None) -> str:

@@ -2,11 +2,11 @@
 
 import contextlib
 
-from costage.agent.compute.tracker import count_processes
 from costage.model.errors import CostageError, CostageTimeoutError, UnavailableError
 from costage.model.identity import Identity
 from costage.model.jobs import Notice, NoticeKind, RevokePolicy
 from costage.model.shares import split_shares, split_workers
+from costage.model.tasks import count_tasks
 from costage.worker.job_directory import ShareResult
 from tests.simulation.simulator.clients import Client
 from tests.simulation.simulator.kernel import Task
@@ -26,7 +26,7 @@ class WorkerGroup(Client):
         self.start()
         self.kernel.trace(self.name, "starts at", self.site)
         self.cluster.reservations.check_launch(self)
-        shares = split_shares([file.size for file in files], split_workers(job.worker_count, count_processes(job)))
+        shares = split_shares([file.size for file in files], split_workers(job.worker_count, count_tasks(job)))
         for index in self.attempt.share_indexes:
             Task(self._run_worker(job, index, [files[file_index] for file_index in shares[index]]))
 
@@ -35,7 +35,7 @@ class WorkerGroup(Client):
         self.call_later(delay + self.random.uniform(0, self.cluster.config.grace_period), self.crash)
 
     async def _run_worker(self, job, index, files):
-        identity, result = Identity(job.user, job.scopes, job.job_id), ShareResult(index)
+        identity, result = Identity(job.user, job.scopes, job.job_id, attempt=self.attempt.attempt), ShareResult(index)
         await self.sleep(self.random.uniform(0.05, 0.5))
         try:
             for file in files:

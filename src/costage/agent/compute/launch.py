@@ -3,12 +3,13 @@
 from pathlib import Path
 
 from costage.agent.compute.backend import Allocation
-from costage.agent.compute.tracker import Attempt, count_processes
+from costage.agent.compute.tracker import Attempt
 from costage.model.config import SNAPSHOT_FILE_VARIABLE
 from costage.model.errors import PathNotFoundError
 from costage.model.jobs import Job
 from costage.model.paths import OUTPUT_ROOT
 from costage.model.shares import split_shares, split_workers
+from costage.model.tasks import count_tasks
 from costage.protocol.heads import HEAD_DIRECTORY_VARIABLE
 from costage.store.namespace import Namespace
 from costage.worker.job_directory import JobDirectory, Launch, Share
@@ -27,7 +28,7 @@ def build_shares(job: Job, attempt: Attempt, namespace: Namespace) -> list[Share
     files = list(namespace.get_files(job.file_ids).values())
     if missing_count := len(job.file_ids) - len(files):
         raise PathNotFoundError(f"{missing_count} input files were removed or overwritten after the job's submission")
-    thread_counts = split_workers(job.worker_count, count_processes(job))
+    thread_counts = split_workers(job.worker_count, count_tasks(job))
     shares = split_shares([file.size for file in files], thread_counts)
     return [
         Share(index, thread_counts[index], [files[file_index].path for file_index in shares[index]])
@@ -55,7 +56,7 @@ def build_launch(
         SNAPSHOT_FILE_VARIABLE: str(directory.config_snapshot_path),
         HEAD_DIRECTORY_VARIABLE: str(directory.heads_path),
         "COSTAGE_JOB_ID": str(job.job_id),
-        "COSTAGE_WORKER_COUNT": str(count_processes(job)),
+        "COSTAGE_WORKER_COUNT": str(count_tasks(job)),
         "COSTAGE_SUBMIT_DIRECTORY": job.spec.working_directory,
     }
     return Launch(

@@ -10,8 +10,8 @@ from costage.model.errors import AccessDeniedError, JobNotFoundError, UsageError
 from costage.model.identity import Identity
 from costage.model.jobs import Job, JobKind, JobState, JobStatus, NoticeKind
 from costage.protocol.job_api import Logs, ReadLogs
-from costage.protocol.rpc_server import RequestHandler
-from costage.protocol.tokens import DEFAULT_LIFETIME
+from costage.protocol.rpc_server import RequestHandler, current_token
+from costage.protocol.tokens import DEFAULT_LIFETIME, get_token_expiry
 from costage.protocol.worker_api import IssueJobToken, ReportNotice, ReportReadFailure, Reservation, WatchReservation
 from costage.store.follower import StateFollower
 
@@ -80,9 +80,11 @@ class JobRequests:
         identity.require_jobs("create", job.user)
         if not (identity.is_privileged or set(job.scopes) <= set(identity.scopes)):
             raise AccessDeniedError(f"access denied: the token lacks a scope that job {job.job_id} was submitted with")
-        if job.spec.kind is not JobKind.RESERVE or job.job_id not in self._state.job_plans:
+        if job.spec.kind is not JobKind.RESERVE or not (plan := self._state.job_plans.get(job.job_id)):
             raise UsageError(f"job {job.job_id} is not a running reservation")
-        return self._runner.issue_job_token(job, job.time_limit + DEFAULT_LIFETIME)
+        # Only the access to the dataset may outlive the caller's token. A job's token can end at any time.
+        scopes_expire_at = get_token_expiry(current_token.get()) if identity.job_id is None else 0.0
+        return self._runner.issue_job_token(job, plan.attempt, job.time_limit + DEFAULT_LIFETIME, scopes_expire_at)
 
     async def _read_logs(self, identity: Identity, request: ReadLogs) -> Logs:
         deadline = compute_poll_deadline(request.wait_seconds)

@@ -97,7 +97,7 @@ class JobRunner:
         self._store = AttemptStore(Path(process.data_directory, "attempts-v1.sqlite"))
         self._save_lock = asyncio.Lock()
         self._tasks = asyncio.TaskGroup()
-        self._active: dict[int, JobDirectory] = {}
+        self._active: dict[int, Attempt] = {}
         self._stop_delays: dict[int, asyncio.Future[float]] = {}
         self.tracker = JobTracker(process.site, follower.state, self._store.load_attempts(), self._has_handle)
         self.reservations = Reservations(config, follower.state, self.tracker)
@@ -106,8 +106,11 @@ class JobRunner:
         self.usable_cpu_count: int | None = None
         self.has_work = asyncio.Event()
 
-    def issue_job_token(self, job: Job, lifetime: float = DEFAULT_LIFETIME) -> str:
-        return self._issuer.issue_token(Identity(job.user, job.scopes, job.job_id), lifetime)
+    def issue_job_token(
+        self, job: Job, attempt: int, lifetime: float = DEFAULT_LIFETIME, scopes_expire_at: float | None = None
+    ) -> str:
+        identity = Identity(job.user, job.scopes, job.job_id, attempt=attempt)
+        return self._issuer.issue_token(identity, lifetime, scopes_expire_at)
 
     def get_directory(self, job: Job | Attempt, attempt: int) -> JobDirectory:
         return get_job_directory(self._root, job.job_id, job.submitted_at, attempt)
@@ -166,9 +169,9 @@ class JobRunner:
     def _run_command(self, command: RunWorkers | StopWorkers) -> None:
         if isinstance(command, RunWorkers):
             attempt = command.attempt
-            self._active[attempt.job_id] = self.get_directory(attempt, attempt.attempt)
+            self._active[attempt.job_id] = attempt
             self._stop_delays[attempt.job_id] = asyncio.get_running_loop().create_future()
-            self._tasks.create_task(self._run_workers(attempt, self._active[attempt.job_id]))
+            self._tasks.create_task(self._run_workers(attempt, self.get_directory(attempt, attempt.attempt)))
         elif command.job_id in self._active:
             _logger.info("stopping the workers in %g s", command.delay, extra={"job_id": command.job_id})
             self._stop_delays[command.job_id].set_result(command.delay)
@@ -209,9 +212,8 @@ class JobRunner:
         locations = self._locate_paths(Identity(job.user, job.scopes, job.job_id), list_first_paths(shares), self._site)
         probes = self._tasks.create_task(probe_servers(self._pool, locations))
         account = await asyncio.to_thread(resolve_account, self.config.get_user(job.user))
-        await asyncio.to_thread(
-            directories.create_job_directory, directory, launch, locations, self.issue_job_token(job), account
-        )
+        token = self.issue_job_token(job, attempt.attempt)
+        await asyncio.to_thread(directories.create_job_directory, directory, launch, locations, token, account)
         save_head = functools.partial(directories.write_head, directory)
         self._tasks.create_task(fetch_heads(self._head_pool, locations, job.worker_count, job.rate, save_head))
         await asyncio.to_thread(directories.write_config_snapshot, directory, self._config_path)
@@ -235,11 +237,13 @@ class JobRunner:
     async def _maintain_directories(self) -> None:
         """Renew the tokens of running jobs, and remove old directories."""
         try:
-            for job_id, directory in list(self._active.items()):
+            for job_id, attempt in list(self._active.items()):
+                directory = self.get_directory(attempt, attempt.attempt)
                 if directory.handle_path.exists() and (job := self._follower.state.jobs.get(job_id)):
-                    await asyncio.to_thread(directories.write_token, directory, self.issue_job_token(job))
+                    token = self.issue_job_token(job, attempt.attempt)
+                    await asyncio.to_thread(directories.write_token, directory, token)
             paths = await asyncio.to_thread(lambda: set(self._root.glob("*-*-*")))
-            paths -= {directory.path for directory in self._active.values()}
+            paths -= {self.get_directory(attempt, attempt.attempt).path for attempt in self._active.values()}
             await asyncio.to_thread(directories.remove_expired_directories, paths)
         except OSError as error:
             _logger.error("cannot maintain the job directories: %s", error)

@@ -6,8 +6,19 @@ import msgspec
 from msgspec.structs import replace
 
 from costage.agent.compute.backend import Interruption
-from costage.model.jobs import Job, JobKind, JobPlan, JobState, JobStatus, Notice, NoticeKind, RevokePolicy
+from costage.model.jobs import (
+    STARVATION_CODE,
+    JobKind,
+    JobPlan,
+    JobState,
+    JobStatus,
+    Notice,
+    NoticeKind,
+    RevokePolicy,
+    find_stop_notice,
+)
 from costage.model.state import Change, ClusterState
+from costage.model.tasks import count_tasks
 from costage.protocol.service_api import JobReport
 from costage.worker.job_directory import ShareResult
 
@@ -57,10 +68,6 @@ class JobEffects(msgspec.Struct, frozen=True):
     records: dict[int, Attempt | None]
     commands: list[RunWorkers | StopWorkers]
     reports: tuple[JobReport, ...]
-
-
-def count_processes(job: Job) -> int:
-    return min(job.spec.process_count or job.worker_count, job.worker_count)
 
 
 def find_revocation(notices: Iterable[Notice]) -> Notice | None:
@@ -143,7 +150,7 @@ class JobTracker:
     def _adopt_plan(self, plan: JobPlan, may_have_launched: bool) -> None:
         job, status = self._state.jobs[plan.job_id], self._state.job_statuses[plan.job_id]
         attempt = Attempt(job.job_id, plan.attempt, job.submitted_at, job.spec.on_revoke)
-        share_indexes = status.worker_indexes or tuple(range(count_processes(job)))
+        share_indexes = status.worker_indexes or tuple(range(count_tasks(job)))
         if status.state is JobState.ADMITTED and status.attempt == plan.attempt:
             return
         is_new = not (may_have_launched or status.is_launched or find_revocation(status.notices))
@@ -160,13 +167,13 @@ class JobTracker:
     def _reconcile_workers(self, attempt: Attempt) -> None:
         status = self._get_status(attempt)
         # The record keeps the broker's notice, because a requeue may clear it before the workers have exited.
-        if status and not find_revocation(attempt.notices) and (notice := find_revocation(status.notices)):
+        if status and not self._is_revoked(attempt) and (notice := find_stop_notice(status.notices, attempt.on_revoke)):
             attempt = self._save_attempt(replace(attempt, notices=(*attempt.notices, notice)))
         if not attempt.is_stopping and (self._is_revoked(attempt) or not self.is_desired(attempt)):
             self._stop_workers(attempt)
 
     def _is_revoked(self, attempt: Attempt) -> bool:
-        return attempt.on_revoke is not RevokePolicy.CONTINUE and find_revocation(attempt.notices) is not None
+        return find_stop_notice(attempt.notices, attempt.on_revoke) is not None
 
     def has_uncommitted_end(self, job_id: int) -> bool:
         """Return whether a worker's report ends the job, although the state still shows it as running."""
@@ -220,6 +227,14 @@ class JobTracker:
             outcome = JobReport(job_id, attempt.attempt, JobState.FAILED, "read_error", message, attempt.notices)
             self._save_attempt(replace(attempt, outcome=outcome))
 
+    def find_task_failure(self, job_id: int, task_index: int) -> str | None:
+        """Return why the task must not finish. A process that has no incident file reports only to the agent."""
+        if (attempt := self._attempts.get(job_id)) is None:
+            return None
+        notice = find_stop_notice(attempt.notices, attempt.on_revoke)
+        is_starved = notice and notice.reason_code == STARVATION_CODE
+        return notice.reason if notice and is_starved else attempt.read_failures.get(task_index)
+
     def handle_exit(
         self, job_id: int, results: Iterable[ShareResult], interruption: Interruption | None = None, error: str = ""
     ) -> None:
@@ -247,7 +262,9 @@ def _decide_outcome(attempt: Attempt, failures: list[ShareResult], interruption:
         reasons = [failure.reason[:MAX_REASON_LENGTH] for failure in failures if failure.reason_code == "revoked"]
         notices += tuple(Notice(NoticeKind.REVOKED, "starved", reason) for reason in reasons[:1])
     state, reason_code, reason = JobState.COMPLETED, "", ""
-    if (revocation := find_revocation(notices)) and attempt.on_revoke is not RevokePolicy.CONTINUE:
+    revocation = find_stop_notice(notices, attempt.on_revoke)
+    # A revocation that reached a task has failed it. One that came after the last exit leaves a whole result.
+    if revocation and (failures or revocation.reason_code == STARVATION_CODE):
         state, reason_code, reason = JobState.REVOKED, revocation.reason_code, revocation.reason
     elif failures and interruption:
         state, reason_code, reason = interruption.state, interruption.reason_code, interruption.reason

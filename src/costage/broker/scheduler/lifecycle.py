@@ -9,14 +9,24 @@ from costage.broker.scheduler.fair_share import FairShare
 from costage.broker.scheduler.job_input import JobInput
 from costage.broker.scheduler.reasons import Assessment, Reason
 from costage.broker.scheduler.resources import Resources
-from costage.model.jobs import JobKind, JobState, JobStatus, Notice, NoticeKind, RevokePolicy
+from costage.model.jobs import (
+    OVERRUN_CODE,
+    STARVATION_CODE,
+    JobKind,
+    JobState,
+    JobStatus,
+    Notice,
+    NoticeKind,
+    RevokePolicy,
+    find_stop_notice,
+)
 from costage.model.state import Change
+from costage.model.tasks import add_finished_tasks, count_tasks, list_unfinished_tasks
 from costage.protocol.service_api import JobReport
 
 MAX_ATTEMPT_COUNT = 10
 """A revoked job is not requeued after this many attempts."""
 MAX_NOTICE_COUNT = 32
-OVERRUN_CODE = "time_limit"
 _NO_REASON = Reason("", "")
 
 
@@ -54,10 +64,17 @@ class JobLifecycle:
 
     def end_job(self, now: float, job_id: int, state: JobState, reason: Reason = _NO_REASON) -> None:
         """Give a job its final state. Running workers keep their resources until the agent reports their end."""
+        if self._has_finished_all_tasks(job_id):
+            state, reason = JobState.COMPLETED, _NO_REASON
         if not self._statuses[job_id].state.is_final:
             self._set_state(job_id, state, reason, ended_at=now)
         if job_id in self._bookings and not self._has_workers(self._bookings[job_id]):
             self.release_booking(now, job_id)
+
+    def _has_finished_all_tasks(self, job_id: int) -> bool:
+        """Such a job has its whole result, so a revocation, a cancellation or the loss of its site comes too late."""
+        job = self._context.state.jobs[job_id]
+        return job.spec.kind is JobKind.COMPUTE and not list_unfinished_tasks(job, self._statuses[job_id])
 
     @staticmethod
     def _has_workers(booking: Booking) -> bool:
@@ -73,8 +90,14 @@ class JobLifecycle:
             self.fair_share.record_usage(now, booking.job, now - booking.started_at)
 
     def requeue_job(self, job_id: int, reason: Reason, **fields: object) -> None:
-        attempt = self._statuses[job_id].attempt + 1
-        fields |= {"attempt": attempt, "site": None, "started_at": None, "ended_at": None, "is_launched": False}
+        """Begin the next attempt, which runs only the unfinished tasks."""
+        job, status = self._context.state.jobs[job_id], self._statuses[job_id]
+        indexes = tuple(list_unfinished_tasks(job, status))
+        fields |= {
+            "attempt": status.attempt + 1,
+            "worker_indexes": indexes if len(indexes) < count_tasks(job) else None,
+        }
+        fields |= {"site": None, "started_at": None, "ended_at": None, "is_launched": False}
         self._set_state(job_id, JobState.QUEUED, reason, failed_worker_indexes=(), **fields)
 
     def get_revocation(self, job_id: int) -> Notice | None:
@@ -83,9 +106,8 @@ class JobLifecycle:
 
     def is_stopping(self, booking: Booking) -> bool:
         """Return whether the workers of a launched job have been told to stop."""
-        job = booking.job
-        is_revoked = self.get_revocation(job.job_id) is not None and job.spec.on_revoke is not RevokePolicy.CONTINUE
-        return is_revoked or self._statuses[job.job_id].state.is_final
+        status = self._statuses[booking.job.job_id]
+        return status.state.is_final or find_stop_notice(status.notices, booking.job.spec.on_revoke) is not None
 
     def _add_notices(self, job_id: int, notices: Iterable[Notice]) -> None:
         for notice in notices:
@@ -108,11 +130,8 @@ class JobLifecycle:
             self._reduce_rate(booking, min([booking.job.rate, *(item.rate for item in self._statuses[job_id].notices)]))
             return
         reason = Reason(notice.reason_code, notice.reason)
-        if booking.job.spec.on_revoke is RevokePolicy.CONTINUE and booking.started_at is not None:
-            if reason.code == OVERRUN_CODE:
-                self.end_job(now, job_id, JobState.REVOKED, reason)
-            else:
-                self._reduce_rate(booking, 0.0)
+        if booking.started_at is not None and not self.is_stopping(booking):
+            self._reduce_rate(booking, 0.0)
         elif not self._has_workers(booking):
             self.end_attempt(now, booking, JobState.REVOKED, reason)
 
@@ -131,6 +150,7 @@ class JobLifecycle:
             and reason.code != OVERRUN_CODE
             and not status.state.is_final
             and status.attempt + 1 < MAX_ATTEMPT_COUNT
+            and not self._has_finished_all_tasks(job.job_id)
         )
         if should_requeue:
             self.requeue_job(job.job_id, reason)
@@ -155,15 +175,19 @@ class JobLifecycle:
 
     def _record_end(self, now: float, booking: Booking, report: JobReport, runtime: float) -> None:
         state, reason = report.state, Reason(report.reason_code, report.reason)
-        if state is JobState.COMPLETED and self._statuses[report.job_id].worker_indexes is None:
+        status = self._statuses[report.job_id]
+        if state is JobState.COMPLETED and status.worker_indexes is None:
             self._resources.runtimes.record_runtime(booking.job_input, runtime)
-        # Frameworks skip files that they cannot read, so a revocation decides the state whatever the exit status.
-        notice = self.get_revocation(report.job_id)
-        if notice and booking.job.spec.on_revoke is not RevokePolicy.CONTINUE:
+        if notice := find_stop_notice(status.notices, booking.job.spec.on_revoke):
             state, reason = JobState.REVOKED, Reason(notice.reason_code, notice.reason)
-        if report.failed_worker_indexes and state is report.state:
-            status = self._statuses[report.job_id]
-            self._context.apply(replace(status, failed_worker_indexes=report.failed_worker_indexes))
+        # A starved worker that no supervisor noticed may have skipped files and exited with 0, in any task.
+        has_succeeded = report.state is JobState.COMPLETED and reason.code != STARVATION_CODE
+        indexes = set(list_unfinished_tasks(booking.job, status))
+        failed_indexes = indexes.intersection(report.failed_worker_indexes)
+        # A job that has already ended without success keeps an unfinished task for its retry.
+        if failed_indexes or (has_succeeded and status.state is JobState.RUNNING):
+            status = add_finished_tasks(status, indexes - failed_indexes)
+            self._context.apply(replace(status, failed_worker_indexes=tuple(sorted(failed_indexes))))
         self.end_attempt(now, booking, state, reason)
 
     def find_input_failure(self, job_input: JobInput) -> Reason | None:

@@ -5,13 +5,17 @@ import math
 import numpy as np
 
 from costage.broker.scheduler.bookings import Booking
-from costage.broker.scheduler.lifecycle import OVERRUN_CODE, JobLifecycle
+from costage.broker.scheduler.lifecycle import JobLifecycle
 from costage.broker.scheduler.reasons import Reason, describe_resource
 from costage.broker.scheduler.resources import Resources
+from costage.model.jobs import OVERRUN_CODE, Job
 from costage.model.units import format_duration, format_size
+from costage.protocol.service_api import REPORT_INTERVAL
 
 LAUNCH_ALLOWANCE = 1.0
 """The time limit counts from the commit of the launch; this covers the time until the workers run."""
+TAKEOVER_ALLOWANCE = 60.0
+"""A new leader does not know how long saves have waited for it. It allows this, or a shorter time limit, once more."""
 
 
 class OverrunRevoker:
@@ -19,6 +23,26 @@ class OverrunRevoker:
         self._resources = resources
         self._bookings = resources.table.bookings
         self._lifecycle = lifecycle
+        self._excused_times: dict[tuple[int, float], float] = {}
+        """By job id and start time, the waits that the cluster caused, which do not count against the time limit."""
+        self._excused_until = resources.context.started_at
+
+    def excuse_waits(self, now: float) -> None:
+        """Stop the clock of each job whose site is cut off."""
+        context, elapsed_time = self._resources.context, now - self._excused_until
+        excused_times = {}
+        for job_id, booking in self._bookings.items():
+            if booking.started_at is not None:
+                key = job_id, booking.started_at
+                is_waiting = now - context.agent_report_times.get(booking.site, -math.inf) > 2 * REPORT_INTERVAL
+                excused_times[key] = self._excused_times.get(key, 0.0) + elapsed_time * is_waiting
+        self._excused_times, self._excused_until = excused_times, now
+
+    def _compute_deadline(self, job: Job, started_at: float) -> float:
+        deadline = started_at + job.time_limit
+        if started_at < (takeover_time := self._resources.context.started_at):
+            deadline = max(deadline, takeover_time + min(job.time_limit, TAKEOVER_ALLOWANCE))
+        return deadline + LAUNCH_ALLOWANCE + self._excused_times.get((job.job_id, started_at), 0.0)
 
     def _list_ending_jobs(self, now: float) -> tuple[list[Booking], list[Booking]]:
         """Return the jobs that are stopping, and the others that are past their time limits."""
@@ -27,7 +51,7 @@ class OverrunRevoker:
             if booking.started_at is not None:
                 if self._lifecycle.is_stopping(booking):
                     stopping.append(booking)
-                elif now > booking.started_at + booking.job.time_limit + LAUNCH_ALLOWANCE:
+                elif now > self._compute_deadline(booking.job, booking.started_at):
                     overruns.append(booking)
         return stopping, overruns
 

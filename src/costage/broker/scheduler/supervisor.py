@@ -7,13 +7,13 @@ from costage.broker.context import SILENCE_TIMEOUT
 from costage.broker.scheduler.bookings import Booking
 from costage.broker.scheduler.calendars import Resource
 from costage.broker.scheduler.job_input import JobInput
-from costage.broker.scheduler.lifecycle import OVERRUN_CODE, JobLifecycle
+from costage.broker.scheduler.lifecycle import JobLifecycle
 from costage.broker.scheduler.overruns import OverrunRevoker
 from costage.broker.scheduler.planner import Planner
 from costage.broker.scheduler.reasons import Reason, describe_resource, describe_shortage
 from costage.broker.scheduler.replica_index import Booleans
 from costage.broker.scheduler.resources import Resources
-from costage.model.jobs import JobKind, JobState, RevokePolicy
+from costage.model.jobs import OVERRUN_CODE, JobKind, JobState, RevokePolicy
 from costage.model.units import format_duration, format_rate, format_size
 
 _FILE_COST = 2e-4
@@ -34,6 +34,7 @@ class Supervisor:
         self._congested_since: dict[Resource, float] = {}
 
     def supervise_jobs(self, now: float) -> None:
+        self.overruns.excuse_waits(now)
         for booking in list(self._bookings.values()):
             if booking.started_at is not None:
                 self._enforce_launch(now, booking)

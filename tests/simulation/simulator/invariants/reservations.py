@@ -2,8 +2,9 @@
 
 from collections import Counter
 
-from costage.model.jobs import Job, JobKind, JobPlan, JobState, JobStatus, NoticeKind, RevokePolicy
+from costage.model.jobs import STARVATION_CODE, Job, JobKind, JobPlan, JobState, JobStatus, RevokePolicy
 from costage.model.records import Replica, ReplicaState
+from costage.model.tasks import decode_task_set
 from tests.simulation.simulator.invariants import InvariantError
 
 _CHECK_INTERVAL = 2.0
@@ -75,6 +76,10 @@ class ReservationChecker:
         self._cluster.event_counts[f"{new.state} job"] += 1
         if old.state.is_final and new.retry_id == old.retry_id:
             raise InvariantError("changed result", f"job {job.job_id} went from {old.state} to {new.state}")
+        if new.state is JobState.QUEUED and (
+            indexes := decode_task_set(old.finished_tasks).intersection(new.worker_indexes or range(job.worker_count))
+        ):
+            raise InvariantError("repeated task", f"job {job.job_id} runs the finished tasks {indexes} again")
         if new.state in (JobState.REFUSED, JobState.REVOKED):
             self.check_reason(job.job_id, new.reason)
         elif new.state is JobState.FAILED and new.reason_code == "recall_failed":
@@ -111,6 +116,7 @@ class ReservationChecker:
             for result in group.results
             if job_id == job.job_id and not result.reason_code
         }
-        is_revoked = any(notice.kind is NoticeKind.REVOKED for notice in status.notices)
-        if len(indexes) < job.worker_count or (is_revoked and job.spec.on_revoke is not RevokePolicy.CONTINUE):
+        # The broker's revocations may arrive after the last exit. A worker's own one has cost it a read.
+        is_starved = any(notice.reason_code == STARVATION_CODE for notice in status.notices)
+        if len(indexes) < job.worker_count or (is_starved and job.spec.on_revoke is not RevokePolicy.CONTINUE):
             raise InvariantError("false success", f"job {job.job_id} completed with shares {indexes}: {status}")
