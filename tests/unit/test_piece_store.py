@@ -303,9 +303,9 @@ async def test_hung_disk_is_reported(store, monkeypatch):
     monkeypatch.setattr("costage.blockserver.disk.HUNG_DISK_TIMEOUT", 0)
     with contextlib.closing(Disk(store)) as disk:
         operation = disk.run(time.sleep, 0.01)
-        assert "has not returned" in disk.get_write_error()
+        assert "has not returned" in disk.get_read_error()
         await asyncio.wait([operation])
-        assert disk.get_write_error() is None
+        assert disk.get_read_error() is None
 
 
 def test_overflow_of_unreported_damage_invalidates_the_inventory():

@@ -8,7 +8,8 @@ from collections.abc import AsyncIterator
 
 from costage.model.config import ServerConfig
 from costage.model.errors import UnavailableError
-from costage.model.layout import BLOCK_SIZE
+from costage.model.health import DECODING_DISTANCE
+from costage.model.layout import BLOCK_SIZE, count_blocks
 from costage.model.tags import TaggedBlock
 from costage.protocol.block import PieceKey
 from costage.protocol.block_admin import CopyFile, CopyResult, CopyServer
@@ -98,7 +99,10 @@ class Copier:
                 )
             }
             file = SourceFile(request.content_id, request.size, b"", request.sources, servers)
-            source = _BlockSource(reader, file, sorted(source_numbers), max(self._window_size // file.block_size, 2))
+            window = max(self._window_size // file.block_size, 2)
+            if request.combines_sources:
+                source_numbers, window = set(range(count_blocks(request.size))), max(window, DECODING_DISTANCE)
+            source = _BlockSource(reader, file, sorted(source_numbers), window)
             writer = ReplicaWriter(
                 reader.pool,
                 layout,

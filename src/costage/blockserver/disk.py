@@ -113,12 +113,12 @@ class Disk:
     def is_out_of_buffers(self) -> bool:
         return self._buffer_semaphore.locked()
 
-    def get_write_error(self) -> str | None:
+    def get_read_error(self) -> str | None:
         pools = self._read_pool, self._write_pool
         duration = time.monotonic() - min(next(iter(pool.start_times.values()), math.inf) for pool in pools)
         if duration > HUNG_DISK_TIMEOUT:
             return f"a disk operation has not returned for {duration:.0f} s"
-        return self.store.write_error
+        return self.store.read_error
 
     def run(self, function: Callable[[*_Arguments], _Result], *arguments: *_Arguments) -> asyncio.Future[_Result]:
         return self._write_pool.submit(0, function, *arguments)

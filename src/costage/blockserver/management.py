@@ -9,7 +9,7 @@ from costage.blockserver.disk import Disk
 from costage.blockserver.dispatcher import MIN_SEND_SIZE, Dispatcher
 from costage.model.errors import ProtocolError
 from costage.protocol import block_admin
-from costage.protocol.block import MAX_MESSAGE_SIZE, PieceKey
+from costage.protocol.block import MAX_MESSAGE_SIZE, DiskError, PieceKey
 from costage.protocol.block_admin import MAX_PIECES_PER_REQUEST, InventoryPage, PieceInfo, ServerStatus
 
 _decoder: msgspec.msgpack.Decoder[block_admin.ManagementRequest] = msgspec.msgpack.Decoder(
@@ -53,6 +53,8 @@ class Manager:
         return None
 
     def _get_status(self, damage_cursor: int) -> ServerStatus:
+        if read_error := self._disk.get_read_error():
+            raise DiskError(read_error)
         inventory, scheduler = self._store.inventory, self._dispatcher.scheduler
         damaged_pieces, damage_cursor = inventory.list_damage(damage_cursor)
         return ServerStatus(
@@ -64,7 +66,7 @@ class Manager:
             piece_count=len(inventory),
             damaged_pieces=damaged_pieces,
             damage_cursor=damage_cursor,
-            write_error=self._disk.get_write_error(),
+            write_error=self._store.write_error,
             sent_bytes=dict(scheduler.sent_bytes),
             unreserved_sent_bytes=dict(scheduler.unreserved_sent_bytes),
             throttled_sites=scheduler.list_throttled_sites(asyncio.get_running_loop().time()),

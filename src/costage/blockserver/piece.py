@@ -4,6 +4,7 @@ The index is only a cache. Each block carries its number and tags, so `scan_bloc
 in an append, a truncation or corruption. Stored blocks never move.
 """
 
+import errno
 import os
 import struct
 from pathlib import Path
@@ -40,7 +41,13 @@ class PieceFile:
 
     def __init__(self, path: Path | str, key: PieceKey, *, create: bool = False) -> None:
         self.descriptor = -1
-        self.descriptor = os.open(path, os.O_RDWR | (os.O_CREAT | os.O_EXCL if create else 0), 0o600)
+        try:
+            self.descriptor = os.open(path, os.O_RDWR | (os.O_CREAT | os.O_EXCL if create else 0), 0o600)
+        except OSError as error:
+            # The kernel remounts a file system read-only after an error. Its blocks are still needed.
+            if create or error.errno != errno.EROFS:
+                raise
+            self.descriptor = os.open(path, os.O_RDONLY)
         self.key = key
         self.blocks: dict[int, tuple[int, int]] = {}
         """The data offset and length of each block, by number."""

@@ -8,6 +8,7 @@ import os
 import re
 import secrets
 import shutil
+import tempfile
 import threading
 import time
 from collections.abc import Iterator, Sequence
@@ -19,7 +20,7 @@ from costage.blockserver.inventory import Inventory
 from costage.blockserver.piece import FORMAT_VERSION, MAX_BLOCK_COUNT, PieceFile
 from costage.model.durable import create_directory, sync_directory, write_file
 from costage.model.errors import CostageError, IntegrityError, ProtocolError, UsageError
-from costage.model.layout import BLOCK_SIZE, get_stored_size
+from costage.model.layout import BLOCK_SIZE, PAGE_SIZE, get_stored_size
 from costage.model.tags import TaggedBlock, verify_block
 from costage.protocol.block import BlockMissingError, DiskError, DiskFullError, PieceDeletedError, PieceKey
 from costage.protocol.block_admin import PieceInfo
@@ -31,6 +32,9 @@ TOMBSTONE_LIFETIME = 7 * 86400.0
 # The broker allocates the capacity. The server's own limit leaves room for retried writes and pending deletions.
 _CAPACITY_SLACK = 1.1
 _FULL_ERRNOS = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
+_MEDIUM_ERRNOS = (errno.EIO, errno.EUCLEAN, errno.EBADMSG)
+PROBE_INTERVAL = 10.0
+"""The page cache can hide a failed disk. A probe takes about five seeks, which is 0.6% of a hard disk's time."""
 
 
 class _DiskLabel(msgspec.Struct, frozen=True):
@@ -68,6 +72,10 @@ class PieceStore:
         self.directory = directory
         self.capacity = capacity
         self.write_error: str | None = None
+        self.read_error: str | None = None
+        self._refused_size = 0
+        """The largest piece that the disk has refused since its latest successful probe."""
+        self._next_probe_time = 0.0
         self.received_bytes = 0
         self._label_path = directory / "disk.json"
         self._pieces_directory = directory / "pieces"
@@ -110,6 +118,8 @@ class PieceStore:
         except BlockMissingError:
             return None
         except OSError as error:
+            if error.errno in _MEDIUM_ERRNOS:
+                return PieceInfo(key, sorted(piece.blocks), 0, b"")
             raise _convert_error(error, f"read piece {key}") from error
 
     def write_block(self, write: PendingWrite, block: TaggedBlock) -> None:
@@ -220,19 +230,39 @@ class PieceStore:
         return []
 
     def check_disk(self) -> None:
-        """Notice a directory that was emptied or replaced, and the end of a write error."""
+        """Notice a directory that was emptied or replaced, and the start and the end of read and write errors."""
+        is_probe_due = self.write_error or self.read_error or time.monotonic() >= self._next_probe_time
         try:
             if self._read_identity() != self._identity:
                 logger.warning("%s was emptied or replaced; listing it again", self.directory)
                 self._load_directory()
             self._file_system_free_bytes = shutil.disk_usage(self.directory).free
-            if self.write_error is not None:
-                probe_path = self._incoming_directory / "probe"
-                write_file(probe_path, bytes(2 * BLOCK_SIZE))
-                probe_path.unlink()
-                self.write_error = None
+            if is_probe_due:
+                self._probe_writes()
         except OSError as error:
             self.write_error = str(_convert_error(error, f"write to {self.directory}"))
+        if is_probe_due or self.write_error:
+            self._next_probe_time = time.monotonic() + PROBE_INTERVAL
+            self._probe_reads()
+
+    def _probe_writes(self) -> None:
+        """A nearly full disk accepts a small file, so the probe is as large as the piece that was refused."""
+        with tempfile.TemporaryFile(buffering=0, dir=self._incoming_directory) as file:
+            os.posix_fallocate(file.fileno(), 0, self._refused_size or PAGE_SIZE)
+            os.pwrite(file.fileno(), bytes(PAGE_SIZE), 0)
+            os.fsync(file.fileno())
+        self.write_error, self._refused_size = None, 0
+
+    def _probe_reads(self) -> bool:
+        """Read the label past the page cache, and return whether that succeeded."""
+        try:
+            with self._label_path.open("rb", buffering=0) as file:
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+                os.pread(file.fileno(), PAGE_SIZE, 0)
+            self.read_error = None
+        except OSError as error:
+            self.read_error = str(_convert_error(error, f"read {self._label_path}"))
+        return self.read_error is None
 
     def expire_tombstones(self) -> None:
         with os.scandir(self._deleted_directory) as entries:
@@ -292,6 +322,8 @@ class PieceStore:
         except OSError as error:
             write.error = _convert_error(error, f"write piece {write.key}")
             self.write_error = str(write.error)
+            piece_size = self.inventory.get_size(write.key) + write.reserved_bytes
+            self._refused_size = max(self._refused_size, piece_size + 2 * BLOCK_SIZE)
         except CostageError as error:
             write.error = error
         self.discard_write(write)
@@ -374,6 +406,12 @@ class PieceStore:
                 self.inventory.report_damage(key)
             raise BlockMissingError(f"piece {key} is not stored") from None
         except OSError as error:
+            if error.errno in _MEDIUM_ERRNOS and self._probe_reads():
+                # One unreadable inode must fail neither the inventory nor the repair that replaces the piece.
+                if key in self.inventory:
+                    self._update_piece(key, None)
+                    self.inventory.report_damage(key)
+                raise BlockMissingError(str(_convert_error(error, f"open piece {key}"))) from error
             raise _convert_error(error, f"open piece {key}") from error
         if offsets := self._unsaved_quarantine.get(key):
             piece.blocks = {number: position for number, position in piece.blocks.items() if position[0] not in offsets}

@@ -83,6 +83,8 @@ class _Request(msgspec.Struct, frozen=True, tag=True):
 
 
 class GetStatus(_Request, frozen=True):
+    """Fails with `DiskError` while the disk cannot read, so that the server counts as unreachable."""
+
     damage_cursor: int = 0
 
 
@@ -128,6 +130,8 @@ class CopyFile(_Request, frozen=True):
     record: bytes = b""
     has_source_record: bool = False
     """The file is an output, so the new pieces get the record of a source piece."""
+    combines_sources: bool = False
+    """No single source need be whole, so a block may depend on the reconstruction of others."""
 
 
 ManagementRequest = (

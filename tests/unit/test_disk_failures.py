@@ -1,0 +1,87 @@
+"""How a piece store notices that its disk fails."""
+
+import errno
+import os
+import resource
+import signal
+
+import pytest
+
+from costage.blockserver.store import PendingWrite, PieceStore
+from costage.model.layout import BLOCK_SIZE
+from costage.model.tags import tag_block
+from costage.protocol.block import DiskError, PieceKey
+
+KEY = PieceKey(1, 1)
+
+
+def write_piece(store, key, block_count=1):
+    write = PendingWrite(key)
+    for number in range(block_count):
+        store.write_block(write, tag_block(key.content_id, number, bytes(BLOCK_SIZE)))
+    store.commit_write(write, block_count, b"")
+
+
+@pytest.fixture
+def store(tmp_path, monkeypatch):
+    monkeypatch.setattr("costage.blockserver.store.PROBE_INTERVAL", 0.0, raising=False)
+    store = PieceStore(tmp_path, 10**9)
+    write_piece(store, KEY)
+    return store
+
+
+def inject_error(monkeypatch, function_name, error_number, is_affected=lambda *arguments: True):
+    original = getattr(os, function_name)
+
+    def call_or_fail(*arguments, **options):
+        if is_affected(*arguments):
+            raise OSError(error_number, os.strerror(error_number))
+        return original(*arguments, **options)
+
+    monkeypatch.setattr(os, function_name, call_or_fail)
+
+
+def test_idle_disk_that_cannot_write_is_noticed(store, monkeypatch):
+    with monkeypatch.context() as patches:
+        inject_error(patches, "fsync", errno.EIO)
+        store.check_disk()
+    assert "EIO" in store.write_error
+    store.check_disk()
+    assert store.write_error is None
+
+
+def test_idle_disk_that_cannot_read_is_noticed(store, monkeypatch):
+    with monkeypatch.context() as patches:
+        inject_error(patches, "pread", errno.EIO)
+        store.check_disk()
+    assert "EIO" in store.read_error
+    store.check_disk()
+    assert store.read_error is None
+
+
+def test_write_error_lasts_while_only_small_files_fit(store):
+    limits, handler = resource.getrlimit(resource.RLIMIT_FSIZE), signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (4 * BLOCK_SIZE, limits[1]))
+    try:
+        with pytest.raises(DiskError):
+            write_piece(store, PieceKey(2, 1), 6)
+        store.check_disk()
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+        signal.signal(signal.SIGXFSZ, handler)
+    assert store.write_error
+    store.check_disk()
+    assert store.write_error is None
+
+
+def test_read_only_file_system_still_serves_its_blocks(store, monkeypatch):
+    inject_error(monkeypatch, "open", errno.EROFS, lambda path, flags, *_: flags & os.O_RDWR)
+    assert store.load_piece(KEY).read_block(0)
+
+
+def test_unreadable_inode_counts_as_a_lost_piece_and_is_replaced(store, monkeypatch):
+    with monkeypatch.context() as patches:
+        inject_error(patches, "open", errno.EIO, lambda path, *_: str(path).endswith(str(KEY)))
+        assert store.describe_piece(KEY) is None
+        write_piece(store, KEY)
+    assert store.describe_piece(KEY).block_numbers == [0]
