@@ -80,7 +80,9 @@ def wait_for_exit(processes: list[psutil.Process], timeout: float) -> None:
 
 
 def detach_mounts(directory: Path) -> None:
-    """Remove the FUSE mounts that killed processes have left under `directory`."""
+    """Remove the FUSE mounts and hard disks that killed processes have left under `directory`."""
     for mount in psutil.disk_partitions(all=True):
-        if mount.fstype.startswith("fuse") and directory in Path(mount.mountpoint).parents:
-            linux.detach_mount(mount.mountpoint)
+        is_own_type = mount.fstype.startswith("fuse") or mount.device.startswith("/dev/loop")
+        if is_own_type and directory in Path(mount.mountpoint).parents:
+            with suppress(OSError):  # Its finalizer may be removing it too.
+                linux.detach_mount(mount.mountpoint)

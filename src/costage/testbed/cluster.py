@@ -23,9 +23,17 @@ from costage.model.identity import Identity
 from costage.protocol.rpc_base import ReplyT, Request
 from costage.tape.drive import TapeFile
 from costage.testbed import archiving, cleanup, linux, readiness
-from costage.testbed.configuration import DirectoryLayout, check_topology, save_topology, write_tokens
+from costage.testbed.configuration import (
+    DirectoryLayout,
+    check_topology,
+    list_hard_disk_servers,
+    save_topology,
+    write_tokens,
+)
 from costage.testbed.control import call_supervisor
 from costage.testbed.faults import Faults
+from costage.testbed.hard_disk import HardDisk, find_hard_disk_obstacle
+from costage.testbed.memory_limit import join_cgroup
 from costage.testbed.remote_call import RemoteCall
 from costage.testbed.status import ProcessStatus, ServerTraffic, Status
 from costage.testbed.tape import ArchiveFile, TapeLibrary
@@ -82,6 +90,8 @@ class Testbed:
         previous = load_topology(layout.topology) if layout.topology.exists() else None
         topology = topology or previous or Topology()
         check_topology(layout, topology)
+        if list_hard_disk_servers(layout, topology) and (obstacle := find_hard_disk_obstacle()):
+            raise UsageError(f"the topology has `hard_disk = true`, but {obstacle}")
         if previous is None:
             for path in filter(Path.exists, (layout.config, layout.security, layout.tape, layout.tokens)):
                 raise UsageError(f"{path} exists, but does not belong to a testbed: use another directory")
@@ -185,8 +195,21 @@ class Testbed:
     def get_process(self, name: str) -> ProcessStatus:
         return msgspec.convert(call_supervisor(self.directory, "get_process_status", name), ProcessStatus)
 
+    def list_hosts(self, site: str | None = None) -> list[str]:
+        """Return the hosts of the block servers."""
+        return list(dict.fromkeys(server.host for server in self.list_processes("blockserver", site)))
+
+    def get_host_traffic(self) -> dict[str, ServerTraffic]:
+        return msgspec.convert(call_supervisor(self.directory, "get_host_traffic"), dict[str, ServerTraffic])
+
     def get_server_traffic(self) -> dict[str, ServerTraffic]:
-        return msgspec.convert(call_supervisor(self.directory, "get_server_traffic"), dict[str, ServerTraffic])
+        """Return the traffic of each block server's host, by server name."""
+        traffic = self.get_host_traffic()
+        return {server.name: traffic[server.host] for server in self.list_processes("blockserver")}
+
+    def get_hard_disks(self) -> dict[str, HardDisk]:
+        """Return the modelled hard disks by server name."""
+        return {name: self._layout.get_hard_disk(name) for name in list_hard_disk_servers(self._layout, self.topology)}
 
     def archive_files(self, files: Iterable[ArchiveFile]) -> list[TapeFile]:
         """Write `files` to the simulated tape, and register them in the catalog."""
@@ -214,10 +237,16 @@ class Testbed:
             cleanup.MEMBER_VARIABLE: str(self.directory),
         }
 
-    def _locate_host(self, site_or_process: str) -> tuple[str, Callable[[], None]]:
-        """Return the host's site, and the function that moves a single-threaded process there."""
-        site, namespace_paths = call_supervisor(self.directory, "locate_host", site_or_process)
-        return site, partial(linux.join_namespaces, namespace_paths)
+    def _locate_host(self, target: str) -> tuple[str, Callable[[], None]]:
+        """Return the site of a site, host or process, and the function that moves a single-threaded process there."""
+        site, namespace_paths, cgroup_directory = call_supervisor(self.directory, "locate_host", target)
+
+        def enter_host() -> None:
+            if cgroup_directory:
+                join_cgroup(cgroup_directory)
+            linux.join_namespaces(namespace_paths)
+
+        return site, enter_host
 
     def exec_command(self, site: str, command: Sequence[str], user: str | None = None) -> NoReturn:
         """Replace the calling process, which must have one thread, by `command` at `site`."""
@@ -240,7 +269,7 @@ class Testbed:
         env: Mapping[str, str] | None = None,
         **options: Any,
     ) -> subprocess.Popen[str]:
-        """Start `command` on the compute host of `site`, or on the host of the process of that name.
+        """Start `command` on the compute host of `site`, or on the host that a process name or address denotes.
 
         `env` adds to the environment, this interpreter's scripts lead PATH, and `options` go to `subprocess.Popen`.
         """

@@ -1,13 +1,15 @@
 """The files of a testbed's directory, and the cluster configuration that a topology generates."""
 
+import itertools
 import os
 import tempfile
 import tomllib
 import zlib
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
+import msgspec
 import tomli_w
 
 from costage.model.config import (
@@ -26,7 +28,9 @@ from costage.model.config import (
 )
 from costage.model.errors import UsageError
 from costage.model.identity import Identity
-from costage.testbed.topology import ADMIN_USER, MAX_SITE_HOST_COUNT, Topology, validate_topology
+from costage.testbed.hard_disk import HardDisk
+from costage.testbed.hard_disk_model import TRANSFER_RATE
+from costage.testbed.topology import ADMIN_USER, MAX_SITE_HOST_COUNT, Server, Topology, validate_topology
 
 # Host indexes within a site. Clients and workers share the agent's host; movers count down from the last index.
 _HOST_INDEXES = {"agent": 1, "etcd": 2, "broker": 3, "gateway": 4}
@@ -49,11 +53,49 @@ class DirectoryLayout:
     def get_log_path(self, process_name: str) -> Path:
         return self.logs / f"{process_name}.log"
 
+    def get_hard_disk(self, server_name: str) -> HardDisk:
+        return HardDisk(self.data / f"{server_name}.img", self.data / server_name)
+
 
 def get_host_address(layout: DirectoryLayout, topology: Topology, site: str, host_index: int = 1) -> str:
     """Return a loopback address. The directory selects its prefix, so that unshaped testbeds can run together."""
     prefix = 1 + zlib.crc32(bytes(layout.root)) % 251
     return f"127.{prefix}.{topology.list_site_names().index(site) + 1}.{host_index}"
+
+
+class ServerHost(NamedTuple):
+    site: str
+    address: str
+    server_names: list[str]
+    entry: Server
+    """The topology's entry, with the `count` of this host."""
+
+    def get_interface_rate(self) -> float:
+        return self.entry.host_rate or self.entry.rate * self.entry.count
+
+    def get_server_rate(self) -> float:
+        """Return what an operator would configure: the lower of disk and network."""
+        rate = min(self.entry.rate, self.get_interface_rate() / self.entry.count)
+        return min(rate, TRANSFER_RATE) if self.entry.hard_disk else rate
+
+
+def list_server_hosts(layout: DirectoryLayout, topology: Topology) -> list[ServerHost]:
+    hosts = []
+    for site in topology.sites:
+        entries = [
+            msgspec.structs.replace(entry, count=min(entry.disks_per_host, entry.count - first_index))
+            for entry in site.servers
+            for first_index in range(0, entry.count, entry.disks_per_host)
+        ]
+        server_indexes = itertools.count()
+        for host_index, entry in enumerate(entries, _FIRST_SERVER_HOST_INDEX):
+            names = [f"server-{site.name}-{next(server_indexes)}" for _ in range(entry.count)]
+            hosts.append(ServerHost(site.name, get_host_address(layout, topology, site.name, host_index), names, entry))
+    return hosts
+
+
+def list_hard_disk_servers(layout: DirectoryLayout, topology: Topology) -> list[str]:
+    return [name for host in list_server_hosts(layout, topology) if host.entry.hard_disk for name in host.server_names]
 
 
 def build_config(layout: DirectoryLayout, topology: Topology, tape: TapeConfig, account: str) -> ClusterConfig:
@@ -69,14 +111,22 @@ def build_config(layout: DirectoryLayout, topology: Topology, tape: TapeConfig, 
     def describe_role(role: str, sites: list[str]) -> list[dict[str, Any]]:
         return [describe_process(f"{role}-{site}", site, _HOST_INDEXES[role]) for site in sites]
 
-    servers = []
     for site in topology.sites:
-        site_servers = [server for server in site.servers for _ in range(server.count)]
-        if len(site_servers) + topology.tape.drives * (site.name == tape_site) > MAX_SITE_HOST_COUNT:
+        server_count = sum(entry.count for entry in site.servers)
+        if server_count + topology.tape.drives * (site.name == tape_site) > MAX_SITE_HOST_COUNT:
             raise UsageError(f"site {site.name!r} has more than {MAX_SITE_HOST_COUNT} servers and drives")
-        for index, server in enumerate(site_servers):
-            fields = describe_process(f"server-{site.name}-{index}", site.name, _FIRST_SERVER_HOST_INDEX + index)
-            servers.append(ServerConfig(**fields, capacity=server.capacity, rate=server.rate))
+    servers = [
+        ServerConfig(
+            name,
+            host.site,
+            f"{host.address}:{port + index}",
+            str(layout.data / name),
+            host.entry.capacity,
+            host.get_server_rate(),
+        )
+        for host in list_server_hosts(layout, topology)
+        for index, name in enumerate(host.server_names)
+    ]
     agent_sites = [site.name for site in topology.sites]
     gateway_sites = [site.name for site in topology.sites if site.gateway]
     return ClusterConfig(

@@ -1,26 +1,27 @@
-"""Fault injection. Each fault is followed by its undo."""
+"""Fault injection. Each fault is followed by its undo. Where `name` is that of a process, it may also be a host."""
 
 import math
 import resource
 import shutil
 from collections.abc import Sequence
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
-from costage.model.config import load_config
+from costage.model.config import load_config, split_address
 from costage.model.errors import UsageError
 from costage.model.paths import normalize_path
 from costage.testbed import corruption
-from costage.testbed.configuration import DirectoryLayout
+from costage.testbed.configuration import DirectoryLayout, list_hard_disk_servers
 from costage.testbed.control import call_supervisor
 from costage.testbed.status import ProcessStatus
 from costage.testbed.tape import DriveFault, TapeLibrary
-from costage.testbed.topology import Server
+from costage.testbed.topology import Server, load_topology
 
 Targets = str | Sequence[str]
-"""Names of sites or processes."""
+"""Names of sites, hosts or processes."""
 
 _DEFAULT_SERVER = Server()
 
@@ -36,30 +37,59 @@ class Faults:
     def _call_supervisor(self, method: str, *arguments: object) -> Any:
         return call_supervisor(self._layout.root, method, *arguments)
 
-    def _get_process(self, name: str) -> ProcessStatus:
-        return msgspec.convert(self._call_supervisor("get_process_status", name), ProcessStatus)
+    def list_target_processes(self, name: str) -> list[ProcessStatus]:
+        """Return the processes that a fault on `name` affects."""
+        return msgspec.convert(self._call_supervisor("list_target_processes", name), list[ProcessStatus])
+
+    def _call_for_processes(self, method: str, name: str, *arguments: object) -> None:
+        for process in self.list_target_processes(name):
+            self._call_supervisor(method, process.name, *arguments)
 
     def kill_process(self, name: str) -> None:
         """Send SIGKILL, and wait for the exit."""
-        self._call_supervisor("kill_process", name)
+        self._call_for_processes("kill_process", name)
 
     def restart_process(self, name: str) -> None:
         """Start the process if it is down. This does not wait until it is ready."""
-        self._call_supervisor("start_process", name)
+        self._call_for_processes("start_process", name)
 
     def pause_process(self, name: str) -> None:
         """Send SIGSTOP. The kernel still accepts connections, so the process is also a mute peer."""
-        self._call_supervisor("set_paused", name, True)
+        self._call_for_processes("set_paused", name, True)
 
     def resume_process(self, name: str) -> None:
-        self._call_supervisor("set_paused", name, False)
+        self._call_for_processes("set_paused", name, False)
 
     def slow_server(self, name: str, fraction: float = 0.2) -> None:
-        """Cap the server's network interface at `fraction` of its rate."""
+        """Cap the network interface of the server's host at `fraction` of its rate."""
         self._call_supervisor("set_server_speed", name, fraction)
 
     def restore_server(self, name: str) -> None:
         self.slow_server(name, 1.0)
+
+    def _list_hard_disk_servers(self, name: str) -> list[str]:
+        names = [process.name for process in self.list_target_processes(name)]
+        if names[0] not in list_hard_disk_servers(self._layout, load_topology(self._layout.topology)):
+            raise UsageError(f"{name} has no modelled hard disk: set `hard_disk = true` in its `servers` entry")
+        return names
+
+    def slow_disk(self, name: str, fraction: float = 0.2) -> None:
+        """Run a modelled hard disk at `fraction` of its speed."""
+        for server_name in self._list_hard_disk_servers(name):
+            self._layout.get_hard_disk(server_name).set_speed(fraction)
+
+    def restore_disk_speed(self, name: str) -> None:
+        self.slow_disk(name, 1.0)
+
+    def fail_disk(self, name: str) -> None:
+        """Make a modelled hard disk return EIO. Its server keeps running."""
+        for server_name in self._list_hard_disk_servers(name):
+            self._layout.get_hard_disk(server_name).fail()
+
+    def recover_disk(self, name: str) -> None:
+        """Mount a failed disk again with what it had stored, and restart its server unless a fault has killed it."""
+        for server_name in self._list_hard_disk_servers(name):
+            self._call_supervisor("recover_disk", server_name)
 
     def add_server(
         self, site: str, capacity: int = _DEFAULT_SERVER.capacity, rate: float = _DEFAULT_SERVER.rate
@@ -68,60 +98,69 @@ class Faults:
         return str(self._call_supervisor("add_server", site, capacity, rate))
 
     def remove_server(self, name: str) -> None:
-        """Remove the last server of a site, and its disk."""
-        data_directory = self._get_process(name).data_directory
-        self._call_supervisor("remove_server", name)
-        shutil.rmtree(data_directory)
+        """Remove the last server or host of a site, and its disks."""
+        for process in reversed(self.list_target_processes(name)):
+            self._call_supervisor("remove_server", process.name)
+            with suppress(FileNotFoundError):
+                shutil.rmtree(process.data_directory)
 
     def erase_disk(self, name: str) -> None:
         """Kill a process of any role and empty its data directory. `restart_process` brings it back."""
         self.kill_process(name)
-        self._call_supervisor("detach_mounts", name)
-        data_directory = Path(self._get_process(name).data_directory)
-        shutil.rmtree(data_directory)
-        data_directory.mkdir()
+        self._call_for_processes("detach_mounts", name)
+        for process in self.list_target_processes(name):
+            # The directory itself may be a mount point.
+            for path in Path(process.data_directory).iterdir():
+                if path.is_dir() and not path.is_symlink():
+                    shutil.rmtree(path)
+                else:
+                    path.unlink()
 
-    def _get_backup_directory(self, name: str, kind: str) -> Path:
-        return self._layout.faults / f"{name}.{kind}"
+    def _get_backup_directory(self, process: ProcessStatus, kind: str) -> Path:
+        return self._layout.faults / f"{process.name}.{kind}"
 
     def snapshot_disk(self, name: str) -> None:
         """Copy the data directory for `roll_back_disk`. The process is paused meanwhile."""
-        process = self._get_process(name)
-        snapshot = self._get_backup_directory(name, "snapshot")
-        shutil.rmtree(snapshot, ignore_errors=True)
-        if process.state == "running":
-            self.pause_process(name)
-        try:
-            shutil.copytree(process.data_directory, snapshot, symlinks=True, ignore=_list_uncopyable_names)
-        finally:
-            if process.state == "running":
-                self.resume_process(name)
+        processes = self.list_target_processes(name)
+        with ExitStack() as stack:
+            for process in processes:
+                if process.state == "running":
+                    self.pause_process(process.name)
+                    stack.callback(self.resume_process, process.name)
+            for process in processes:
+                snapshot = self._get_backup_directory(process, "snapshot")
+                shutil.rmtree(snapshot, ignore_errors=True)
+                shutil.copytree(process.data_directory, snapshot, symlinks=True, ignore=_list_uncopyable_names)
 
     def roll_back_disk(self, name: str) -> None:
         """Kill the process and restore its latest `snapshot_disk`. `restart_process` brings it back."""
-        process = self._get_process(name)
-        snapshot = self._get_backup_directory(name, "snapshot")
-        if not snapshot.exists():
+        processes = self.list_target_processes(name)
+        snapshots = {process.data_directory: self._get_backup_directory(process, "snapshot") for process in processes}
+        if not all(map(Path.exists, snapshots.values())):
             raise UsageError(f"cannot roll back {name}: its disk has no snapshot")
         self.erase_disk(name)
-        shutil.copytree(snapshot, process.data_directory, symlinks=True, dirs_exist_ok=True)
+        for data_directory, snapshot in snapshots.items():
+            shutil.copytree(snapshot, data_directory, symlinks=True, dirs_exist_ok=True)
 
     def fill_disk(self, name: str, file_size_limit: int = 0) -> None:
         """Fail each write of the process beyond offset `file_size_limit` of a file, also after a restart."""
-        self._call_supervisor("set_file_size_limit", name, file_size_limit)
+        self._call_for_processes("set_file_size_limit", name, file_size_limit)
 
     def free_disk(self, name: str) -> None:
-        self._call_supervisor("set_file_size_limit", name, resource.RLIM_INFINITY)
+        self.fill_disk(name, resource.RLIM_INFINITY)
 
     def corrupt_disk(self, name: str, mode: corruption.Mode = "flip", piece_count: int | None = None) -> list[Path]:
-        """Damage `piece_count` pieces of a block server, by default all, and return their paths."""
-        data_directory = Path(self._get_process(name).data_directory)
-        return corruption.corrupt_pieces(data_directory, self._get_backup_directory(name, "intact"), mode, piece_count)
+        """Damage `piece_count` pieces of each block server, by default all, and return their paths."""
+        paths = []
+        for process in self.list_target_processes(name):
+            backup_directory = self._get_backup_directory(process, "intact")
+            paths += corruption.corrupt_pieces(Path(process.data_directory), backup_directory, mode, piece_count)
+        return paths
 
     def repair_disk(self, name: str) -> None:
         """Restore the damaged pieces that the server has not replaced or removed."""
-        data_directory = Path(self._get_process(name).data_directory)
-        corruption.restore_pieces(data_directory, self._get_backup_directory(name, "intact"))
+        for process in self.list_target_processes(name):
+            corruption.restore_pieces(Path(process.data_directory), self._get_backup_directory(process, "intact"))
 
     def degrade_link(
         self,
@@ -172,7 +211,8 @@ class Faults:
 
     def _set_drive_fault(self, name: str, fault: DriveFault, is_active: bool) -> None:
         movers = load_config(self._layout.config).movers
-        drive = next((mover.drive for mover in movers if name in (mover.drive, mover.name)), None)
+        drives = (mover.drive for mover in movers if name in (mover.drive, mover.name, split_address(mover.address)[0]))
+        drive = next(drives, None)
         if drive is None:
             raise UsageError(f"unknown drive {name!r}: the drives are {', '.join(mover.drive for mover in movers)}")
         TapeLibrary(self._layout.tape).set_drive_fault(drive, fault, is_active)

@@ -49,6 +49,11 @@ def detach_mount(path: str) -> None:
         subprocess.run(["fusermount3", "-u", "-z", path], check=True)
 
 
+def mount_fuse_file(path: Path, device_descriptor: int) -> None:
+    options = f"fd={device_descriptor},rootmode=100000,user_id=0,group_id=0,allow_other"
+    _call_libc("mount", b"costage-disk", bytes(path), b"fuse", ctypes.c_ulong(0), options.encode())
+
+
 def become_subreaper() -> None:
     """Adopt orphaned descendants, so that none escapes the process tree."""
     _call_libc("prctl", _PR_SET_CHILD_SUBREAPER, ctypes.c_ulong(1))

@@ -14,6 +14,8 @@ class ProcessStatus(msgspec.Struct, frozen=True):
     state: str
     """`running`, `paused`, `killed` (by a fault) or `exited` (by itself)."""
     log: str
+    host: str
+    """The IP address of the process's host, which faults take as a target."""
 
 
 class LinkStatus(msgspec.Struct, frozen=True):
@@ -31,7 +33,7 @@ class LinkStatus(msgspec.Struct, frozen=True):
 
 
 class ServerTraffic(msgspec.Struct, frozen=True):
-    """The counters of a block server's network interface."""
+    """The counters of the network interface of a block server's host."""
 
     sent_byte_count: int
     received_byte_count: int

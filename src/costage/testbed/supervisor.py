@@ -26,11 +26,15 @@ from costage.protocol import pki
 from costage.testbed import cleanup, linux
 from costage.testbed.configuration import (
     DirectoryLayout,
+    ServerHost,
     check_topology,
     get_host_address,
+    list_server_hosts,
     save_topology,
     write_configuration,
 )
+from costage.testbed.hard_disk import check_speed_fraction
+from costage.testbed.hardware import Hardware
 from costage.testbed.network import Network
 from costage.testbed.status import ProcessStatus, ServerTraffic, Status
 from costage.testbed.tape import TapeLibrary, build_tape_config
@@ -67,6 +71,7 @@ class Supervisor:
         self._states: dict[str, str] = {}
         self._file_size_limits: dict[str, int] = {}
         self._network: Network | None = None
+        self._hardware = Hardware(layout)
         self._apply_topology(load_topology(layout.topology))
 
     def start_cluster(self) -> None:
@@ -78,8 +83,8 @@ class Supervisor:
             self.start_process(member.name)
         for module_name in _PRELOADED_MODULES:
             importlib.import_module(module_name)
-        for server in self._config.servers:
-            self._start_server(server.name)
+        for host in self._server_hosts.values():
+            self._start_server_host(host)
         for name in self._processes:
             self.start_process(name)
 
@@ -91,6 +96,9 @@ class Supervisor:
         self._topology = topology
         self._processes = {process.name: process for process in self._config.list_processes()}
         self._roles = get_roles(self._config)
+        self._server_hosts = {host.address: host for host in list_server_hosts(self._layout, topology)}
+        self._hosts = {self._get_address(name): process.site for name, process in self._processes.items()}
+        """The site of each host."""
 
     def _get_process(self, name: str) -> ProcessConfig:
         if name not in self._processes:
@@ -119,7 +127,15 @@ class Supervisor:
             process.address,
             self._states[name],
             str(self._layout.get_log_path(name)),
+            self._get_address(name),
         )
+
+    def list_target_processes(self, target: str) -> list[ProcessStatus]:
+        """Return the process with the name `target`, or the processes of that host."""
+        names = [name for name in self._processes if target in (name, self._get_address(name))]
+        if not names:
+            raise UsageError(f"unknown process or host {target!r}: `costage testbed status` lists the names")
+        return [self.get_process_status(name) for name in names]
 
     def get_status(self) -> Status:
         processes = [self.get_process_status(name) for name in self._processes]
@@ -127,22 +143,26 @@ class Supervisor:
         paths = str(self._layout.config), str(self._tape.log_path)
         return Status(os.getpid(), self._network is not None, self._unshaped_reason, *paths, processes, links)
 
-    def get_server_traffic(self) -> dict[str, ServerTraffic]:
-        return {
-            server.name: ServerTraffic(*self._get_network().get_host_byte_counts(self._get_address(server.name)))
-            for server in self._config.servers
-        }
+    def get_host_traffic(self) -> dict[str, ServerTraffic]:
+        return {host: ServerTraffic(*self._get_network().get_host_byte_counts(host)) for host in self._server_hosts}
 
-    def locate_host(self, target: str) -> tuple[str, list[str]]:
-        """Return the site of a site or process name, and the namespaces that a command joins to run there."""
+    def _find_host(self, target: str) -> str | None:
+        """Return the host that a process name or host denotes."""
         if target in self._processes:
-            site, address = self._processes[target].site, self._get_address(target)
+            return self._get_address(target)
+        return target if target in self._hosts else None
+
+    def locate_host(self, target: str) -> tuple[str, list[str], str | None]:
+        """Return the site of a site, host or process, and the namespaces and cgroup that a command there joins."""
+        if address := self._find_host(target):
+            site = self._hosts[address]
         else:
             site, address = target, self._get_site_address(target)
         names = ["ns/user", "ns/mnt"] if self._has_user_namespace else []
         if self._network:
             names.append(f"fd/{self._network.ensure_host(address)}")
-        return site, [f"/proc/{os.getpid()}/{name}" for name in names]
+        limit = self._hardware.memory_limits.get(address)
+        return site, [f"/proc/{os.getpid()}/{name}" for name in names], str(limit.directory) if limit else None
 
     def start_process(self, name: str) -> None:
         """Start the process unless it is running."""
@@ -160,6 +180,8 @@ class Supervisor:
         for descriptor in namespaces:
             linux.join_namespace(descriptor)
             os.close(descriptor)
+        if limit := self._hardware.memory_limits.get(self._get_address(name)):
+            limit.join()
         if name in self._file_size_limits:
             _limit_file_size(os.getpid(), self._file_size_limits[name])
         run_serve_command(self._layout.config, self._roles[name], name)
@@ -192,23 +214,35 @@ class Supervisor:
         if name in self._pids:
             _limit_file_size(self._pids[name], size)
 
-    def set_server_speed(self, name: str, fraction: float) -> None:
-        server = next((server for server in self._config.servers if server.name == name), None)
-        if server is None:
-            raise UsageError(f"{self._get_process(name).name} is not a block server")
-        if not 0 < fraction <= 1:
-            raise UsageError(f"invalid speed fraction {fraction}: expected a number above 0 and at most 1")
-        self._get_network().set_host_rate(self._get_address(name), server.rate * fraction)
+    def set_server_speed(self, target: str, fraction: float) -> None:
+        host = self._server_hosts.get(self.list_target_processes(target)[0].host)
+        if host is None:
+            raise UsageError(f"{target} is not a block server or the host of one")
+        check_speed_fraction(fraction)
+        self._get_network().set_host_rate(host.address, host.get_interface_rate() * fraction)
 
-    def _start_server(self, name: str) -> None:
-        self.start_process(name)
+    def recover_disk(self, name: str) -> None:
+        """Mount a failed hard disk again. That needs the server's files closed, so a running server restarts."""
+        disk = self._hardware.disks[name]
+        if disk.is_failed:
+            was_killed = self._states[name] == "killed"
+            self.kill_process(name)
+            disk.detach()
+            disk.attach(self._server_hosts[self._get_address(name)].entry.capacity)
+            if not was_killed:
+                self.start_process(name)
+
+    def _start_server_host(self, host: ServerHost) -> None:
+        self._hardware.add_host(host)
+        for name in host.server_names:
+            self.start_process(name)
         if self._network:
-            self.set_server_speed(name, 1)
+            self._network.set_host_rate(host.address, host.get_interface_rate())
 
-    def _list_servers(self, site_name: str) -> list[Server]:
+    def _list_site_hosts(self, site_name: str) -> list[ServerHost]:
         if site_name not in [site.name for site in self._topology.sites]:
             raise UsageError(f"site {self._config.get_site(site_name).name!r} has only an etcd member")
-        return [Server(1, server.capacity, server.rate) for server in self._config.servers if server.site == site_name]
+        return [host for host in self._server_hosts.values() if host.site == site_name]
 
     def _replace_servers(self, site_name: str, servers: list[Server]) -> None:
         sites = tuple(
@@ -221,20 +255,22 @@ class Supervisor:
         self._apply_topology(topology)
 
     def add_server(self, site: str, capacity: int, rate: float) -> str:
-        servers = self._list_servers(site)
-        self._replace_servers(site, [*servers, Server(1, capacity, rate)])
-        name = f"server-{site}-{len(servers)}"
-        self._start_server(name)
-        return name
+        entries = [host.entry for host in self._list_site_hosts(site)]
+        self._replace_servers(site, [*entries, Server(1, capacity, rate)])
+        host = self._list_site_hosts(site)[-1]
+        self._start_server_host(host)
+        return host.server_names[0]
 
     def remove_server(self, name: str) -> None:
         site = self._get_process(name).site
-        servers = self._list_servers(site)
-        if name != f"server-{site}-{len(servers) - 1}":
+        hosts = self._list_site_hosts(site)
+        if not hosts or name != hosts[-1].server_names[-1]:
             raise UsageError(f"cannot remove {name}: it is not the last block server of site {site}")
-        self._replace_servers(site, servers[:-1])
+        *entries, last_entry = (host.entry for host in hosts)
+        self._replace_servers(site, [*entries, msgspec.structs.replace(last_entry, count=last_entry.count - 1)])
         if pid := self._pids.pop(name, None):
             cleanup.kill_processes(lambda: [psutil.Process(pid)])
+        self._hardware.remove_disk(name)
 
     def set_link(self, first_site: str, second_site: str, changes: dict[str, Any]) -> None:
         """Give the link its conditions in the topology, except for `changes`."""
@@ -245,23 +281,26 @@ class Supervisor:
     def _list_prefixes(self, targets: list[str]) -> set[str]:
         sites = self._topology.list_site_names()
         for target in targets:
-            if target not in sites and target not in self._processes:
+            if target not in sites and not self._find_host(target):
                 raise UsageError(f"unknown site or process {target!r}: `costage testbed status` lists the names")
         network = self._get_network()
-        return {network.get_site_prefix(name) if name in sites else f"{self._get_address(name)}/32" for name in targets}
+        return {network.get_site_prefix(name) if name in sites else f"{self._find_host(name)}/32" for name in targets}
 
     def _list_other_targets(self, targets: list[str]) -> list[str]:
-        """Return the sites and processes that cover every host outside `targets`."""
-        divided_sites = {process.site for process in self._processes.values() if process.name in targets} - {*targets}
-        sites = [site for site in self._topology.list_site_names() if site not in divided_sites]
-        processes = [process.name for process in self._processes.values() if process.site in divided_sites]
-        return [name for name in sites + processes if name not in targets]
+        """Return the sites and hosts that cover every host outside `targets`."""
+        target_hosts = set(filter(None, map(self._find_host, targets)))
+        divided_sites = {self._hosts[host] for host in target_hosts} - {*targets}
+        sites = [site for site in self._topology.list_site_names() if site not in {*divided_sites, *targets}]
+        return sites + [
+            host for host, site in self._hosts.items() if site in divided_sites and host not in target_hosts
+        ]
 
     def set_partition(self, side: list[str], other_side: list[str], one_way: bool, is_active: bool) -> None:
         sources = self._list_prefixes(side)
         destinations = self._list_prefixes(other_side or self._list_other_targets(side))
         if sources & destinations:
-            raise UsageError(f"{', '.join(sorted({*side} & {*other_side}))} cannot be on both sides of a partition")
+            names = [name for name in side if self._list_prefixes([name]) & destinations]
+            raise UsageError(f"{', '.join(sorted(names))} cannot be on both sides of a partition")
         pairs = {(source, destination) for source in sources for destination in destinations}
         if not one_way:
             pairs |= {(destination, source) for source, destination in pairs}
@@ -274,7 +313,9 @@ class Supervisor:
         self._get_network().unblock_traffic(None)
 
     def _list_members(self) -> set[psutil.Process]:
-        return {*psutil.Process().children(recursive=True), *cleanup.list_marked_processes(self._layout.root)}
+        members = {*psutil.Process().children(recursive=True), *cleanup.list_marked_processes(self._layout.root)}
+        helper_pids = self._hardware.list_helper_pids()
+        return {process for process in members if process.pid not in helper_pids}
 
     def _is_at_site(self, process: psutil.Process, site: str) -> bool:
         if any(pid == process.pid and self._processes[name].site == site for name, pid in self._pids.items()):
@@ -308,6 +349,7 @@ class Supervisor:
         cleanup.terminate_processes([process for process in commands if process.pid != caller_pid], timeout=3.0)
         cleanup.kill_processes(lambda: [process for process in self._list_members() if process.pid != caller_pid])
         self.reap_children()
+        self._hardware.release()
         cleanup.detach_mounts(self._layout.root)
 
 

@@ -14,6 +14,7 @@ MAX_SITE_COUNT = 16
 MAX_SITE_HOST_COUNT = 240
 MAX_MTU = 65000
 _JUMBO_MTU = 9000
+_MIN_DEFAULT_MEMORY_SIZE = 256 * 10**6
 ADMIN_USER = "admin"
 """Every testbed has this administrator besides the topology's users."""
 
@@ -26,7 +27,18 @@ class Server(Section, frozen=True):
     count: Count = 1
     capacity: Size = 2 * 10**9
     rate: Rate = 500e6
-    """The cap on each direction of the server's network interface."""
+    """The server's share of its host's network interface, in each direction."""
+    disks_per_host: Annotated[int, msgspec.Meta(ge=1)] = 1
+    """The number of consecutive servers that share a host. The last host may have fewer."""
+    host_rate: Rate | None = None
+    """The cap on each direction of a host's interface; by default the sum of its servers' `rate`."""
+    hard_disk: bool = False
+    """Whether each server is on a modelled hard disk, which needs root."""
+    memory: Size | None = None
+    """With `hard_disk`, the server's share of its host's page cache and process memory; see `get_memory_size`."""
+
+    def get_memory_size(self) -> int:
+        return self.memory or max(self.capacity // 4, _MIN_DEFAULT_MEMORY_SIZE)
 
 
 class Site(Section, frozen=True):
@@ -115,6 +127,8 @@ def validate_topology(topology: Topology) -> None:
             raise UsageError(f"unknown site {name!r}: the sites are {', '.join(site_names)}")
     if any(user.name == ADMIN_USER for user in topology.users):
         raise UsageError(f"the user name {ADMIN_USER!r} is reserved for the testbed's administrator")
+    if any(entry.memory is not None and not entry.hard_disk for site in topology.sites for entry in site.servers):
+        raise UsageError("`memory` in a `servers` entry needs `hard_disk = true`")
     for link in topology.links:
         if link.sites[0] == link.sites[1]:
             raise UsageError(f"a link joins site {link.sites[0]!r} to itself")

@@ -12,7 +12,10 @@ from costage.testbed.corruption import Mode
 @click.group("fault", subcommand_metavar="KIND TARGET...")
 @add_directory_option
 def command() -> None:
-    """Inject a fault. The same command with --undo ends it. `costage testbed status` lists the process names."""
+    """Inject a fault. The same command with --undo ends it.
+
+    `costage testbed status` lists the process names. A PROCESS or SERVER may also be a host, given by its IP address.
+    """
 
 
 def _add_fault_options(function: FunctionT) -> FunctionT:
@@ -21,7 +24,9 @@ def _add_fault_options(function: FunctionT) -> FunctionT:
 
 def _check_names(names: tuple[str, ...]) -> list[str]:
     """Check all process names first, so that a misspelled one changes nothing."""
-    return [get_testbed().get_process(name).name for name in names]
+    for name in names:
+        get_testbed().faults.list_target_processes(name)
+    return list(names)
 
 
 _add_processes_argument = click.argument("names", metavar="PROCESS...", nargs=-1, required=True)
@@ -91,8 +96,28 @@ def fill_disks(names: tuple[str, ...], undo: bool) -> None:
 @click.option("--fraction", default=0.2, show_default=True, help="The fraction of its rate that the server keeps.")
 @_add_fault_options
 def slow_server(server: str, fraction: float, undo: bool) -> None:
-    """Lower a block server's rate cap."""
+    """Lower the rate cap of a block server's host."""
     get_testbed().faults.slow_server(server, 1.0 if undo else fraction)
+
+
+@command.command("slow-disk")
+@click.argument("names", metavar="SERVER...", nargs=-1, required=True)
+@click.option("--fraction", default=0.2, show_default=True, help="The fraction of its speed that the disk keeps.")
+@_add_fault_options
+def slow_disks(names: tuple[str, ...], fraction: float, undo: bool) -> None:
+    """Slow the seeks and transfers of modelled hard disks."""
+    for name in _check_names(names):
+        get_testbed().faults.slow_disk(name, 1.0 if undo else fraction)
+
+
+@command.command("fail-disk")
+@click.argument("names", metavar="SERVER...", nargs=-1, required=True)
+@_add_fault_options
+def fail_disks(names: tuple[str, ...], undo: bool) -> None:
+    """Make modelled hard disks return EIO. Undo mounts them again and restarts their servers."""
+    faults = get_testbed().faults
+    for name in _check_names(names):
+        (faults.recover_disk if undo else faults.fail_disk)(name)
 
 
 @command.command("add-server")
@@ -156,8 +181,8 @@ def degrade_link(
 def partition_network(side: str, other_side: str, one_way: bool, undo: bool) -> None:
     """Drop the packets between two sides.
 
-    A side is a comma-separated list of sites or processes. OTHER_SIDE defaults to all other hosts. Without sides,
-    --undo ends every partition.
+    A side is a comma-separated list of sites, hosts or processes. OTHER_SIDE defaults to all other hosts. Without
+    sides, --undo ends every partition.
     """
     sides = [text.replace(",", " ").split() for text in (side, other_side)]
     if not sides[0] and not undo:
