@@ -17,7 +17,7 @@ from costage.model.jobs import JobKind, JobSpec, JobState
 from costage.model.records import FileInfo
 from costage.model.state import ClusterState
 from costage.protocol.job_api import JobView, SubmitJob
-from costage.protocol.rpc_base import BrokerRequest
+from costage.protocol.rpc_base import BrokerRequest, ChangeRequest, GetRevision
 from costage.protocol.service_api import REPORT_INTERVAL
 from costage.store.catalog import Catalog
 from costage.store.namespace import Namespace
@@ -83,8 +83,13 @@ class ClusterModel:
     def call(self, request: BrokerRequest[ReplyT], identity: Identity = SERVICE) -> ReplyT:
         return self.core.handle_request(self.now, identity, request)
 
+    def send_request(self, request: ChangeRequest[ReplyT], identity: Identity = SERVICE) -> ReplyT:
+        """Like `call`, but with a condition, as over the network."""
+        request.condition.renew(self.call(GetRevision()))
+        return self.core.receive_request(self.now, identity, request)
+
     def submit_job(self, spec: JobSpec, runtime: float, user: str) -> JobView:
-        view = self.call(SubmitJob(spec, f"submission {self.state.next_job_id}", None), Identity(user))
+        view = self.call(SubmitJob(spec, None), Identity(user))
         self.runtimes[view.id] = runtime
         return view
 

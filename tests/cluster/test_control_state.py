@@ -49,7 +49,7 @@ def test_paused_leader_is_fenced(testbed, tmp_path):
     testbed.faults.pause_process(old_leader.broker)
     try:
         writers["east"].wait_for_saves(3)
-        requests = {"read": ListJobs(), "write": RemoveOutput(writers["east"].list_paths()[0], "request")}
+        requests = {"read": ListJobs(), "write": RemoveOutput(writers["east"].list_paths()[0])}
         calls = [
             testbed.start_function("east", call_broker, testbed.config, old_leader.broker, request, tmp_path / name)
             for name, request in requests.items()

@@ -20,6 +20,7 @@ from costage.model.config import split_address
 from costage.model.identity import Identity
 from costage.model.jobs import JobSpec
 from costage.protocol import block, job_api, rpc_base, stage_api, tls, upload_api, user_api, worker_api
+from costage.protocol.conditions import Condition
 from costage.testbed import LinkConditions, Tape, Topology, User, wait_until
 from tests.programs import pause_processes
 
@@ -186,7 +187,7 @@ def test_no_user_touches_anothers_jobs_or_datasets(testbed):
         for request in (
             job_api.GetJob(str(job_id)),
             job_api.ReadLogs(job_id, {}),
-            job_api.RetryJob(str(job_id), "0"),
+            job_api.RetryJob(str(job_id)),
             job_api.CancelJob(str(reservation_id)),
             job_api.ReleaseReservation(str(reservation_id)),
             worker_api.IssueJobToken(reservation_id),
@@ -224,7 +225,7 @@ def test_servers_refuse_invalid_paths_that_the_client_did_not_check(testbed):
     def send_requests():
         session = costage.Client().session
         requests = [
-            job_api.SubmitJob(JobSpec(("/data/public",), ("true",), output_globs=(pattern,)), "0", "east")
+            job_api.SubmitJob(JobSpec(("/data/public",), ("true",), output_globs=(pattern,)), "east")
             for pattern in ("../result", "/result")
         ]
         for path in INVALID_PATHS:
@@ -233,9 +234,9 @@ def test_servers_refuse_invalid_paths_that_the_client_did_not_check(testbed):
                 user_api.ListDirectory(path),
                 user_api.LocateFiles([path], "east"),
                 upload_api.ReserveUpload(upload_api.UploadSpec("0", path, 0, True, "east")),
-                user_api.RemoveOutput(path, "0"),
-                user_api.RenameOutput("/outputs/bob/source", path, True, "0"),
-                job_api.SubmitJob(JobSpec(("/" + path,), ("true",)), "0", "east"),
+                user_api.RemoveOutput(path),
+                user_api.RenameOutput("/outputs/bob/source", path, True),
+                job_api.SubmitJob(JobSpec(("/" + path,), ("true",)), "east"),
             ]
         costage.open("/outputs/bob/source", "wb").close()
         for request in requests:
@@ -342,7 +343,7 @@ def generate_requests(generator):
     valid_spec = JobSpec(("/data/public",), ("true",), worker_count=1)
     for field in msgspec.inspect.type_info(JobSpec).fields * 15:
         spec = msgspec.structs.replace(valid_spec, **{field.name: generate_value(field.type, generator)})
-        yield job_api.SubmitJob(spec, generator.randbytes(8).hex(), "east", is_dry_run=True)
+        yield job_api.SubmitJob(spec, "east", is_dry_run=True)
 
 
 def test_fuzzed_requests_cause_no_internal_error_and_reach_no_privileged_handler(testbed):
@@ -352,6 +353,10 @@ def test_fuzzed_requests_cause_no_internal_error_and_reach_no_privileged_handler
         defects = {}
         for request in generate_requests(random.Random(0)):
             name = type(request).__name__
+            # With a random condition, the request would not reach its handler.
+            if isinstance(request, rpc_base.ConditionalRequest):
+                request = msgspec.structs.replace(request, condition=Condition())
+                request.condition.renew(costage.Client().session.call(rpc_base.GetRevision()))
             status, _ = send_http_request(address, "POST", f"/v1/{name}", msgspec.msgpack.encode(request), headers)
             if status in (500, 503) or (status == 200 and type(request) not in user_types):
                 defects[name, status] = repr(request)[:600]

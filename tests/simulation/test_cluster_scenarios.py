@@ -13,7 +13,7 @@ from costage.model.records import ReplicaState
 from costage.mover.messages import SendSucceeded
 from costage.protocol.admin_api import SetDraining
 from costage.protocol.block import PieceKey
-from tests.simulation.simulator.brokers import SERVICE
+from tests.simulation.simulator.brokers import SERVICE, BrokerClient
 from tests.simulation.simulator.clients import Client
 from tests.simulation.simulator.cluster import Cluster
 from tests.simulation.simulator.kernel import Task
@@ -63,7 +63,7 @@ def test_rebuild_reads_from_the_draining_server_when_parity_fails():
     state.observers.append(lambda old, new: old == replica and transitions.append(new.state))
 
     del parity_server.disk.pieces[key]
-    Task(cluster.find_leader().handle_request(SERVICE, SetDraining((data_server.name,), True)))
+    Task(BrokerClient(cluster.find_leader()).call(SERVICE, SetDraining((data_server.name,), True)))
     cluster.wait_for_convergence()
 
     assert state.layouts[replica.layout_id].get_server(key.content_id, 0) != data_server.name
@@ -151,7 +151,7 @@ def get_server(cluster, replica, block_number):
 def set_draining(cluster, server, is_draining=True):
     """Return the hazards of stopping `server`."""
     replies = []
-    Task(cluster.find_leader().handle_request(SERVICE, SetDraining((server.name,), is_draining)), replies.append)
+    Task(BrokerClient(cluster.find_leader()).call(SERVICE, SetDraining((server.name,), is_draining)), replies.append)
     advance_until(cluster, lambda: replies)
     return replies[0]
 

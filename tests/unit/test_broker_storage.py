@@ -26,6 +26,7 @@ from costage.model.records import (
 )
 from costage.model.state import ClusterState
 from costage.protocol.admin_api import SetDraining, SetUserPolicy
+from costage.protocol.rpc_base import GetRevision
 from costage.protocol.service_api import AgentReport, ReplicaKey, ServerHeartbeat
 from costage.protocol.upload_api import AbortUpload, CommitUpload, ReserveUpload, UploadSpec
 from costage.protocol.user_api import RemoveOutput, RenameOutput
@@ -76,6 +77,10 @@ class Cluster:
 
     def call(self, request, identity=USER):
         return self.core.handle_request(self.now, identity, request)
+
+    def send_request(self, request, identity=USER):
+        request.condition.renew(self.call(GetRevision()))
+        return self.core.receive_request(self.now, identity, request)
 
     def advance_time(self, seconds):
         for _ in range(int(seconds * 2)):
@@ -154,9 +159,9 @@ def test_retried_commit_is_idempotent_and_other_content_conflicts(cluster):
 def test_delayed_duplicates_do_not_affect_a_newer_version(cluster):
     first_commit = cluster.reserve_upload()
     first = cluster.call(first_commit)
-    cluster.call(removal := RemoveOutput(PATH, "removal"))
+    cluster.send_request(removal := RemoveOutput(PATH))
     second = cluster.call(cluster.reserve_upload("second"))
-    cluster.call(removal)
+    cluster.send_request(removal)
     cluster.call(first_commit)
     assert cluster.state.outputs[PATH] == second
     assert set(cluster.get_states(first.file_id).values()) == {"DELETING"}
@@ -166,7 +171,7 @@ def test_delayed_duplicates_do_not_affect_a_newer_version(cluster):
 def test_rename_replaces_the_target(cluster):
     old = cluster.call(cluster.reserve_upload())
     new = cluster.call(cluster.reserve_upload("second", f"{PATH}.tmp"))
-    cluster.call(RenameOutput(new.path, PATH, True, "rename"))
+    cluster.call(RenameOutput(new.path, PATH, True))
     assert {path: output.file_id for path, output in cluster.state.outputs.items()} == {PATH: new.file_id}
     assert set(cluster.get_states(old.file_id).values()) == {"DELETING"}
 

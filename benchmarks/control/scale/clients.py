@@ -15,7 +15,7 @@ import uvloop
 from benchmarks.control.catalog_import import FILES_PER_DATASET, describe_file, get_dataset_path
 from benchmarks.control.scale.initial_state import SITES, WORKER_RATE, WORKERS_PER_JOB, Scale, get_cache_site
 from costage.model.config import ClusterConfig
-from costage.model.errors import UnavailableError
+from costage.model.errors import SupersededError, UnavailableError
 from costage.model.identity import Identity
 from costage.model.jobs import JobKind, JobSpec, JobState
 from costage.protocol import job_api, rpc_base, user_api, worker_api
@@ -42,7 +42,9 @@ class AgentClient:
     async def call(self, site: str, request: rpc_base.Request[rpc_base.ReplyT], token: str) -> rpc_base.ReplyT:
         url = f"https://{self._addresses[site]}{rpc_base.PATH_PREFIX}{type(request).__name__}"
         while True:
-            with contextlib.suppress(aiohttp.ClientError, UnavailableError):
+            with contextlib.suppress(aiohttp.ClientError, UnavailableError, SupersededError):
+                if isinstance(request, rpc_base.ConditionalRequest):
+                    request.condition.renew(await self.call(site, rpc_base.GetRevision(), token))
                 body, headers = rpc_base.encode_request(request), rpc_base.build_headers(token)
                 async with self.session.post(url, data=body, headers=headers) as response:
                     return rpc_base.decode_reply(request, response.status, await response.read())
@@ -51,7 +53,7 @@ class AgentClient:
     async def submit_job(self, site: str, token: str, dataset_index: int, worker_count: int) -> job_api.JobView:
         dataset = (get_dataset_path(dataset_index),)
         spec = JobSpec(dataset, (), JobKind.RESERVE, site, worker_count, WORKER_RATE, time_limit=7200.0)
-        return await self.call(site, job_api.SubmitJob(spec, secrets.token_hex(16), site), token)
+        return await self.call(site, job_api.SubmitJob(spec, site), token)
 
     async def start_job(self, site: str, token: str, dataset_index: int, worker_count: int) -> job_api.JobView:
         job = await self.submit_job(site, token, dataset_index, worker_count)

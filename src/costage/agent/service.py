@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import logging
+import time
 from pathlib import Path
 from typing import Any
 
@@ -23,10 +24,11 @@ from costage.model.identity import Identity
 from costage.model.jobs import JobKind, JobState
 from costage.protocol import admin_api, job_api, stage_api, upload_api, user_api
 from costage.protocol.capabilities import RequestClass, load_authority
+from costage.protocol.conditions import Revision
 from costage.protocol.monitoring_api import GetSiteTelemetry
 from costage.protocol.mover_api import AllocateSendRates
 from costage.protocol.rpc_async import BrokerClient
-from costage.protocol.rpc_base import BrokerRequest, ReplyT, Request, list_request_types
+from costage.protocol.rpc_base import BrokerRequest, GetRevision, ReplyT, Request, list_request_types
 from costage.protocol.rpc_server import RequestHandler, RpcServer, current_token
 from costage.protocol.service_api import AgentReport
 from costage.protocol.tls import create_client_context
@@ -87,6 +89,7 @@ class AgentService:
             job_api.GetJob: self._get_job,
             job_api.ReleaseReservation: self._release_reservation,
             AllocateSendRates: self._storage.allocate_send_rates,
+            GetRevision: self._fetch_revision,
             GetSiteTelemetry: self._monitor.get_telemetry,
             user_api.StatPath: lookups.stat_path,
             user_api.ListDirectory: lookups.list_directory,
@@ -96,8 +99,15 @@ class AgentService:
             upload_api.WriteSmallOutput: uploads.write_small_output,
             upload_api.OpenUpload: functools.partial(uploads.open_upload, forward=self._forward_request),
         }
-        self._server = RpcServer(security_directory, self._handlers, self._handle_request)
+        self._server = RpcServer(security_directory, self._handlers, self._handle_request, self._get_revision)
         self._server.application.add_routes([*self._monitor.routes, *follower.routes])
+
+    def _get_revision(self) -> Revision | None:
+        """The reply to each report renews it, so a client's first change needs no further round trip to the broker."""
+        return self._broker.revisions.get_revision(time.monotonic())
+
+    async def _fetch_revision(self, identity: Identity, request: GetRevision) -> Revision:
+        return self._get_revision() or await self._forward_request(request)
 
     async def _get_job(self, identity: Identity, request: job_api.GetJob) -> job_api.JobView:
         """A caller that learns of the end of its staging expects `stat`, which this agent answers, to show the copy."""
@@ -133,7 +143,7 @@ class AgentService:
         return await self._handlers[type(request)](identity, request)
 
     async def _forward_request(self, request: Request[ReplyT]) -> ReplyT:
-        return await self._broker.call(request, token=current_token.get(), timeout=FORWARD_TIMEOUT)
+        return await self._broker.forward_request(request, token=current_token.get(), timeout=FORWARD_TIMEOUT)
 
     def _build_report(self) -> AgentReport:
         return replace(

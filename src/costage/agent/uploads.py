@@ -9,6 +9,8 @@ from collections.abc import Awaitable, Callable, Coroutine
 from pathlib import Path
 from typing import Any
 
+from msgspec.structs import replace
+
 from costage.model.checksums import Hasher
 from costage.model.config import ClusterConfig
 from costage.model.errors import IntegrityError, PathExistsError, UnavailableError, UploadExpiredError
@@ -83,7 +85,7 @@ class UploadIssuer:
         """`forward` sends a request to the broker as the caller."""
         spec = request.reservation.spec
         identity.require_write(normalize_path(spec.path))
-        reservation = await forward(request.reservation)
+        reservation = await forward(replace(request.reservation, condition=request.condition))
         generations = [replica.generation for replica in reservation.replicas]
         grants = self._authority.issue_write_grants(identity.user, reservation.content_id, spec.size, generations)
         claims = Claims(identity.user, time.time() + CAPABILITY_LIFETIME, RequestClass.RESERVED_WRITE, identity.job_id)

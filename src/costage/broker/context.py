@@ -41,8 +41,11 @@ class BrokerContext:
         self.space_requests: dict[int, list[Upload | Replica]] = {}
         """By layout id, the outputs that found no space. The scheduler evicts for them and removes the entry."""
         self.changes: list[Change] = []
+        self.is_read_only = False
 
     def apply(self, change: Change) -> None:
+        if self.is_read_only:
+            raise TypeError(f"only the handler of a ChangeRequest may apply a {type(change).__name__}")
         self.state.apply(change)
         self.changes.append(change)
 

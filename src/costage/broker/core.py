@@ -6,6 +6,7 @@ from typing import Any, TypeVar
 from costage.broker.context import Handlers
 from costage.broker.indexes import StateIndexes
 from costage.broker.overview import OverviewBuilder
+from costage.broker.request_guard import RequestGuard
 from costage.broker.scheduler.scheduler import Scheduler
 from costage.broker.storage.draining import DrainMonitor
 from costage.broker.storage.durability import OutputRepairer
@@ -19,10 +20,17 @@ from costage.model.config import ClusterConfig
 from costage.model.errors import UsageError
 from costage.model.identity import Identity
 from costage.model.state import Change, ClusterState
-from costage.protocol.admin_api import ClusterStatus, GetClusterStatus, SetDraining, SetUserPolicy, SiteStatus
+from costage.protocol.admin_api import (
+    ClusterStatus,
+    ContinueDrain,
+    GetClusterStatus,
+    SetDraining,
+    SetUserPolicy,
+    SiteStatus,
+)
 from costage.protocol.monitoring_api import GetOverview
 from costage.protocol.mover_api import MoverReport
-from costage.protocol.rpc_base import BrokerRequest
+from costage.protocol.rpc_base import BrokerRequest, GetRevision
 from costage.protocol.service_api import AgentReply, AgentReport
 from costage.store.namespace import Namespace
 
@@ -44,12 +52,13 @@ class BrokerCore:
         indexes = indexes or StateIndexes(config, state, namespace, now)
         indexes.begin_term(now)
         self.context = context = indexes.context
+        self.guard = RequestGuard(context, content_key)
         self._servers = ServerMonitor(context)
         self._layouts = LayoutManager(context)
         self._restripes = RestripeManager(context)
         self._replicas = ReplicaTracker(context, self._restripes)
         self._repairer = OutputRepairer(context, self._replicas)
-        names = OutputNames(context, content_key)
+        names = OutputNames(context)
         self._uploads = UploadManager(context, names, content_key)
         self.scheduler = Scheduler(indexes, now)
         self._drains = DrainMonitor(context, self._layouts, self._restripes, self.scheduler.best_effort.copy_replicas)
@@ -59,11 +68,17 @@ class BrokerCore:
             **self._uploads.handlers,
             **self.scheduler.handlers,
             AgentReport: self._handle_agent_report,
+            ContinueDrain: self._drains.continue_drain,
             GetClusterStatus: self._get_cluster_status,
             GetOverview: self._overview.get_overview,
+            GetRevision: lambda now, identity, request: self.guard.tracker.get_revision(now),
             SetDraining: self._drains.set_draining,
             SetUserPolicy: self._set_user_policy,
         }
+
+    def receive_request(self, now: float, identity: Identity, request: BrokerRequest[ReplyT]) -> ReplyT:
+        """Handle a request from the network, which may be a late or a repeated copy."""
+        return self.guard.call_handler(self.handle_request, now, identity, request)
 
     def handle_request(self, now: float, identity: Identity, request: BrokerRequest[ReplyT]) -> ReplyT:
         message: Any = request
@@ -82,6 +97,7 @@ class BrokerCore:
         self._uploads.handle_tick(now)
         self._repairer.handle_tick(now)
         self.scheduler.handle_tick(now)
+        self.guard.handle_tick(now)
 
     def take_changes(self) -> list[Change]:
         changes, self.context.changes = self.context.changes, []

@@ -55,8 +55,12 @@ class CoreRunner:
     def has_uncommitted_changes(self) -> bool:
         return bool(self.core.context.changes) or self._started_count > self._committed_count
 
+    @property
+    def is_active(self) -> bool:
+        return not self._is_stopping and self._writer.has_lease()
+
     def require_leadership(self) -> None:
-        if self._is_stopping or not self._writer.has_lease():
+        if not self.is_active:
             raise NotLeaderError("the broker is no longer active, or has lost contact with etcd")
 
     def apply_changes(self, changes: Iterable[Change]) -> None:
@@ -109,7 +113,7 @@ class CoreRunner:
     def _call_core(self, identity: Identity, request: BrokerRequest[Any]) -> Any:
         change_count = len(self.core.context.changes)
         try:
-            return self.core.handle_request(self.get_time(), identity, request)
+            return self.core.receive_request(self.get_time(), identity, request)
         except Exception as error:
             if not isinstance(error, CostageError) and len(self.core.context.changes) > change_count:
                 # Half of a request's changes must not commit.

@@ -15,7 +15,8 @@ from costage.broker.term import Term
 from costage.model.config import ClusterConfig, ProcessConfig, load_config
 from costage.model.errors import NotLeaderError, UnavailableError, UsageError
 from costage.model.identity import Identity
-from costage.protocol.rpc_base import BrokerRequest
+from costage.protocol.conditions import Revision
+from costage.protocol.rpc_base import BrokerRequest, ChangeRequest, list_subtypes
 from costage.protocol.rpc_server import RpcServer
 from costage.protocol.store_api import CommitSegments, StageSegment
 from costage.store.etcd import EtcdClient, connect_etcd
@@ -46,12 +47,19 @@ class BrokerService:
         if handler := self._follower.handlers.get(type(request)):
             return await handler(identity, request)
         runner = self._get_runner() or await self._wait_for_takeover()
+        if isinstance(request, ChangeRequest) and type(request) not in runner.core.handlers:
+            assert not request.needs_receipt(), "only the core's handlers get receipts"
+            runner.core.guard.tracker.check_condition(runner.get_time(), request.condition, request.list_subjects())
         match request:
             case StageSegment():
                 return await stage_segment(runner, identity, request)
             case CommitSegments():
                 return await commit_segments(runner, identity, request)
         return await runner.handle_request(identity, request)
+
+    def get_revision(self) -> Revision | None:
+        runner = self._get_runner()
+        return runner.core.guard.tracker.get_revision(runner.get_time()) if runner and runner.is_active else None
 
     def _get_runner(self) -> CoreRunner | None:
         return self._term.runner if self._term else None
@@ -117,8 +125,8 @@ async def run_service(config_path: Path, name: str) -> None:
         raise UsageError(f"{config_path} has no broker named {name!r}")
     async with StateFollower(config, broker) as follower, connect_etcd(config, broker.site) as etcd:
         service = BrokerService(config, broker, follower, etcd)
-        request_types = [*follower.handlers, *BrokerRequest.__subclasses__()]
-        server = RpcServer(config.security_directory, request_types, service.handle_request)
+        request_types = [*follower.handlers, *list_subtypes(BrokerRequest)]
+        server = RpcServer(config.security_directory, request_types, service.handle_request, service.get_revision)
         server.application.add_routes(follower.routes)
         try:
             await server.start(broker.address)

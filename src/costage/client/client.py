@@ -14,7 +14,7 @@ from costage.client.job_spec import (
     build_job_spec,
     normalize_dataset,
 )
-from costage.client.jobs import Job, Reservation, generate_request_id
+from costage.client.jobs import Job, Reservation
 from costage.client.session import Session
 from costage.model.errors import UsageError
 from costage.model.identity import Identity
@@ -78,11 +78,11 @@ class Client:
             start_after = listing.entries[-1].path
 
     def remove_output(self, path: PathArgument) -> None:
-        self.session.call(user_api.RemoveOutput(_normalize_argument(path), generate_request_id()))
+        self.session.call(user_api.RemoveOutput(_normalize_argument(path)))
 
     def rename_output(self, path: PathArgument, new_path: PathArgument, *, overwrite: bool = False) -> None:
         paths = _normalize_argument(path), _normalize_argument(new_path)
-        self.session.call(user_api.RenameOutput(*paths, overwrite, generate_request_id()))
+        self.session.call(user_api.RenameOutput(*paths, overwrite))
 
     def register_dataset(self, name: str, dataset: DatasetArgument) -> None:
         self.session.call(user_api.RegisterDataset(name, normalize_dataset(dataset)))
@@ -137,7 +137,7 @@ class Client:
     def _submit_spec(self, spec: JobSpec, dry_run: bool = False) -> job_api.JobView:
         if spec.site is not None and spec.site != ANY_SITE:
             self.session.config.get_site(spec.site)
-        return self.session.call(job_api.SubmitJob(spec, generate_request_id(), self.session.site, dry_run))
+        return self.session.call(job_api.SubmitJob(spec, self.session.site, dry_run))
 
 
 def open(path: PathArgument, mode: str = "rb", *, timeout: float | None = None, **storage_options: str) -> Any:

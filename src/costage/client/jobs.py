@@ -1,7 +1,6 @@
 """Handles of submitted jobs and of reservations."""
 
 import math
-import os
 import time
 from collections.abc import Generator, Iterator
 from types import TracebackType
@@ -15,11 +14,6 @@ from costage.protocol.worker_api import IssueJobToken
 
 STATUS_POLL_TIMEOUT = 5.0
 LOG_POLL_TIMEOUT = 2.0
-
-
-def generate_request_id() -> str:
-    """Return the random value by which the broker recognizes a resent request."""
-    return os.urandom(16).hex()
 
 
 def describe_job(status: JobView) -> str:
@@ -45,7 +39,7 @@ class Job:
 
     def retry(self) -> "Job":
         """Run the shares that did not complete again."""
-        return Job(self._session, self._session.call(RetryJob(str(self.id), generate_request_id())))
+        return Job(self._session, self._session.call(RetryJob(str(self.id))))
 
     def wait(self, timeout: float | None = None) -> JobView:
         """Return the job's final status, whether or not it completed."""

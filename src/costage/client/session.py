@@ -1,21 +1,24 @@
 """A user's settings, and control calls that fail over between the sites' agents."""
 
 import base64
+import contextlib
 import functools
 import itertools
 import os
 import ssl
 import threading
 import time
+from collections.abc import Callable
+from contextvars import ContextVar
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
 from costage.model.config import load_config
-from costage.model.errors import AuthenticationError, UnavailableError, UsageError
-from costage.protocol.rpc_base import BrokerRequest, ReplyT, Request
-from costage.protocol.rpc_sync import RpcClient, TransportError
+from costage.model.errors import AuthenticationError, SupersededError, UnavailableError, UsageError
+from costage.protocol.rpc_base import BrokerRequest, ConditionalRequest, GetRevision, ReplyT, Request
+from costage.protocol.rpc_sync import RpcClient, TransportError, get_boot_time
 from costage.protocol.token_discovery import discover_token, validate_token_syntax
 
 DEFAULT_CALL_TIMEOUT = 30.0
@@ -24,6 +27,9 @@ BROKER_ATTEMPT_TIMEOUT = 6.0
 """Covers a broker failover. Both attempt timeouts grow with each round over the agents."""
 FAILURE_PENALTY_TIME = 20.0
 """How long an agent that sent no reply is tried last."""
+
+current_caller_check: ContextVar[Callable[[], None]] = ContextVar("caller_check", default=lambda: None)
+"""Set by a process that acts for another, such as the gateway. It raises if that caller no longer waits."""
 
 
 class _UnverifiedClaims(msgspec.Struct):
@@ -104,13 +110,32 @@ class Session:
                     causes = "; ".join(failures.values())
                     raise UnavailableError(f"no agent completed {type(request).__name__} in {timeout:.3g} s: {causes}")
                 try:
-                    return self._call_agent(address, request, min(attempt_timeout * round_number, remaining_time))
+                    return self._call_conditionally(
+                        address, request, min(attempt_timeout * round_number, remaining_time)
+                    )
                 except UnavailableError as error:
                     failures.setdefault(address, str(error))
                     if isinstance(error, TransportError):
                         self._cluster.penalty_deadlines[address] = time.monotonic() + FAILURE_PENALTY_TIME
             time.sleep(max(0.0, min(0.1 * round_number, 1.0, deadline - time.monotonic())))
         raise AssertionError("unreachable")
+
+    def _call_conditionally(self, address: str, request: Request[ReplyT], timeout: float) -> ReplyT:
+        """Quote the latest revision in a request that has a condition, and again whenever that is superseded."""
+        if not isinstance(request, ConditionalRequest):
+            return self._call_agent(address, request, timeout)
+        deadline = time.monotonic() + timeout
+        while True:
+            revision = self._cluster.rpc_client.revisions.get_revision(get_boot_time())
+            revision = revision or self._call_agent(address, GetRevision(), timeout)
+            # In this order, the revision proves that the caller still waited for the change when it was issued.
+            current_caller_check.get()()
+            if (remaining_time := deadline - time.monotonic()) <= 0:
+                raise UnavailableError(f"{type(request).__name__} was superseded by other changes for {timeout:.3g} s")
+            request.condition.renew(revision)
+            with contextlib.suppress(SupersededError):
+                reply: ReplyT = self._call_agent(address, request, remaining_time)
+                return reply
 
     def _call_agent(self, address: str, request: Request[ReplyT], timeout: float) -> ReplyT:
         token = self._token

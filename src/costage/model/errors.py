@@ -66,6 +66,14 @@ class ConflictError(_UnskippableError):
     """The request contradicts a committed one; a retry cannot succeed."""
 
 
+class SupersededError(CostageError):
+    """The request's condition no longer holds, and it had no effect. A sender that still waits sends it again."""
+
+
+class OutcomeUnknownError(ConflictError):
+    """The request was resent for longer than the broker keeps outcomes, so it may or may not have taken effect."""
+
+
 class UploadExpiredError(CostageError):
     """The replicas that a commit names are no longer valid; the client writes them again."""
 

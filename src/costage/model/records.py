@@ -218,10 +218,12 @@ class Recovery(Record, frozen=True):
 
 
 class Receipt(Record, frozen=True):
-    """Marks a removal or a rename as done, so that its retry cannot affect a newer output of the same name."""
+    """The outcome of a request, which every further copy of that request receives instead of being executed."""
 
     request_key: int
     recorded_at: float
+    reply: bytes = b""
+    is_error: bool = False
 
 
 class UserPolicy(Record, frozen=True):

@@ -4,8 +4,8 @@ import msgspec
 
 from costage.model.jobs import JobState
 from costage.model.records import Server, UserPolicy
-from costage.protocol.job_api import JobView
-from costage.protocol.rpc_base import BrokerRequest
+from costage.protocol.job_api import JobChangeRequest, JobView
+from costage.protocol.rpc_base import BrokerRequest, ChangeRequest
 
 
 class SiteStatus(msgspec.Struct, frozen=True):
@@ -38,17 +38,34 @@ class GetClusterStatus(BrokerRequest[ClusterStatus], frozen=True):
     """Users to report on besides those that are configured or have a policy."""
 
 
-class SetDraining(BrokerRequest[list[str]], frozen=True):
-    """The reply lists the reasons why stopping the draining servers is not yet safe. Repeat it until there is none."""
+class SetDraining(ChangeRequest[list[str]], frozen=True):
+    """The reply lists the reasons why stopping the draining servers is not yet safe."""
 
     servers: tuple[str, ...]
     is_draining: bool
 
+    def list_subjects(self) -> list[str]:
+        return [f"server {name}" for name in self.servers]
 
-class SetUserPolicy(BrokerRequest[None], frozen=True):
+
+class ContinueDrain(ChangeRequest[list[str]], frozen=True):
+    """Repeated after `SetDraining` until the reply lists no reason. Raises ConflictError if a server was resumed."""
+
+    servers: tuple[str, ...]
+
+    def list_subjects(self) -> list[str]:
+        return []
+
+    def needs_receipt(self) -> bool:
+        return False
+
+
+class SetUserPolicy(ChangeRequest[None], frozen=True):
     policy: UserPolicy
 
+    def list_subjects(self) -> list[str]:
+        return [f"user {self.policy.user}"]
 
-class SetJobPriority(BrokerRequest[JobView], frozen=True):
-    job: str
+
+class SetJobPriority(JobChangeRequest[JobView], frozen=True):
     priority: int

@@ -2,8 +2,9 @@
 
 import msgspec
 
+from costage.model.errors import JobNotFoundError
 from costage.model.jobs import JobKind, JobSpec, JobState, Notice
-from costage.protocol.rpc_base import BrokerRequest, Request
+from costage.protocol.rpc_base import BrokerRequest, ChangeRequest, ReplyT, Request
 
 
 class JobView(msgspec.Struct, frozen=True, kw_only=True):
@@ -41,15 +42,19 @@ class JobView(msgspec.Struct, frozen=True, kw_only=True):
     failed_worker_indexes: tuple[int, ...] = ()
 
 
-class SubmitJob(BrokerRequest[JobView], frozen=True):
+class SubmitJob(ChangeRequest[JobView], frozen=True):
     """Raises JobRefusedError, and changes nothing, if the job can never fit."""
 
     spec: JobSpec
-    submission_id: str
-    """Random; a retry with the same value creates no second job."""
     client_site: str | None
     """The default for a user without a configured site."""
     is_dry_run: bool = False
+
+    def list_subjects(self) -> list[str]:
+        return []
+
+    def needs_receipt(self) -> bool:
+        return not self.is_dry_run
 
 
 class GetJob(BrokerRequest[JobView], frozen=True):
@@ -68,19 +73,26 @@ class ListJobs(BrokerRequest[list[JobView]], frozen=True):
     limit: int = 1000
 
 
-class CancelJob(BrokerRequest[JobView], frozen=True):
+class JobChangeRequest(ChangeRequest[ReplyT], frozen=True):
     job: str
+    """An id. A name would be a second subject for the same job."""
+
+    def list_subjects(self) -> list[str]:
+        if not (self.job.isascii() and self.job.isdecimal()):
+            raise JobNotFoundError(f"no such job: {self.job[:40]!r} is not a job id")
+        return [f"job {self.job.lstrip('0')}"]
 
 
-class ReleaseReservation(BrokerRequest[JobView], frozen=True):
+class CancelJob(JobChangeRequest[JobView], frozen=True):
+    pass
+
+
+class ReleaseReservation(JobChangeRequest[JobView], frozen=True):
     """Complete a job of the kind RESERVE."""
 
-    job: str
 
-
-class RetryJob(BrokerRequest[JobView], frozen=True):
-    job: str
-    submission_id: str
+class RetryJob(JobChangeRequest[JobView], frozen=True):
+    pass
 
 
 class LogChunk(msgspec.Struct, frozen=True):

@@ -3,7 +3,7 @@
 import msgspec
 
 from costage.model.records import ClusterMap, FileInfo, RecallCause, ReplicaLocation
-from costage.protocol.rpc_base import BrokerRequest, Request
+from costage.protocol.rpc_base import ChangeRequest, Request
 
 
 class RecallOrder(msgspec.Struct, frozen=True):
@@ -32,7 +32,7 @@ class MoverOrders(msgspec.Struct, frozen=True):
     """The highest `sent_at` of the mover's reports. A mover that restarts with an earlier clock continues from it."""
 
 
-class MoverReport(BrokerRequest[MoverOrders], frozen=True):
+class MoverReport(ChangeRequest[MoverOrders], frozen=True):
     mover: str
     mounted_cartridge: str | None = None
     drive_error: str = ""
@@ -51,6 +51,12 @@ class MoverReport(BrokerRequest[MoverOrders], frozen=True):
     """The mover has just loaded its ledger, which lacks reads for its orders if the disk is empty or old."""
     queue_depth: int = 0
     """If positive, the mover takes further cartridges until it has this many unread orders."""
+
+    def list_subjects(self) -> list[str]:
+        return [f"mover {self.mover}"]
+
+    def needs_receipt(self) -> bool:
+        return False
 
 
 class AllocateSendRates(Request[dict[str, float]], frozen=True):

@@ -12,9 +12,26 @@ from pathlib import Path
 import aiohttp
 import msgspec
 
-from costage.model.errors import AuthenticationError, CostageError, NotLeaderError, ProtocolError, UnavailableError
+from costage.model.errors import (
+    AuthenticationError,
+    CostageError,
+    NotLeaderError,
+    ProtocolError,
+    SupersededError,
+    UnavailableError,
+)
 from costage.protocol import rpc_base
-from costage.protocol.rpc_base import CONNECT_TIMEOUT, BrokerRequest, ChannelReply, ChannelRequest, ReplyT, Request
+from costage.protocol.conditions import RevisionCache
+from costage.protocol.rpc_base import (
+    CONNECT_TIMEOUT,
+    BrokerRequest,
+    ChangeRequest,
+    ChannelReply,
+    ChannelRequest,
+    GetRevision,
+    ReplyT,
+    Request,
+)
 from costage.protocol.tls import create_client_context
 
 DEFAULT_TIMEOUT = 10.0
@@ -100,7 +117,13 @@ class AsyncRpcClient:
         self._channels: dict[tuple[str, bool, bool], _Channel] = {}
 
     async def call(
-        self, address: str, request: Request[ReplyT], *, token: str | None = None, timeout: float = DEFAULT_TIMEOUT
+        self,
+        address: str,
+        request: Request[ReplyT],
+        *,
+        token: str | None = None,
+        timeout: float = DEFAULT_TIMEOUT,
+        revisions: RevisionCache | None = None,
     ) -> ReplyT:
         """Send `request`. A transport failure, or silence for `timeout` seconds, raises UnavailableError."""
         name, body = type(request).__name__, rpc_base.encode_request(request)
@@ -121,6 +144,8 @@ class AsyncRpcClient:
                             raise type(error)(f"{name} to {address}: {error}") from None
         except TimeoutError:
             raise UnavailableError(f"{name} to {address}: no reply in {timeout:g} s") from None
+        if revisions and reply.revision:
+            revisions.record_revision(time.monotonic(), reply.revision)
         return rpc_base.decode_reply(request, reply.status, reply.body)
 
     async def close(self) -> None:
@@ -137,6 +162,7 @@ class BrokerClient:
         self._addresses = addresses
         self._election_events = {address: asyncio.Event() for address in addresses}
         self.leader_address: str | None = None
+        self.revisions = RevisionCache()
         self._answered_at = -math.inf
 
     def _has_live_leader(self) -> bool:
@@ -154,7 +180,24 @@ class BrokerClient:
     async def call(
         self, request: Request[ReplyT], *, token: str | None = None, timeout: float = DEFAULT_TIMEOUT
     ) -> ReplyT:
-        """Retry `request` until a broker answers; raise UnavailableError after `timeout` seconds.
+        """Send a request that this process has decided on, and renew its condition whenever that is superseded."""
+        if not isinstance(request, ChangeRequest):
+            return await self.forward_request(request, token=token, timeout=timeout)
+        deadline = time.monotonic() + timeout
+        while True:
+            revision = self.revisions.get_revision(time.monotonic())
+            revision = revision or await self.forward_request(GetRevision(), timeout=timeout)
+            if (remaining_time := deadline - time.monotonic()) <= 0:
+                raise UnavailableError(f"no broker accepted {type(request).__name__} in {timeout:g} s")
+            request.condition.renew(revision)
+            with contextlib.suppress(SupersededError):
+                reply: ReplyT = await self.forward_request(request, token=token, timeout=remaining_time)
+                return reply
+
+    async def forward_request(
+        self, request: Request[ReplyT], *, token: str | None = None, timeout: float = DEFAULT_TIMEOUT
+    ) -> ReplyT:
+        """Retry `request` unchanged until a broker answers; raise UnavailableError after `timeout` seconds.
 
         A slow leader's attempt stays open while the others are tried, so load causes no duplicate work.
         """
@@ -164,7 +207,9 @@ class BrokerClient:
             for attempt_count in itertools.count():
                 await self._wait_for_attempt(address, delay)
                 try:
-                    return await self._client.call(address, request, token=token, timeout=timeout)
+                    return await self._client.call(
+                        address, request, token=token, timeout=timeout, revisions=self.revisions
+                    )
                 except UnavailableError as error:
                     failures[address] = error
                 delay = min(RETRY_INTERVAL * (attempt_count + 1), MAX_RETRY_INTERVAL)
@@ -195,7 +240,7 @@ class BrokerClient:
         if not self._has_live_leader():
             self.leader_address = None
         causes = "; ".join(_describe_failure(address, failures.get(address)) for address in self._addresses)
-        raise UnavailableError(f"no broker completed {type(request).__name__} in {timeout:g} s: {causes}")
+        raise UnavailableError(f"no broker completed {type(request).__name__} in {timeout:.3g} s: {causes}")
 
 
 def _describe_failure(address: str, error: UnavailableError | None) -> str:

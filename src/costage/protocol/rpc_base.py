@@ -1,7 +1,7 @@
 """The control API's encoding: `POST /v1/<request class name>` with msgpack bodies.
 
 Services send the same requests over one WebSocket instead, so that concurrent requests need no further connections.
-Clients resend a request after a lost reply, so every request must be idempotent.
+Any request may arrive late or twice, so only a `ChangeRequest` may change the control state.
 """
 
 import functools
@@ -17,6 +17,7 @@ import msgspec
 from costage.model import errors
 from costage.model.errors import CostageError, ProtocolError
 from costage.model.identity import Identity
+from costage.protocol.conditions import Condition, Revision
 
 PATH_PREFIX = "/v1/"
 CHANNEL_PATH = f"{PATH_PREFIX}channel"
@@ -25,6 +26,7 @@ CHANNEL_HEARTBEAT_INTERVAL = 6.0
 """The silence after which a client pings. It closes the channel if the silence lasts half as long again."""
 CONTENT_TYPE = "application/msgpack"
 REQUEST_ID_HEADER = "X-Request-Id"
+REVISION_HEADER = "X-Revision"
 MAX_POLL_TIMEOUT = 60.0
 MAX_USER_REQUEST_SIZE = 16 * 2**20
 MAX_MESSAGE_SIZE = 256 * 2**20
@@ -46,7 +48,29 @@ class Request(msgspec.Struct, Generic[ReplyT], frozen=True):
 
 
 class BrokerRequest(Request[ReplyT], frozen=True):
-    """A request that only the active broker answers; agents forward it."""
+    """A request that only the active broker answers; agents forward it. Its handler cannot change the state."""
+
+
+class ConditionalRequest(Request[ReplyT], frozen=True, kw_only=True):
+    """Sending the same object again is a retry; another change needs another object. The client fills `condition`."""
+
+    condition: Condition = msgspec.field(default_factory=Condition)
+
+
+class ChangeRequest(ConditionalRequest[ReplyT], BrokerRequest[ReplyT], frozen=True):
+    """A request that changes the control state: at most once, and never after a later change of one of its subjects."""
+
+    def list_subjects(self) -> list[str]:
+        """Name everything whose later change a delayed copy of this request could undo."""
+        raise NotImplementedError
+
+    def needs_receipt(self) -> bool:
+        """Return False if a repetition is harmless while no subject has changed. The outcome is then not stored."""
+        return True
+
+
+class GetRevision(BrokerRequest[Revision], frozen=True):
+    """For a client without a recent reply. An agent that has one answers by itself."""
 
 
 class GetIdentity(Request[Identity], frozen=True):
@@ -65,6 +89,7 @@ class ChannelReply(msgspec.Struct, array_like=True, gc=False):
     call_id: int
     status: int
     body: bytes
+    revision: Revision | None = None
 
 
 class _ErrorReply(msgspec.Struct):
@@ -85,11 +110,14 @@ def get_reply_type(request_type: type[Any]) -> Any:
 def list_request_types(*modules: ModuleType) -> list[type[Request[Any]]]:
     """Return the request classes that `modules` define."""
     return [
-        value
-        for module in modules
-        for value in vars(module).values()
-        if isinstance(value, type) and issubclass(value, Request) and value.__module__ == module.__name__
+        subtype for module in modules for subtype in list_subtypes(Request) if subtype.__module__ == module.__name__
     ]
+
+
+def list_subtypes(base: type[Request[Any]]) -> list[type[Request[Any]]]:
+    """Return the imported request classes below `base`, without the generic ones."""
+    subtypes = [subtype for child in base.__subclasses__() for subtype in (child, *list_subtypes(child))]
+    return [subtype for subtype in dict.fromkeys(subtypes) if not getattr(subtype, "__parameters__", ())]
 
 
 def set_acknowledgement_timeout(connection: socket.socket | None) -> None:

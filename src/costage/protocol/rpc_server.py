@@ -15,6 +15,7 @@ from costage.model import errors
 from costage.model.config import split_address
 from costage.model.identity import Identity
 from costage.protocol import rpc_base
+from costage.protocol.conditions import Revision
 from costage.protocol.tls import create_server_context
 from costage.protocol.tokens import TokenVerifier, parse_bearer_header
 
@@ -59,7 +60,10 @@ class RpcServer:
         security_directory: str | Path,
         request_types: Iterable[type[rpc_base.Request[Any]]],
         handle_request: RequestHandler,
+        get_revision: Callable[[], Revision | None] = lambda: None,
     ) -> None:
+        """Every reply carries the result of `get_revision`, for the condition of the caller's next request."""
+        self._get_revision = get_revision
         self.verifier = TokenVerifier(security_directory)
         self.application = web.Application(client_max_size=rpc_base.MAX_MESSAGE_SIZE + 1)
         self.application.router.add_get(rpc_base.CHANNEL_PATH, self._serve_channel)
@@ -103,7 +107,9 @@ class RpcServer:
 
         request_id = http_request.headers.get(rpc_base.REQUEST_ID_HEADER, "")
         status, body = await _encode_outcome(http_request.path, request_id, handle_request())
-        return web.Response(status=status, body=body, content_type=rpc_base.CONTENT_TYPE)
+        revision = self._get_revision()
+        headers = {rpc_base.REVISION_HEADER: msgspec.json.encode(revision).decode()} if revision else None
+        return web.Response(status=status, body=body, content_type=rpc_base.CONTENT_TYPE, headers=headers)
 
     async def _serve_channel(self, http_request: web.Request) -> web.StreamResponse:
         try:
@@ -118,8 +124,9 @@ class RpcServer:
                 return await self._dispatch_request(identity, rpc_base.decode_message(message.body, request_type))
 
             outcome = await _encode_outcome(message.path, message.request_id, handle_request())
+            reply = rpc_base.ChannelReply(message.call_id, *outcome, self._get_revision())
             with contextlib.suppress(OSError):
-                await channel.send_bytes(msgspec.msgpack.encode(rpc_base.ChannelReply(message.call_id, *outcome)))
+                await channel.send_bytes(msgspec.msgpack.encode(reply))
 
         async def read_requests() -> None:
             with contextlib.suppress(errors.ProtocolError, OSError):

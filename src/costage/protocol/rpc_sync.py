@@ -7,9 +7,12 @@ import os
 import time
 from pathlib import Path
 
+import msgspec
+
 from costage.model.config import split_address
 from costage.model.errors import UnavailableError
 from costage.protocol import rpc_base
+from costage.protocol.conditions import Revision, RevisionCache
 from costage.protocol.rpc_base import CONNECT_TIMEOUT, ReplyT, Request
 from costage.protocol.tls import create_client_context
 
@@ -27,6 +30,7 @@ class RpcClient:
 
     def __init__(self, security_directory: str | Path) -> None:
         self.ssl_context = create_client_context(security_directory)
+        self.revisions = RevisionCache()
         self._pools: dict[tuple[int, str], collections.deque[tuple[http.client.HTTPSConnection, float]]] = {}
 
     def call(self, address: str, request: Request[ReplyT], *, token: str, timeout: float = DEFAULT_TIMEOUT) -> ReplyT:
@@ -62,6 +66,8 @@ class RpcClient:
                 if len(pool) < MAX_IDLE_CONNECTION_COUNT:
                     cleanup.pop_all()
                     pool.append((connection, time.monotonic()))
+            if header := response.getheader(rpc_base.REVISION_HEADER):
+                self.revisions.record_revision(get_boot_time(), msgspec.json.decode(header, type=Revision))
             return rpc_base.decode_reply(request, response.status, reply_body)
 
     def close(self) -> None:
@@ -70,6 +76,11 @@ class RpcClient:
             with contextlib.suppress(IndexError):
                 while True:
                     pool.pop()[0].close()
+
+
+def get_boot_time() -> float:
+    """Unlike `time.monotonic`, this clock advances while the machine is suspended."""
+    return time.clock_gettime(time.CLOCK_BOOTTIME)
 
 
 def _open_connection(connection: http.client.HTTPSConnection, timeout: float) -> None:

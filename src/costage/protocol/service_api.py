@@ -6,7 +6,7 @@ Each fact is idempotent, and its sender repeats it until a reply or the replicat
 import msgspec
 
 from costage.model.jobs import JobState, Notice
-from costage.protocol.rpc_base import BrokerRequest
+from costage.protocol.rpc_base import ChangeRequest
 
 REPORT_INTERVAL = 0.5
 """The longest time between two reports of a healthy sender."""
@@ -56,7 +56,7 @@ class AgentReply(msgspec.Struct, frozen=True):
     """Servers of other sites to probe directly, because their own agent does not report them."""
 
 
-class AgentReport(BrokerRequest[AgentReply], frozen=True):
+class AgentReport(ChangeRequest[AgentReply], frozen=True):
     site: str
     sequence: int
     """The latest delta that the agent has applied."""
@@ -76,3 +76,9 @@ class AgentReport(BrokerRequest[AgentReply], frozen=True):
     """Sealed replicas that, as of `sequence`, lack a block that their layout assigns to a server."""
     usable_cpu_count: int | None = None
     """The CPUs, busy or idle, of the compute nodes in service; None if the compute backend does not know."""
+
+    def list_subjects(self) -> list[str]:
+        return [f"agent {self.site}"]
+
+    def needs_receipt(self) -> bool:
+        return False

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from costage.protocol.rpc_base import BrokerRequest
+from costage.protocol.rpc_base import ChangeRequest
 
 
 class StagingEstimate(msgspec.Struct, frozen=True):
@@ -11,7 +11,7 @@ class StagingEstimate(msgspec.Struct, frozen=True):
     estimated_wait: float | None = None
 
 
-class StageFiles(BrokerRequest[list[StagingEstimate]], frozen=True):
+class StageFiles(ChangeRequest[list[StagingEstimate]], frozen=True):
     """Sent with the reader's token, and repeated every few seconds while the reader waits.
 
     The reply follows the order of `file_ids`. Raises QuotaExceededError past the user's recall quota.
@@ -20,3 +20,9 @@ class StageFiles(BrokerRequest[list[StagingEstimate]], frozen=True):
     file_ids: tuple[int, ...]
     site: str | None
     """The reader's site."""
+
+    def list_subjects(self) -> list[str]:
+        return []
+
+    def needs_receipt(self) -> bool:
+        return False

@@ -3,7 +3,7 @@
 import msgspec
 
 from costage.model.segments import ArchiveFile
-from costage.protocol.rpc_base import BrokerRequest, Request
+from costage.protocol.rpc_base import BrokerRequest, ChangeRequest, Request
 
 MAX_SEGMENT_FILE_COUNT = 20_000
 POSITION_PATH = "/v1/position"
@@ -75,7 +75,13 @@ class StageSegment(BrokerRequest[StagedSegment | None], frozen=True):
     may_correct_checksums: bool = False
 
 
-class CommitSegments(BrokerRequest[int], frozen=True):
+class CommitSegments(ChangeRequest[int], frozen=True):
     """Add all the segments or none, and return a delta's sequence. After ConflictError they must be staged again."""
 
     segments: tuple[StagedSegment, ...]
+
+    def list_subjects(self) -> list[str]:
+        return []  # Each segment names the version of the catalog that it extends.
+
+    def needs_receipt(self) -> bool:
+        return False

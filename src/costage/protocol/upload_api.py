@@ -5,7 +5,8 @@ from typing import Annotated
 import msgspec
 
 from costage.model.records import Capability, ClusterMap, FileLocation, Output, ReplicaLocation
-from costage.protocol.rpc_base import BrokerRequest, Request
+from costage.protocol.rpc_base import ChangeRequest, ConditionalRequest, Request
+from costage.protocol.user_api import get_output_subject
 
 MAX_PROVISIONAL_UPLOAD_SIZE = 1 << 20
 
@@ -35,11 +36,21 @@ class UploadReservation(msgspec.Struct, frozen=True):
     cluster_map: ClusterMap
 
 
-class ReserveUpload(BrokerRequest[UploadReservation], frozen=True):
+def _get_upload_subject(upload_id: str) -> str:
+    return f"upload {upload_id}"
+
+
+class ReserveUpload(ChangeRequest[UploadReservation], frozen=True):
     """Open or renew an upload, with space at two sites. A committed upload has no replicas left to write."""
 
     spec: UploadSpec
     excluded_sites: tuple[str, ...] = ()
+
+    def list_subjects(self) -> list[str]:
+        return [_get_upload_subject(self.spec.upload_id)]
+
+    def needs_receipt(self) -> bool:
+        return False
 
 
 class UploadTicket(msgspec.Struct, frozen=True):
@@ -50,7 +61,7 @@ class UploadTicket(msgspec.Struct, frozen=True):
     """The record to store with each piece."""
 
 
-class OpenUpload(Request[UploadTicket], frozen=True):
+class OpenUpload(ConditionalRequest[UploadTicket], frozen=True):
     """`ReserveUpload`, plus the credentials to write the replicas."""
 
     reservation: ReserveUpload
@@ -70,13 +81,22 @@ class WriteSmallOutput(Request[tuple[ReplicaLocation, ...]], frozen=True):
     data: Annotated[bytes, msgspec.Meta(max_length=MAX_PROVISIONAL_UPLOAD_SIZE)]
 
 
-class CommitUpload(BrokerRequest[Output], frozen=True):
+class CommitUpload(ChangeRequest[Output], frozen=True):
     spec: UploadSpec
     checksum: str
     is_complete: bool
     replicas: tuple[ReplicaLocation, ...]
     """The replicas that are sealed and fsynced."""
 
+    def list_subjects(self) -> list[str]:
+        return [get_output_subject(self.spec.path), _get_upload_subject(self.spec.upload_id)]
 
-class AbortUpload(BrokerRequest[None], frozen=True):
+
+class AbortUpload(ChangeRequest[None], frozen=True):
     upload_id: str
+
+    def list_subjects(self) -> list[str]:
+        return [_get_upload_subject(self.upload_id)]
+
+    def needs_receipt(self) -> bool:
+        return False

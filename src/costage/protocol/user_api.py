@@ -2,8 +2,9 @@
 
 import msgspec
 
+from costage.model.paths import normalize_path
 from costage.model.records import Capability, ClusterMap, Dataset, FileLocation
-from costage.protocol.rpc_base import BrokerRequest, Request
+from costage.protocol.rpc_base import BrokerRequest, ChangeRequest, Request
 
 MAX_LOCATE_PATH_COUNT = 4096
 MAX_LISTING_ENTRY_COUNT = 10_000
@@ -95,23 +96,33 @@ class ReportCorruption(Request[None], frozen=True):
     generation: int
 
 
-class RemoveOutput(BrokerRequest[None], frozen=True):
+def get_output_subject(path: str) -> str:
+    return f"output {normalize_path(path)}"
+
+
+class RemoveOutput(ChangeRequest[None], frozen=True):
     path: str
-    request_id: str
-    """Random; a retry with the same value has no further effect."""
+
+    def list_subjects(self) -> list[str]:
+        return [get_output_subject(self.path)]
 
 
-class RenameOutput(BrokerRequest[None], frozen=True):
+class RenameOutput(ChangeRequest[None], frozen=True):
     path: str
     new_path: str
     overwrite: bool
-    request_id: str
+
+    def list_subjects(self) -> list[str]:
+        return [get_output_subject(self.path), get_output_subject(self.new_path)]
 
 
-class RegisterDataset(BrokerRequest[None], frozen=True):
+class RegisterDataset(ChangeRequest[None], frozen=True):
     name: str
     paths: tuple[str, ...]
     """Directories, files or globs; none removes the name."""
+
+    def list_subjects(self) -> list[str]:
+        return [f"dataset {self.name}"]
 
 
 class ListDatasets(BrokerRequest[list[Dataset]], frozen=True):

@@ -1,14 +1,17 @@
 """A model of etcd's fenced log, and the shell that elects a broker and runs the real `BrokerCore` on it."""
 
 import contextlib
+import copy
 import hashlib
 
 import msgspec
 
 from costage.broker.core import BrokerCore
-from costage.model.errors import CostageError, NotLeaderError, UnavailableError
+from costage.model.errors import CostageError, NotLeaderError, SupersededError, UnavailableError
 from costage.model.identity import Identity
 from costage.model.state import Delta
+from costage.protocol.conditions import RevisionCache
+from costage.protocol.rpc_base import ChangeRequest, GetRevision
 from costage.store.log_writer import LEASE_DURATION, TAKEOVER_TIMEOUT
 from costage.store.namespace import Namespace
 from tests.simulation.simulator.kernel import Future, Process, Task
@@ -150,12 +153,20 @@ class Broker(Process):
             raise NotLeaderError(f"{self.name} is a standby")
         reply = Future()
         try:
-            reply.set_result(self.core.handle_request(self.get_leader_time(), identity, request))
+            reply.set_result(self.core.receive_request(self.get_leader_time(), identity, request))
         except CostageError as error:
             reply.set_result(error)
         self._changes += self.core.take_changes()
         await self.wait_for_commit()
         return await reply
+
+    async def answer_request(self, identity, request):
+        """Return the reply or the error, with the revision that accompanies it."""
+        try:
+            result = await self.handle_request(identity, request)
+        except CostageError as error:
+            result = error
+        return result, self.core.guard.tracker.get_revision(self.get_leader_time()) if self.is_leader else None
 
     async def wait_for_commit(self):
         if self._changes or self._is_committing:
@@ -168,8 +179,22 @@ class BrokerClient:
     def __init__(self, process):
         self._process = process
         self._leader = None
+        self._revisions = RevisionCache()
 
     async def call(self, identity, request):
+        if not isinstance(request, ChangeRequest):
+            return await self.forward_request(identity, request)
+        condition = request.condition
+        condition.request_id = condition.request_id or self._process.random.randbytes(16).hex()
+        while True:
+            revision = self._revisions.get_revision(self._process.kernel.now)
+            condition.renew(revision or await self.forward_request(identity, GetRevision()))
+            # The network passes objects by reference, and a delayed copy must keep its revision.
+            message = msgspec.structs.replace(request, condition=copy.copy(condition))
+            with contextlib.suppress(SupersededError):
+                return await self.forward_request(identity, message)
+
+    async def forward_request(self, identity, request):
         """Ask the latest leader, then all brokers. Raises UnavailableError if none answers."""
         if self._leader:
             with contextlib.suppress(UnavailableError):
@@ -181,7 +206,10 @@ class BrokerClient:
         process, outcome, pending = self._process, Future(), list(brokers)
         for broker in brokers:
 
-            def handle_reply(result, broker=broker):
+            def handle_reply(reply, broker=broker):
+                result, revision = reply if isinstance(reply, tuple) else (reply, None)
+                if revision:
+                    self._revisions.record_revision(process.kernel.now, revision)
                 pending.remove(broker)
                 if not isinstance(result, UnavailableError):
                     self._leader = broker
@@ -191,7 +219,7 @@ class BrokerClient:
             process.cluster.network.call(
                 process,
                 broker,
-                broker.handle_request,
+                broker.answer_request,
                 identity,
                 request,
                 timeout=1.0,

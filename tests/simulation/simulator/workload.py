@@ -48,9 +48,6 @@ class Workload:
         first_index = int(len(files) * self._random.random() ** 1.5)
         return [file.path for file in files[first_index : first_index + self._random.randint(1, max_count)]]
 
-    def _draw_id(self):
-        return f"{self._random.getrandbits(64):x}"
-
     async def _submit_job(self, client, identity):
         generator, checker = self._random, self._cluster.reservations
         spec = JobSpec(
@@ -67,14 +64,14 @@ class Workload:
         try:
             # A user may repeat a submission under its name.
             for _ in range(generator.choice([1, 1, 2])):
-                view = await client.broker.call_until_answered(identity, SubmitJob(spec, self._draw_id(), client.site))
+                view = await client.broker.call_until_answered(identity, SubmitJob(spec, client.site))
                 checker.check_submission(spec, view)
         except JobRefusedError as error:
             return checker.check_reason(client.name, str(error))
         except PathNotFoundError:
             return
         with contextlib.suppress(ConflictError):
-            for request in (CancelJob(str(view.id)), RetryJob(str(view.id), self._draw_id())):
+            for request in (CancelJob(str(view.id)), RetryJob(str(view.id))):
                 if generator.random() < 0.2:
                     await client.sleep(generator.uniform(0, 8))
                     await client.broker.call_until_answered(identity, request)
@@ -99,9 +96,9 @@ class Workload:
             return await self.remove_output(client, identity, path)
         self._cluster.durability.record_removal_request(path)
         with contextlib.suppress(ConflictError, PathNotFoundError):
-            await client.broker.call_until_answered(identity, RenameOutput(path, new_path, True, self._draw_id()))
+            await client.broker.call_until_answered(identity, RenameOutput(path, new_path, True))
 
     async def remove_output(self, client, identity, path):
         self._cluster.durability.record_removal_request(path)
         with contextlib.suppress(ConflictError, PathNotFoundError):
-            await client.broker.call_until_answered(identity, RemoveOutput(path, self._draw_id()))
+            await client.broker.call_until_answered(identity, RemoveOutput(path))

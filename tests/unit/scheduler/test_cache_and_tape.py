@@ -199,7 +199,7 @@ def test_retry_of_a_failed_file_has_the_cause_read_failed(create_model):
     model.advance(1)
     model.drives[model.state.recalls[0].mover].results.append(RecallResult(0, None, "checksum mismatch"))
     model.wait_for_state(job_id, "failed")
-    job_id = model.call(RetryJob(str(job_id), "retry")).id
+    job_id = model.call(RetryJob(str(job_id))).id
     model.restart_broker()
     model.advance_until(lambda: model.state.recalls)
     assert model.state.recalls[0].cause is RecallCause.READ_FAILED

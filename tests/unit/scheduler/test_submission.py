@@ -37,7 +37,7 @@ def test_invalid_job_is_rejected_without_a_change(create_model, dataset, fields,
 def test_dry_run_reports_defaults_and_an_accurate_start(create_model):
     model = create_model({"a": 30})
     spec = JobSpec(("/data/a",), ("true",))
-    preview = model.call(SubmitJob(spec, "preview", None, is_dry_run=True), Identity("demo"))
+    preview = model.call(SubmitJob(spec, None, is_dry_run=True), Identity("demo"))
     assert model.core.take_changes() == []
     assert (preview.id, preview.site, preview.worker_count, preview.rate) == (0, "east", 20, 50e6)
     assert (preview.recall_size, preview.source_sizes) == (1.5e9, {"east": 1.5e9})
@@ -47,10 +47,10 @@ def test_dry_run_reports_defaults_and_an_accurate_start(create_model):
 
 def test_submission_is_idempotent_across_a_failover(create_model):
     model = create_model({"a": 2})
-    request = SubmitJob(JobSpec(("/data/a",), ("true",)), "random id", None)
-    unnamed_id, named_id = model.call(request, Identity("demo")).id, model.submit("/data/a", name="fit")
+    request = SubmitJob(JobSpec(("/data/a",), ("true",)), None)
+    unnamed_id, named_id = model.send_request(request, Identity("demo")).id, model.submit("/data/a", name="fit")
     model.restart_broker()
-    assert model.call(request, Identity("demo")).id == unnamed_id
+    assert model.send_request(request, Identity("demo")).id == unnamed_id
     assert model.submit("/data/a", name="fit", environment={"OLDPWD": "/"}) == named_id
     with pytest.raises(ConflictError, match="different worker count"):
         model.submit("/data/a", name="fit", worker_count=3)
@@ -61,7 +61,7 @@ def test_other_users_cannot_change_a_job_or_see_its_command(create_model):
     model = create_model({"a": 2})
     job_id = str(model.submit("/data/a", label="scan"))
     model.submit("/data/a")
-    for request in (CancelJob(job_id), RetryJob(job_id, "retry"), SetJobPriority(job_id, 1)):
+    for request in (CancelJob(job_id), RetryJob(job_id), SetJobPriority(job_id, 1)):
         with pytest.raises(AccessDeniedError):
             model.call(request, Identity("other"))
     assert [view.command for view in model.call(ListJobs(label="scan"), Identity("other"))] == [()]
@@ -75,13 +75,14 @@ def test_retry_books_only_the_failed_shares_once(create_model):
     report = JobReport(job_id, 0, JobState.FAILED, "exit_status", "exit status 1", failed_worker_indexes=(3, 4))
     model.call(AgentReport("east", 0, jobs=(report,)))
     model.wait_for_state(model.submit("/data/a", worker_count=18, runtime=100), "running")
-    assert [model.call(RetryJob(str(job_id), "retry")).attempt for _ in range(2)] == [1, 1]
+    retry = RetryJob(str(job_id))
+    assert [model.send_request(retry).attempt for _ in range(2)] == [1, 1]
     model.wait_for_state(job_id, "running", timeout=1)
     model.call(AgentReport("east", 0, jobs=(report,)))
     assert model.state.job_statuses[job_id].worker_indexes == (3, 4)
     model.wait_for_state(job_id, "completed")
     with pytest.raises(ConflictError, match="is completed"):
-        model.call(RetryJob(str(job_id), "another retry"))
+        model.call(RetryJob(str(job_id)))
 
 
 def test_recall_quota_refuses_or_delays_and_survives_a_failover(create_model):

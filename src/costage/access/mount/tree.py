@@ -11,7 +11,6 @@ from typing import TypeVar
 from costage.access.mount.nodes import NodeTable
 from costage.access.mount.recall_ahead import RecallPredictor
 from costage.client.client import Client
-from costage.client.jobs import generate_request_id
 from costage.client.session import LOOKUP_ATTEMPT_TIMEOUT
 from costage.model.errors import CostageError, PathNotFoundError, UnavailableError
 from costage.model.paths import is_output_path, is_within
@@ -118,7 +117,7 @@ class Tree:
 
     def remove_file(self, path: str) -> None:
         require_output_path(path)
-        self._change_name(path, None, partial(self._send_request, RemoveOutput(path, generate_request_id())))
+        self._change_name(path, None, partial(self._send_request, RemoveOutput(path)))
         self._nodes.remove_path(path)
 
     def rename_path(self, path: str, new_path: str, overwrite: bool) -> None:
@@ -139,7 +138,7 @@ class Tree:
                 self._move_entry(child, f"{new_path}/{posixpath.basename(child.path)}", overwrite=False)
             self._local_directories.discard(entry.path)
         else:
-            rename = partial(self._send_request, RenameOutput(entry.path, new_path, overwrite, generate_request_id()))
+            rename = partial(self._send_request, RenameOutput(entry.path, new_path, overwrite))
             # A replaced file that is still open is unlinked, so that closing it does not undo the rename.
             self._change_name(new_path, None, partial(self._change_name, entry.path, new_path, rename, overwrite))
         self._nodes.move_path(entry.path, new_path)

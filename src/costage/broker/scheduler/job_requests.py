@@ -41,7 +41,6 @@ class JobRequests:
         self._queue = queue
         self._submission_times: deque[float] = deque(maxlen=_BURST_RATE)
         self._ids_by_name: dict[tuple[str, str | None], int] = {}
-        self._ids_by_submission: dict[tuple[str, str | None], int] = {}
         for job in self._state.jobs.values():
             self._observe_change(None, job)
         self._state.observers.append(self._observe_change)
@@ -56,12 +55,11 @@ class JobRequests:
         }
 
     def _observe_change(self, old: Change | None, new: Change | None) -> None:
-        if isinstance(job := new or old, Job):
-            for table, key in ((self._ids_by_name, job.spec.name), (self._ids_by_submission, job.submission_id)):
-                if new is None:
-                    table.pop((job.user, key), None)
-                elif key:
-                    table[job.user, key] = job.job_id
+        if isinstance(job := new or old, Job) and job.spec.name:
+            if new is None:
+                self._ids_by_name.pop((job.user, job.spec.name), None)
+            else:
+                self._ids_by_name[job.user, job.spec.name] = job.job_id
 
     def _find_job(self, user: str, reference: str) -> tuple[Job, JobStatus] | None:
         is_id = reference.isdecimal() and len(reference) <= MAX_NAME_LENGTH
@@ -78,8 +76,7 @@ class JobRequests:
         raise JobNotFoundError(f"no such job: {reference[:MAX_NAME_LENGTH]!r}")
 
     def _find_earlier_submission(self, user: str, request: SubmitJob) -> tuple[Job, JobStatus] | None:
-        reference = self._ids_by_submission.get((user, request.submission_id)) or request.spec.name
-        if not reference or not (found := self._find_job(user, str(reference))):
+        if not request.spec.name or not (found := self._find_job(user, request.spec.name)):
             return None
         # Two shells never have the same environment, so it is not an argument.
         for field in JobSpec.__struct_fields__:
@@ -206,8 +203,6 @@ class JobRequests:
     def _retry_job(self, now: float, identity: Identity, request: RetryJob) -> JobView:
         job, status = self._require_job(identity, request.job)
         identity.require_jobs("create", job.user)
-        if status.retry_id and status.retry_id == request.submission_id:
-            return self._build_view(job, status)
         if not status.state.is_final or status.state is JobState.COMPLETED:
             raise ConflictError(
                 f"job {job.job_id} is {status.state}: only a job that ended without success can be retried"
@@ -226,7 +221,7 @@ class JobRequests:
             job.job_id,
             Reason("retry", f"attempt {status.attempt + 2}, after the job was {status.state}"),
             worker_indexes=status.failed_worker_indexes or status.worker_indexes,
-            retry_id=request.submission_id,
+            retry_id=request.condition.request_id,
             notices=(),
         )
         return self._build_view(job, self._state.job_statuses[job.job_id])

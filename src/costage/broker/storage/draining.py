@@ -10,12 +10,12 @@ from msgspec.structs import replace
 from costage.broker.context import SILENCE_TIMEOUT, BrokerContext
 from costage.broker.storage.layouts import LayoutManager
 from costage.broker.storage.restriping import RestripeManager
-from costage.model.errors import UsageError
+from costage.model.errors import ConflictError, UsageError
 from costage.model.file_table import ReplicaColumns
 from costage.model.identity import Identity
 from costage.model.records import Replica, ReplicaState
 from costage.model.state import Change
-from costage.protocol.admin_api import SetDraining
+from costage.protocol.admin_api import ContinueDrain, SetDraining
 
 _LAST_COPIES = "last copies within their recall window"
 _MAX_HAZARD_COUNT = 2000
@@ -68,7 +68,13 @@ class DrainMonitor:
             if servers[name].is_draining != request.is_draining:
                 self._context.apply(replace(servers[name], is_draining=request.is_draining))
                 self._changed_at, self._changed_sequence = now, self._context.state.sequence
-        sites = sorted({servers[name].site for name in request.servers if request.is_draining})
+        return self.continue_drain(now, identity, ContinueDrain(request.servers)) if request.is_draining else []
+
+    def continue_drain(self, now: float, identity: Identity, request: ContinueDrain) -> list[str]:
+        identity.require_admin()
+        if resumed_names := sorted(set(request.servers) - self._context.servers.draining):
+            raise ConflictError(f"the drain has ended: another command resumed {', '.join(resumed_names)}")
+        sites = sorted({self._context.state.servers[name].site for name in request.servers})
         return [reason for site in sites for reason in self._list_hazards(now, site)]
 
     def _list_hazards(self, now: float, site: str) -> list[str]:

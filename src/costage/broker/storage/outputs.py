@@ -13,8 +13,7 @@ from costage.model.errors import (
 )
 from costage.model.identity import Identity
 from costage.model.paths import normalize_path
-from costage.model.placement import derive_request_key
-from costage.model.records import Dataset, Output, Receipt
+from costage.model.records import Dataset, Output
 from costage.protocol.user_api import ListDatasets, RegisterDataset, RemoveOutput, RenameOutput
 from costage.store.output_names import check_output_name
 
@@ -25,9 +24,8 @@ _DATASET_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.:@+-]{0,254}")
 
 
 class OutputNames:
-    def __init__(self, context: BrokerContext, content_key: bytes) -> None:
+    def __init__(self, context: BrokerContext) -> None:
         self._context = context
-        self._content_key = content_key
         self.handlers: Handlers = {
             RemoveOutput: self._remove_output,
             RenameOutput: self._rename_output,
@@ -55,17 +53,11 @@ class OutputNames:
         return output
 
     def _remove_output(self, now: float, identity: Identity, request: RemoveOutput) -> None:
-        request_key = derive_request_key(self._content_key, identity.user, request.request_id)
-        if request_key not in self._context.state.receipts:
-            output = self._get_own_output(identity, normalize_path(request.path))
-            self._context.remove_record(Output, output.path)
-            self._context.delete_replicas(output.file_id)
-            self._context.apply(Receipt(request_key, now))
+        output = self._get_own_output(identity, normalize_path(request.path))
+        self._context.remove_record(Output, output.path)
+        self._context.delete_replicas(output.file_id)
 
     def _rename_output(self, now: float, identity: Identity, request: RenameOutput) -> None:
-        request_key = derive_request_key(self._content_key, identity.user, request.request_id)
-        if request_key in self._context.state.receipts:
-            return
         output = self._get_own_output(identity, normalize_path(request.path))
         new_path = normalize_path(request.new_path)
         if new_path == output.path:
@@ -75,7 +67,6 @@ class OutputNames:
         self._context.remove_record(Output, output.path)
         if replaced:
             self._context.delete_replicas(replaced.file_id)
-        self._context.apply(Receipt(request_key, now))
 
     def _register_dataset(self, now: float, identity: Identity, request: RegisterDataset) -> None:
         datasets = self._context.state.datasets

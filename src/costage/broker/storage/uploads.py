@@ -3,6 +3,7 @@
 from msgspec.structs import replace
 
 from costage.broker.context import BrokerContext, Handlers
+from costage.broker.request_guard import RECEIPT_RETENTION
 from costage.broker.storage.durability import choose_output_layouts, get_output_allowance
 from costage.broker.storage.outputs import OutputNames
 from costage.model.checksums import parse_checksum
@@ -13,7 +14,6 @@ from costage.model.placement import OUTPUT_SITE_COUNT, derive_request_key
 from costage.model.records import (
     PROVISIONAL_GENERATION_BASE,
     Output,
-    Receipt,
     Replica,
     ReplicaLocation,
     ReplicaState,
@@ -32,8 +32,6 @@ from costage.protocol.upload_api import (
 from costage.store.output_names import get_attempt
 
 _EXPIRY_INTERVAL = 1.0
-_RESULT_RETENTION = 3600.0
-"""How long the result of an upload, a removal or a rename is kept for its retries."""
 
 
 class UploadManager:
@@ -247,11 +245,9 @@ class UploadManager:
         for upload in list(self._open_uploads.values()):
             if now - max(upload.updated_at, context.started_at) > context.config.upload_timeout:
                 self._abort_upload(now, upload)
-        oldest_time = now - _RESULT_RETENTION
-        if context.started_at > oldest_time + _RESULT_RETENTION / 2:
+        oldest_time = now - RECEIPT_RETENTION
+        if context.started_at > oldest_time + RECEIPT_RETENTION / 2:
             return  # Clients that retried throughout an outage have yet to hear their results.
         for upload in [upload for upload in state.uploads.values() if upload.updated_at < oldest_time]:
             if upload.state is not UploadState.OPEN:
                 context.remove_record(Upload, upload.content_id)
-        for receipt in [receipt for receipt in state.receipts.values() if receipt.recorded_at < oldest_time]:
-            context.remove_record(Receipt, receipt.request_key)

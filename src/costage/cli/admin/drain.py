@@ -10,7 +10,7 @@ from costage.cli._output import print_message
 from costage.cli.admin._options import add_config_option, open_admin_session
 from costage.model.errors import CostageTimeoutError, UnavailableError
 from costage.model.units import parse_duration
-from costage.protocol.admin_api import SetDraining
+from costage.protocol.admin_api import ContinueDrain, SetDraining
 
 _POLL_INTERVAL = 1.0
 
@@ -23,8 +23,7 @@ def command(servers: tuple[str, ...], config_path: Path, timeout: str | None) ->
     """Move the data off block servers. The exit status is 0 only when stopping them is safe."""
     deadline = time.monotonic() + (math.inf if timeout is None else parse_duration(timeout))
     session = open_admin_session(config_path)
-    request = SetDraining(servers, is_draining=True)
-    reasons, reported_reasons = session.call(request), None
+    reasons, reported_reasons = session.call(SetDraining(servers, is_draining=True)), None
     while reasons:
         if time.monotonic() >= deadline:
             raise CostageTimeoutError(f"stopping is not safe after {timeout}: {'; '.join(reasons)}")
@@ -33,7 +32,7 @@ def command(servers: tuple[str, ...], config_path: Path, timeout: str | None) ->
             reported_reasons = reasons
         time.sleep(_POLL_INTERVAL)
         try:
-            reasons = session.call(request)
+            reasons = session.call(ContinueDrain(servers))
         except UnavailableError as error:
             reasons = [str(error)]
     click.echo(f"It is safe to stop {', '.join(servers)}.")
