@@ -23,6 +23,8 @@ class TapeRestServer(ThreadingHTTPServer):
         self.requests, self.poll_counts, self.pins, self.submissions = {}, Counter(), set(), []
         self.unavailable_paths, self.truncated_paths, self.ranges = set(), set(), []
         self.supports_ranges = True
+        self.stage_error, self.offline_status = "", 404
+        """The error of every file in a poll's reply, and the status for the download of a file that is not on disk."""
 
     def __enter__(self):
         threading.Thread(target=self.serve_forever, args=(0.01,), daemon=True).start()
@@ -33,8 +35,8 @@ class TapeRestServer(ThreadingHTTPServer):
         self.server_close()
 
     def describe_file(self, request_id, path):
-        if path not in self.contents:
-            fields = {"error": "no such file", "onDisk": False, "state": "FAILED"}
+        if self.stage_error or path not in self.contents:
+            fields = {"error": self.stage_error or "no such file", "onDisk": False, "state": "FAILED"}
         elif self.poll_counts[request_id] < 2:
             fields = {"onDisk": False, "state": "STARTED"}
         else:
@@ -53,7 +55,10 @@ class TapeRestServer(ThreadingHTTPServer):
                 self.submissions.append(self.requests[request_id])
                 return 201, {"requestId": request_id}
             case "POST", ["archiveinfo"]:
-                return 200, [{"path": path, "error": "not a file"} for path in body["paths"]]
+                return 200, [
+                    {"path": path} | ({"locality": "TAPE"} if path in self.contents else {"error": "no such file"})
+                    for path in body["paths"]
+                ]
             case "GET", ["stage", request_id] if request_id in self.requests:
                 self.poll_counts[request_id] += 1
                 paths = self.requests[request_id][::-1]
@@ -88,7 +93,7 @@ class _Handler(BaseHTTPRequestHandler):
         if path in server.unavailable_paths:
             return self.send_body(503, b"the pool is down")
         if path not in {pinned_path for _, pinned_path in server.pins}:
-            return self.send_body(404, b"not on disk")
+            return self.send_body(server.offline_status, b"not on disk")
         server.ranges.append(self.headers["Range"])
         offset = int(self.headers.get("Range", "bytes=0-")[6:-1]) * server.supports_ranges
         status, body = 206 if offset else 200, server.contents[path][offset:]

@@ -44,7 +44,7 @@ def dataset(testbed):
     ],
     ids=["failed drive", "stalled drive", "full spool"],
 )
-def test_another_drive_repeats_only_the_failed_read(testbed, dataset, fault, options, undo):
+def test_another_drive_continues_the_failed_read(testbed, dataset, fault, options, undo):
     mover = get_mover(dataset.start_load())
     getattr(testbed.faults, fault)(mover, **options)
     try:
@@ -52,6 +52,7 @@ def test_another_drive_repeats_only_the_failed_read(testbed, dataset, fault, opt
     finally:
         getattr(testbed.faults, undo)(mover)
     assert summary.repeated_paths == [] and len(dataset.assert_causes_are_logged("read_failed")) <= 1
+    assert summary.read_size == summary.distinct_size
     assert testbed.get_process(mover).state == "running"
 
 

@@ -1,3 +1,4 @@
+import contextlib
 import json
 
 import pytest
@@ -30,7 +31,11 @@ def parse_dump(text, **options):
     "text",
     [
         "path,size,checksum,cartridge,position\n/data/a,3,024d0127,V01,7\n",
-        "Path\tBytes\tADLER32\tVID\tfSeq\n/data//a\t3\t24D0127\tV01\t7",
+        "Path\tBytes\tADLER32\tVID\tfSeq\n/data//a\t3\t24D0127\tV01\t7\n",
+        "path,size,vid,fseq,checksum\n/data/a,3,V01,7,024d0127",
+        'path,checksum,vid,fseq,size\n/data/a,024d0127,V01,7,"3"',
+        "path,size,checksum,vid,fseq,note\n/data/a,3,1:024d0127,V01,7,cu",
+        f"path|size|checksum|vid|fseq\n/data/a|3|ADLER32:024d0127, MD5:{MD5}|V01|7\n",
         'Tape dump;;\n\nposition;tape;note;checksum;size;path;\n;;;;;\n7; V01 ;"x;y";0x024d0127;3;"/data/a";\n\n',
         "# comment\npath,size,checksum type,checksum,vid,fseq\n/data/a,3,ADLER32,24d0127,V01,7\n" * 2,
         '{"path": "/data/a", "size": 3, "checksum": "ADLER32:024D0127", "cartridge": "V01", "position": "7"}\n\n',
@@ -51,6 +56,7 @@ def test_every_spelling_gives_the_same_file(text):
         ("T\tmc\ta\t024d0127\t3\t2026-01-01\tNone\t2026-01-01\n", {}, "/mc/a", "adler32:024d0127"),
         (f"path,size,checksum\n/a,3,{MD5.upper()}\n", {}, "/a", f"md5:{MD5}"),
         (f"path,size,adler32,sha256\n/a,3,(None),{SHA256}\n", {}, "/a", f"sha256:{SHA256}"),
+        (f"path,size,checksum\n/a,3,2:{MD5}\n", {}, "/a", f"md5:{MD5}"),
         ("path,size,adler32\n/a,3,38600999\n", {"is_decimal": True}, "/a", "adler32:024d0127"),
         ('{"path": "/a", "size": 3, "adler32": 38600999}', {"is_decimal": True}, "/a", "adler32:024d0127"),
         ("path,size,adler32\n/a,3,024a0126\n", {"has_zero_seed": True}, "/a", "adler32:024d0127"),
@@ -87,3 +93,22 @@ def test_formats_and_options(text, options, path, checksum):
 def test_bad_input_names_its_line_and_cause(text, message):
     with pytest.raises(UsageError, match=message):
         parse_dump(text)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "path,checksum,size\n/a,024d0127,1234\n/b,024d0127,1234\n",
+        "size;checksum;path\r\n1234;024d0127;/a.root\r\n1234;024d0127;/b.root\r\n",
+        f"path,size,checksum\n/a,3,{SHA256}\n/b,3,{SHA256}\n".replace("/a,3,", "/a,3,sha256:"),
+        "path\tsize\tadler32\tvid\tfseq\n/a\t3\t024d0127\tV01\t17\n",
+        "T\tmc\ta\t024d0127\t3\t2026-01-01\tmc/1f/a\t2026-01-01\tA\n",
+        "mc:a.root,0A1B,024d0127,1234,10\n",
+        '{"path": "/a", "adler32": "024d0127", "size": 1234}\n',
+    ],
+)
+def test_dump_that_is_cut_anywhere_gives_no_wrong_file(text):
+    expected_files = set(parse_dump(text))
+    for length in range(len(text)):
+        with contextlib.suppress(UsageError):
+            assert set(parse_dump(text[:length])) <= expected_files, text[:length]

@@ -296,6 +296,26 @@ def test_deferred_read_blocks_no_other_file_and_never_fails(shell):
     assert shell.exchange_report(orders).results == ()
 
 
+def test_slowly_deferred_reads_hold_neither_the_spool_nor_the_drive():
+    shell, orders = Shell(spool_capacity=25), [create_order(name) for name in ("A0", "B0", "C0")]
+    for _ in orders:
+        shell.exchange_report(orders)
+        shell.run_drive(read_count=0)
+        shell.advance_time(10)
+        shell.send_event(messages.ReadDeferred(shell.drive_command.entry.file))
+    assert shell.list_read_paths()[:3] == ["A0", "B0", "C0"]
+
+
+def test_failed_reads_before_a_repack_do_not_count(shell):
+    order = create_order("A0")
+    shell.exchange_report([order])
+    shell.run_drive(read_count=MAX_READ_COUNT - 1, is_corrupt=True)
+    shell.exchange_report([moved_order := replace(order, file=replace(order.file, cartridge="B"))])
+    shell.run_drive(read_count=1, is_corrupt=True)
+    shell.run_drive()
+    assert shell.list_commands(messages.SendFile) == [messages.SendFile(moved_order.file, EAST)]
+
+
 def test_busy_cartridge_is_skipped_and_retried(shell):
     shell.exchange_report([create_order("A0"), create_order("B0")])
     shell.send_event(messages.CartridgeBusy("A"))

@@ -1,11 +1,14 @@
+import contextlib
+import os
 import shutil
 
 import pytest
 
 from costage.model.layout import BLOCK_SIZE, count_blocks
 from costage.model.records import FileInfo
+from costage.model.tags import TAGS_SIZE
 from costage.mover.spool import Spool, SpoolDamagedError
-from costage.tape.drive import DriveFailedError, open_drive
+from costage.tape.drive import CHUNK_SIZE, DriveFailedError, FileUnavailableError, open_drive
 from costage.testbed.tape import ArchiveFile, TapeLibrary, build_tape_config
 from costage.testbed.tape_content import generate_content
 from costage.testbed.tape_log import summarize_tape_log
@@ -67,6 +70,29 @@ async def test_drive_failure_after_the_last_byte_keeps_the_file(tmp_path, librar
     await check_content(spool.open_file(files[1]), files[1])
     with pytest.raises(DriveFailedError):
         drive.check_health()
+
+
+@pytest.mark.parametrize("tag_count", [6, 8], ids=["interrupted", "complete"])
+async def test_read_resumes_at_the_first_block_that_a_power_loss_dropped(tmp_path, library, files, drive, tag_count):
+    spool, file = Spool(tmp_path / "spool", CAPACITY), files[0]
+    spool.recall_file(file, drive, lambda: None)
+    for size in (2 * BLOCK_SIZE, file.size):
+        os.truncate(next(tmp_path.glob("spool/*.data")), size)
+    os.truncate(next(tmp_path.glob("spool/*.tags")), tag_count * TAGS_SIZE)
+    # No cartridge is mounted for a file that looked complete, so its read is deferred.
+    with contextlib.suppress(FileUnavailableError):
+        spool.recall_file(file, drive, lambda: None)
+    spool.recall_file(file, drive, lambda: None)
+    await check_content(spool.open_file(file), file)
+    assert summarize_tape_log(library.read_log()).read_size == 6 * BLOCK_SIZE
+
+
+def test_growing_file_is_fsynced(tmp_path, files, drive, monkeypatch):
+    spool, synced_paths = Spool(tmp_path / "spool", CAPACITY), []
+    monkeypatch.setattr(os, "fsync", lambda number: synced_paths.append(os.readlink(f"/proc/self/fd/{number}")))
+    spool.recall_file(files[0], drive, spool.sync_changed_files)
+    assert sum(path.endswith(".data") for path in synced_paths) == files[0].size // CHUNK_SIZE - 1
+    assert str(tmp_path / "spool") in synced_paths
 
 
 async def test_file_with_a_reader_is_not_reused_and_damage_is_detected(tmp_path, files, drive):

@@ -117,12 +117,50 @@ def test_command_backend_resumes_with_and_without_an_offset_argument():
 
 
 @pytest.mark.parametrize(
-    ("status", "error_type"), [(1, TapeReadError), (69, FileUnavailableError), (75, DriveFailedError)]
+    ("status", "error_type"),
+    [
+        *((status, FileUnavailableError) for status in (1, 69, 127, 255)),
+        (65, TapeReadError),
+        (66, TapeReadError),
+        (75, DriveFailedError),
+    ],
 )
 def test_command_backend_reports_the_exit_status_and_message(status, error_type):
     drive = open_command_drive(f"import sys; print('no medium', file=sys.stderr); sys.exit({status})")
     with pytest.raises(error_type, match=f"status {status}: no medium"):
         read_file(drive, TapeFile("/a", 1, "", "A", 0))
+
+
+@pytest.mark.parametrize(
+    ("script", "error_type"),
+    [
+        ("exit('cannot open /tape/data/a: no such file or directory')", TapeReadError),
+        ("exit('/data/a: checksum mismatch')", TapeReadError),
+        ("exit('cannot open /etc/token: no such file or directory')", FileUnavailableError),
+        ("exit('cannot recall /data/a: host not found')", FileUnavailableError),
+        ("print('the service is down'); exit(1)", FileUnavailableError),
+        ("pass", FileUnavailableError),
+    ],
+)
+def test_command_fails_a_read_only_with_evidence_about_the_file(script, error_type):
+    chunks = []
+    with pytest.raises(error_type):
+        open_command_drive(script).read_file(TapeFile("/data/a", 1, "", "A", 0), 0, chunks.append)
+    assert chunks == []
+
+
+@pytest.mark.parametrize("has_mount_point", [True, False])
+def test_files_of_an_unmounted_archive_are_not_missing(tmp_path, has_mount_point):
+    (root := tmp_path / "archive").mkdir()
+    (root / "a").write_text("x")
+    drive = open_drive(TapeConfig("command", {"command": ["cat", f"{root}{{path}}"]}), "drive-0")
+    with pytest.raises(TapeReadError):
+        read_file(drive, TapeFile("/b", 1, "", "", 0))
+    root.rename(tmp_path / "unmounted")
+    if has_mount_point:
+        root.mkdir()
+    with pytest.raises(FileUnavailableError):
+        read_file(drive, TapeFile("/a", 1, "", "", 0))
 
 
 def test_aborted_command_ends_with_its_children_and_takes_the_drive_out_of_service():

@@ -1,3 +1,4 @@
+import hashlib
 import ssl
 
 import pytest
@@ -14,6 +15,7 @@ from tests.tape_rest_server import TapeRestServer
 FILE = TapeFile("/data/a b?#%é", 2 * CHUNK_SIZE + 4, "", "", 0)
 REMOTE_PATH = f"/eos{FILE.path}"
 CONTENT = generate_content(FILE.path, 0, FILE.size)
+EOS_MISSING_ERROR = "USER ERROR: file does not exist or is not accessible to you"
 
 
 @pytest.fixture(params=["eos", "dcache"])
@@ -73,6 +75,62 @@ def test_failed_file_is_a_failed_read_and_is_requested_again(server, drive):
         with pytest.raises(TapeReadError, match="could not stage /eos/missing: no such file"):
             read_file(drive, TapeFile("/missing", 1, "", "", 0))
     assert len(server.submissions) == 2
+
+
+@pytest.mark.parametrize(
+    ("error", "status"),
+    [
+        ("failed to connect to the CTA frontend", 404),
+        ("no pool is available", 404),
+        (EOS_MISSING_ERROR, 403),
+        (EOS_MISSING_ERROR, 500),
+    ],
+)
+def test_error_of_the_service_in_a_successful_reply_is_no_failed_read(server, drive, error, status):
+    server.stage_error, server.offline_status, server.contents = error, status, {}
+    with pytest.raises(FileUnavailableError, match=error):
+        read_file(drive)
+    server.stage_error, server.contents = "", {REMOTE_PATH: CONTENT}
+    assert read_file(drive) == CONTENT
+
+
+def test_ambiguous_error_is_a_failed_read_if_the_door_confirms_it(server, drive):
+    server.stage_error, server.contents = EOS_MISSING_ERROR, {}
+    with pytest.raises(TapeReadError):
+        read_file(drive)
+
+
+def test_file_is_not_missing_while_one_that_was_read_is_missing_too(server, drive):
+    read_file(drive)
+    server.contents = {}
+    with pytest.raises(FileUnavailableError):
+        read_file(drive, TapeFile("/other", 1, "", "", 0))
+
+
+@pytest.mark.parametrize("status", [403, 404, 500, 503])
+def test_file_that_is_evicted_before_its_download_is_staged_again(server, drive, status):
+    wait_until(lambda: drive.prefetch_files([FILE]))
+    server.pins, server.offline_status = set(), status
+    for _ in range(3 if status == 503 else 1):
+        with pytest.raises(FileUnavailableError):
+            read_file(drive)
+    assert read_file(drive) == CONTENT
+    drive.prefetch_files([])
+    assert (len(server.submissions), server.requests, server.pins) == (2, {}, set())
+
+
+def test_file_that_never_comes_online_is_requested_again(server, options):
+    drive = open_drive(TapeConfig("rest", options | {"stage_timeout": "0.3s"}), "stream-0")
+    drive.prefetch_files([FILE])
+    server.poll_counts[next(iter(server.requests))] = -(10**9)
+    assert read_file(drive) == CONTENT
+
+
+def test_rucio_name_is_requested_by_its_hashed_path(server, options):
+    digest = hashlib.md5(b"user.ada:a.root").hexdigest()
+    server.contents = {f"/eos/rucio/user/ada/{digest[:2]}/{digest[2:4]}/a.root": b"x"}
+    drive = open_drive(TapeConfig("rest", options | {"rucio_root": "/rucio"}), "stream-0")
+    assert read_file(drive, TapeFile("/rucio/user.ada/a.root", 1, "", "", 0)) == b"x"
 
 
 def test_request_that_the_service_forgot_is_submitted_again(server, drive):

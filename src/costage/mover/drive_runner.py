@@ -11,7 +11,7 @@ from collections.abc import Callable
 from costage.model.units import format_duration
 from costage.mover import messages
 from costage.mover.ledger import Ledger
-from costage.mover.spool import Spool, convert_to_tape_file
+from costage.mover.spool import BlockSource, Spool, convert_to_tape_file
 from costage.tape.drive import CartridgeBusyError, DriveFailedError, FileUnavailableError, TapeDrive, TapeReadError
 
 _logger = logging.getLogger(__name__)
@@ -25,9 +25,11 @@ class DriveRunner:
         ledger: Ledger,
         stall_timeout: float,
         complete_read: Callable[[messages.ReadSucceeded], messages.ReadFile | None],
+        fetch_blocks: BlockSource | None,
     ) -> None:
         """`complete_read` runs on the drive's thread, and may return the next read, which then starts at once."""
         self._complete_read = complete_read
+        self._fetch_blocks = fetch_blocks
         self._drive = drive
         self._spool = spool
         self._ledger = ledger
@@ -131,11 +133,13 @@ class DriveRunner:
         try:
             if command.needs_mount:
                 self._drive.mount_cartridge(file.cartridge or "")
-            self._spool.recall_file(file, self._drive, self._record_progress)
+            # After a checksum mismatch, the blocks of another spool may be the corrupt ones.
+            fetch_blocks = self._fetch_blocks if command.cause and not command.entry.failed_read_count else None
+            self._spool.recall_file(file, self._drive, self._record_progress, fetch_blocks)
         except (FileUnavailableError, CartridgeBusyError) as error:
             _logger.warning("the tape read of %s is deferred: %s", file.path, error)
             self._drive.check_health()
-            return messages.ReadDeferred(file)
+            return messages.ReadDeferred(file, str(error), self._spool.get_size(file.content_id))
         except TapeReadError as error:
             _logger.error("the tape read of %s failed: %s", file.path, error)
             return messages.ReadFailed(file, str(error))

@@ -95,7 +95,11 @@ class FilesPrefetched(msgspec.Struct, frozen=True):
 
 
 class ReadDeferred(msgspec.Struct, frozen=True):
+    """The tape system could not deliver the file, but nothing shows that the file is at fault."""
+
     file: FileInfo
+    message: str = ""
+    spooled_size: int = 0
 
 
 class ReadSucceeded(msgspec.Struct, frozen=True):

@@ -95,6 +95,9 @@ class DriveScheduler:
         """The rest of the current pass. It saves a scan of all orders for each file, until a reply or a fault."""
         self._mount_retry_times: dict[str, float] = {}
         self._read_retry_times: dict[int, float] = {}
+        self._deferral_messages: dict[int, str] = {}
+        """In the order of each file's latest deferral."""
+        self._was_read_deferred = False
         self._prefetch_time = -math.inf
         self._prefetched_paths: set[str] = set()
 
@@ -142,6 +145,7 @@ class DriveScheduler:
         self._clock_offset += max(reply.latest_sent_at - self._sent_at, 0)
         self._orders = {order.file.content_id: order for order in reply.orders}
         self._batch_sizes = Counter(map(_get_batch_key, reply.orders))
+        self._deferral_messages = {key: text for key, text in self._deferral_messages.items() if key in self._orders}
         self._sweep.clear()
         for content_id, each in self._orders.items() if report.has_new_ledger else ():
             if each.cause is RecallCause.COPIES_LOST and content_id not in self._ledger:
@@ -171,6 +175,9 @@ class DriveScheduler:
             command, self._drive_command, self._is_drive_stalled = self._drive_command, None, False
             if isinstance(event, messages.DriveFailed) and isinstance(command, messages.ReadFile):
                 self._spool[command.entry.file.content_id].is_resumable = False
+        if isinstance(event, messages.ReadEvent):
+            self._deferral_messages.pop(event.file.content_id, None)
+            self._was_read_deferred = isinstance(event, messages.ReadDeferred)
         if not isinstance(event, messages.ReadSucceeded | messages.SendSucceeded):
             self._sweep.clear()
         match event:
@@ -189,8 +196,13 @@ class DriveScheduler:
                 self._drive_error, self._is_drive_stalled = message, True
             case messages.FilesPrefetched(ready_paths):
                 self._prefetched_paths, self._prefetch_time = ready_paths, now + PREFETCH_INTERVAL
-            case messages.ReadDeferred(file):
+            case messages.ReadDeferred(file, message, spooled_size):
                 self._read_retry_times[file.content_id] = now + max(self._retry_delay, PREFETCH_INTERVAL)
+                self._deferral_messages[file.content_id] = message
+                self._spool[file.content_id].is_complete = False
+                if not spooled_size:
+                    # Its reserved spool space would block the files that the tape system can deliver.
+                    commands.append(self._delete_spool_file(self._ledger[file.content_id]))
             case messages.ReadSucceeded(file):
                 self._spool[file.content_id] = _SpoolFile(is_complete=True, is_verified=True)
                 self._record_read(replace(self._ledger[file.content_id], read_at=now))
@@ -199,8 +211,8 @@ class DriveScheduler:
                 self._read_retry_times[file.content_id] = now + self._retry_delay
                 self._prefetched_paths.discard(file.path)
                 commands.append(self._delete_spool_file(replace(entry, failed_read_count=entry.failed_read_count + 1)))
-                if entry.failed_read_count + 1 >= MAX_READ_COUNT and file.content_id in self._orders:
-                    self._fail_order(self._orders[file.content_id], f"{MAX_READ_COUNT} tape reads failed: {message}")
+                if (order := self._orders.get(file.content_id)) and self._count_failures(order) >= MAX_READ_COUNT:
+                    self._fail_order(order, f"{MAX_READ_COUNT} tape reads failed: {message}")
             case messages.SendSucceeded(file):
                 spool_file = self._spool[file.content_id]
                 assert spool_file.sending is not None
@@ -270,6 +282,12 @@ class DriveScheduler:
     def _is_resumable(self, order: RecallOrder) -> bool:
         return order.file.content_id in self._spool and self._spool[order.file.content_id].is_resumable
 
+    def _list_least_recently_deferred(self, orders: list[RecallOrder]) -> list[RecallOrder]:
+        """Keep the slow failures of some files from occupying the drive while it could read others."""
+        ranks = {content_id: rank for rank, content_id in enumerate(self._deferral_messages, start=1)}
+        min_rank = min((ranks.get(order.file.content_id, 0) for order in orders), default=0)
+        return [order for order in orders if ranks.get(order.file.content_id, 0) == min_rank]
+
     def _may_return(self, order: RecallOrder) -> bool:
         return self._needs_tape(order) and (self._is_drive_stalled or not self._is_resumable(order))
 
@@ -294,8 +312,10 @@ class DriveScheduler:
     def _count_failures(self, order: RecallOrder) -> int:
         """Return the failed reads for `order`, by this mover and by those that had it before."""
         entry = self._ledger.get(order.file.content_id)
-        own_count = entry.failed_read_count if entry and entry.requested_at == order.requested_at else 0
-        return max(own_count, order.failed_read_count)
+        # Failures at the file's position before a repack do not count.
+        if entry and (entry.requested_at, entry.file) == (order.requested_at, order.file):
+            return max(entry.failed_read_count, order.failed_read_count)
+        return order.failed_read_count
 
     def _list_readable(self, now: float) -> list[RecallOrder]:
         """Return the orders that may be read now, and fail those that never may."""
@@ -325,6 +345,8 @@ class DriveScheduler:
         orders = [order for order in orders if _get_cartridge(order) not in self._mount_retry_times]
         if self._queue_depth:
             orders = [order for order in orders if order.file.path in self._prefetched_paths or self._drive_error]
+        if self._was_read_deferred:
+            orders = self._list_least_recently_deferred(orders)
         # An interrupted read holds spool space, which the other files may be waiting for.
         orders = [order for order in orders if order.file.content_id in self._spool] or orders
         mounted = [order for order in orders if _get_cartridge(order) == self._cartridge]
@@ -363,7 +385,8 @@ class DriveScheduler:
     def _find_cause(self, now: float, order: RecallOrder) -> RecallCause | None:
         entry = self._get_recent_entry(now, order)
         # An incomplete spool file is an interrupted read, or one whose last bytes a power loss has dropped.
-        if entry and not entry.is_delivered and (entry.failed_read_count or order.file.content_id in self._spool):
+        is_interrupted = order.file.content_id in self._spool or order.file.content_id in self._deferral_messages
+        if entry and not entry.is_delivered and (entry.failed_read_count or is_interrupted):
             return RecallCause.READ_FAILED
         return order.cause or (RecallCause.COPIES_LOST if entry else None)
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
 import sys
 import threading
@@ -20,7 +21,8 @@ from costage.mover.drive_runner import DriveRunner
 from costage.mover.ledger import Ledger
 from costage.mover.scheduler import DriveScheduler
 from costage.mover.send_rates import SendRates
-from costage.mover.spool import Spool, SpoolDamagedError
+from costage.mover.spool import BlockSource, Spool, SpoolDamagedError
+from costage.mover.spool_sharing import SpoolSharing
 from costage.protocol.block import PieceKey
 from costage.protocol.capabilities import load_authority
 from costage.protocol.mover_api import MoverOrders, MoverReport
@@ -41,7 +43,8 @@ REPORT_INTERVAL_PER_ORDER = 0.001
 """Each reply lists all orders, so a mover with many reports less often, which bounds its load on the broker."""
 REPORT_TIMEOUT = 3.0
 LEDGER_SYNC_INTERVAL = 0.1
-SPOOL_SYNC_INTERVAL = 5.0
+SPOOL_SYNC_INTERVAL = 0.1
+"""With the time of one fsync, it bounds what a power loss makes the drive read again."""
 MAINTENANCE_INTERVAL = 10.0
 GIL_SWITCH_INTERVAL = 0.0001
 """The drive's thread may wait this long for the event loop after each of its system calls."""
@@ -59,24 +62,27 @@ class Mover:
         pool: ConnectionPool,
         send_report: Callable[[MoverReport], Awaitable[MoverOrders]],
         send_rates: SendRates,
+        fetch_blocks: BlockSource | None = None,
     ) -> None:
         self._config = config
         self._pool = pool
         self._send_report = send_report
         self._send_rates = send_rates
         drive = open_drive(config.tape, mover.drive)
-        self._spool = Spool(Path(mover.data_directory, "spool"), mover.spool_capacity)
+        self.spool = Spool(Path(mover.data_directory, "spool"), mover.spool_capacity)
         self._ledger = Ledger(Path(mover.data_directory, "ledger.sqlite"))
-        entries, spool_sizes = self._ledger.list_entries(), self._spool.list_sizes()
+        entries, spool_sizes = self._ledger.list_entries(), self.spool.list_sizes()
         # Only a power loss leaves a spool file without its entry.
         for content_id in spool_sizes.keys() - {entry.file.content_id for entry in entries}:
-            self._spool.delete_file(content_id)
-        mover = replace(mover, spool_capacity=self._spool.capacity)
+            self.spool.delete_file(content_id)
+        mover = replace(mover, spool_capacity=self.spool.capacity)
         self._scheduler = DriveScheduler(
             config, mover, self._ledger.get_epoch(), entries, spool_sizes, drive.queue_depth, drive.retry_delay
         )
         stall_timeout = config.server_lost_timeout + 3 * (config.tape.mount_time + config.tape.seek_time)
-        self._drive_runner = DriveRunner(drive, self._spool, self._ledger, stall_timeout, self._complete_read)
+        self._drive_runner = DriveRunner(
+            drive, self.spool, self._ledger, stall_timeout, self._complete_read, fetch_blocks
+        )
         self._scheduler_lock = threading.Lock()
         self._commands: deque[messages.Command] = deque()
         """From the scheduler, until the event loop has executed them."""
@@ -99,7 +105,9 @@ class Mover:
                 self._tasks.create_task(
                     _sync_periodically(self._ledger.flush, LEDGER_SYNC_INTERVAL, lambda: self._ledger.is_dirty)
                 )
-                self._tasks.create_task(_sync_periodically(self._spool.sync_waiting_files, SPOOL_SYNC_INTERVAL))
+                self._tasks.create_task(
+                    _sync_periodically(self.spool.sync_changed_files, SPOOL_SYNC_INTERVAL, self.spool.has_changed_files)
+                )
                 while True:
                     self._drive_runner.detect_stall()
                     self._advance_scheduler(self._scheduler.handle_tick)
@@ -144,7 +152,7 @@ class Mover:
                 message = "refusing %d recalls, such as %s, that repeat a read within recall_window without a cause"
                 _logger.error(message, len(refused), refused[0].file.path)
             try:
-                self._ledger.delete_entries(self._get_time() - self._config.recall_window, self._spool.list_sizes())
+                self._ledger.delete_entries(self._get_time() - self._config.recall_window, self.spool.list_sizes())
             except OSError as error:
                 _logger.warning("cannot delete old ledger entries: %s", error)
 
@@ -188,7 +196,7 @@ class Mover:
         except OSError as error:
             # Deleting spool files is the only way to recover from a full disk.
             _logger.warning("cannot update the ledger entry of %s: %s", entry.file.path, error)
-        self._spool.delete_file(entry.file.content_id)
+        self.spool.delete_file(entry.file.content_id)
 
     async def _send_file(self, file: FileInfo, destination: ReplicaLocation) -> None:
         event: messages.Event = messages.SendSucceeded(file)
@@ -203,7 +211,7 @@ class Mover:
 
     async def _write_replica(self, file: FileInfo, destination: ReplicaLocation) -> None:
         cluster_map = self._scheduler.cluster_map
-        readers = [self._spool.open_file(file)]
+        readers = [self.spool.open_file(file)]
         pacer = self._send_rates.pacers[destination.site]
         pacer.server_rates = {name: server.rate for name, server in cluster_map.servers.items()}
         writer = ReplicaWriter(
@@ -252,8 +260,11 @@ async def run_service(config_path: Path, name: str) -> None:
     client = AsyncRpcClient(config.security_directory, lambda: issuer.get_service_token(name))
     broker = BrokerClient(client, [broker.address for broker in config.brokers])
     try:
-        send_rates = SendRates(config, mover, client)
-        await Mover(config, mover, pool, lambda report: broker.call(report, timeout=REPORT_TIMEOUT), send_rates).run()
+        send_rates, sharing = SendRates(config, mover, client), SpoolSharing(config, mover, client)
+        send_report = functools.partial(broker.call, timeout=REPORT_TIMEOUT)
+        service = Mover(config, mover, pool, send_report, send_rates, sharing.fetch_blocks)
+        async with sharing.serve_spool(service.spool):
+            await service.run()
     finally:
         pool.close()
         await client.close()

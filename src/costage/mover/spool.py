@@ -1,30 +1,32 @@
 """The mover's local copies of recalled files. Methods block, and different files may be used concurrently.
 
 A block's tags are written after its data, so the size of the tags file gives the offset at which an interrupted read
-resumes. Nothing here is trusted after a restart: the archive checksum is then computed again from the data file.
+resumes. Nothing here is trusted after a restart: each block must match its tags, and the file the archive checksum.
 """
 
 import asyncio
 import contextlib
 import errno
 import functools
+import itertools
 import os
 import shutil
 import tempfile
 import threading
 import time
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import BinaryIO
 
 from costage.model.checksums import Hasher, get_algorithm
+from costage.model.durable import sync_directory
 from costage.model.errors import IntegrityError
-from costage.model.layout import BLOCK_SIZE, get_block_extent, get_block_size
+from costage.model.layout import BLOCK_SIZE, count_blocks, get_block_extent, get_block_size
 from costage.model.records import FileInfo
 from costage.model.tags import TAGS_SIZE, TaggedBlock, tag_block, verify_block
 from costage.model.units import format_size
-from costage.tape.drive import DriveFailedError, TapeDrive, TapeFile, TapeReadError
+from costage.tape.drive import DriveFailedError, FileUnavailableError, TapeDrive, TapeFile, TapeReadError
 
 MAX_DISK_FRACTION = 0.9
 SPARE_FRACTION = 0.05
@@ -32,6 +34,9 @@ MAX_SPARE_COUNT = 256
 """Delivered data files are kept to be overwritten, which allocates no page cache (journal/staging-rate.md)."""
 SHORTAGE_TIMEOUT = 60.0
 """After a file did not fit on the disk, the spool is out of service until it would fit, but at most this long."""
+
+BlockSource = Callable[[FileInfo, int], Iterable[bytes]]
+"""Yields consecutive blocks of a file from a block number, as far as it has them."""
 
 
 def convert_to_tape_file(file: FileInfo) -> TapeFile:
@@ -130,31 +135,34 @@ class Spool:
         self._readers: weakref.WeakKeyDictionary[SpoolReader, int] = weakref.WeakKeyDictionary()
         """With the content id of each."""
         self._shortage_size, self._shortage_end = 0, 0.0
-        self._previous_sizes: dict[int, int] = {}
-        self._synced_sizes: dict[int, int] = {}
+        self._unsynced_ids: set[int] = set()
 
     def _get_paths(self, content_id: int) -> tuple[Path, Path]:
         return self._directory / f"{content_id:016x}.data", self._directory / f"{content_id:016x}.tags"
 
+    def get_size(self, content_id: int) -> int:
+        """Return how many bytes of the file the spool has."""
+        try:
+            size, tags_size = (path.stat().st_size for path in self._get_paths(content_id))
+        except FileNotFoundError:
+            return 0
+        return min(tags_size // TAGS_SIZE * get_block_size(size), size)
+
     def list_sizes(self) -> dict[int, int]:
         """Return the byte count of each spool file, by content id."""
-        sizes = {}
-        for path in self._directory.glob("*.data"):
-            with contextlib.suppress(FileNotFoundError):
-                block_count = path.with_suffix(".tags").stat().st_size // TAGS_SIZE
-                size = path.stat().st_size
-                sizes[int(path.stem, 16)] = min(block_count * get_block_size(size), size)
-        return sizes
+        content_ids = (int(path.stem, 16) for path in self._directory.glob("*.data"))
+        return {content_id: self.get_size(content_id) for content_id in content_ids}
 
-    def sync_waiting_files(self) -> None:
-        """Fsync the files that are unchanged since the previous call. Those that are sent sooner cost no disk write."""
-        sizes = self.list_sizes()
-        waiting_sizes = sizes.items() & self._previous_sizes.items()
-        for content_id, _ in waiting_sizes - self._synced_sizes.items():
-            for path in self._get_paths(content_id):
-                with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
-                    os.fsync(file)
-        self._previous_sizes, self._synced_sizes = sizes, dict(waiting_sizes)
+    def sync_changed_files(self) -> None:
+        """Fsync the files that were written since the previous call."""
+        content_ids = [self._unsynced_ids.pop() for _ in range(len(self._unsynced_ids))]
+        for path in itertools.chain.from_iterable(map(self._get_paths, content_ids)):
+            with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
+                os.fsync(file.fileno())
+        sync_directory(self._directory)
+
+    def has_changed_files(self) -> bool:
+        return bool(self._unsynced_ids)
 
     def _check_free_space(self, size: int) -> None:
         if size > (free_size := shutil.disk_usage(self._directory).free):
@@ -169,11 +177,20 @@ class Spool:
         with tempfile.TemporaryFile(dir=self._directory) as probe:
             probe.write(bytes(2 * BLOCK_SIZE))
 
-    def recall_file(self, file: FileInfo, drive: TapeDrive, report_progress: Callable[[], None]) -> None:
-        """Complete the spool file from `drive`, and raise `TapeReadError` unless it matches the archive's checksum."""
+    def recall_file(
+        self,
+        file: FileInfo,
+        drive: TapeDrive,
+        report_progress: Callable[[], None],
+        fetch_blocks: BlockSource | None = None,
+    ) -> None:
+        """Complete the spool file, and raise `TapeReadError` unless it matches the archive's checksum.
+
+        `drive` reads only what neither this spool nor `fetch_blocks` has.
+        """
         data_path, tags_path = self._get_paths(file.content_id)
         is_resumed = data_path.exists() and tags_path.exists()
-        offset = 0
+        offset, block_size = 0, get_block_size(file.size)
 
         # A new file is created at its first chunk, while the drive streams.
         @functools.cache
@@ -193,18 +210,31 @@ class Spool:
             data_file.flush()
             digester.update(chunk)
             offset = digester.size
+            self._unsynced_ids.add(file.content_id)
 
         with contextlib.ExitStack() as stack:
-            for _ in range(tags_path.stat().st_size // TAGS_SIZE if is_resumed else 0):
+            all_tags = tags_path.read_bytes() if is_resumed else b""
+            for number in range(len(all_tags) // TAGS_SIZE):
                 data_file, digester = open_files()
-                digester.update(data_file.read(get_block_size(file.size)))
+                data, tags = data_file.read(block_size), all_tags[number * TAGS_SIZE : (number + 1) * TAGS_SIZE]
+                if not verify_block(file.content_id, TaggedBlock(number, data, tags)):
+                    data_file.seek(offset)
+                    os.truncate(tags_path, number * TAGS_SIZE)
+                    if len(all_tags) // TAGS_SIZE >= count_blocks(file.size):
+                        # No cartridge was mounted for a file that looked complete.
+                        raise FileUnavailableError(f"block {number} of the spool file does not match its tag")
+                    break
+                digester.update(data)
                 offset = digester.size
                 report_progress()
             if offset < file.size:
                 self._check_free_space(file.size - offset)
+                for data in fetch_blocks(file, offset // block_size) if fetch_blocks else ():
+                    write_chunk(data)
+            if offset < file.size:
                 try:
                     drive.read_file(convert_to_tape_file(file), offset, write_chunk)
-                except DriveFailedError:
+                except (DriveFailedError, FileUnavailableError):
                     # A drive that fails after the last byte must not cause a second read.
                     if offset < file.size:
                         raise

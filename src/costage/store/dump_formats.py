@@ -28,6 +28,8 @@ _ALIASES = {
     "disk_id": ("diskid", "pnfsid", "fid", "id"),
 }
 CHECKSUM_FIELDS = ("checksum", "adler32", "md5", "sha256")
+UNTERMINATED_FIELDS = "unterminated_fields"
+"""The key under which a last row without a line end names the fields that a truncation may have cut."""
 _RUCIO_FILE_ROW = re.compile(r'"?[\w.-]+:[^,]+,[^,]*,[^,]*,[^,]*,[^,]*')
 
 
@@ -59,11 +61,16 @@ def _read_table(lines: Iterable[str], header: list[str], delimiter: str, first_n
     columns = _map_columns(tuple(header))
     width = max(index for index, name in enumerate(header) if name.strip()) + 1
     required_width = max(index for field, index in columns.items() if field not in ("cartridge", "position")) + 1
-    for number, cells in _split_lines(lines, delimiter, first_number):
+    latest_line = ""
+    for number, cells in _split_lines((latest_line := line for line in lines), delimiter, first_number):
         if len(cells) < required_width or any(map(str.strip, cells[width:])):
             yield number, UsageError(f"found {len(cells)} columns separated by {delimiter!r}: expected {width}")
         elif cells != header:
-            yield number, {field: cells[index].strip() for field, index in columns.items() if index < len(cells)}
+            row = {field: cells[index].strip() for field, index in columns.items() if index < len(cells)}
+            if not latest_line.endswith(("\n", "\r")):
+                whole_count = len(cells) - (not latest_line.endswith('"'))
+                row[UNTERMINATED_FIELDS] = ", ".join(field for field, index in columns.items() if index >= whole_count)
+            yield number, row
 
 
 def _read_rucio_files(lines: Iterable[str]) -> NumberedRows:

@@ -6,14 +6,15 @@ from collections.abc import Iterator
 
 import msgspec
 
-from costage.model.checksums import convert_zero_seed_adler32, parse_checksum
+from costage.model.checksums import convert_zero_seed_adler32, get_algorithm, get_digest, parse_checksum
 from costage.model.errors import UsageError
 from costage.model.paths import normalize_path
 from costage.model.segments import ArchiveFile, validate_archive_file
-from costage.store.dump_formats import CHECKSUM_FIELDS, NumberedRows, Row, is_missing, read_rows
+from costage.store.dump_formats import CHECKSUM_FIELDS, UNTERMINATED_FIELDS, NumberedRows, Row, is_missing, read_rows
 
 MAX_ERROR_COUNT = 20
 _PLAIN_ADLER32 = re.compile("(?:adler32:)?([0-9a-f]{8})")
+_DCACHE_ALGORITHMS = {"1": "adler32", "2": "md5"}
 
 
 class DiskPaths:
@@ -77,6 +78,11 @@ def _parse_row_checksum(row: Row, size: int, options: DumpOptions) -> str:
     if "is_number" in row and not options.is_decimal:
         raise UsageError(f"the checksum {text} is a JSON number: give --adler32-radix 10, or write it as a string")
     algorithm = (row.get("algorithm") or options.algorithm) if field == "checksum" else field
+    if ":" in text[1:]:
+        # dCache lists all of a file's checksums, and may give each algorithm as a number.
+        name, separator, digits = re.split("[,;]", text)[0].partition(":")
+        text = _DCACHE_ALGORITHMS.get(name, name) + separator + digits
+    algorithm = _DCACHE_ALGORITHMS.get(algorithm or "", algorithm)
     if algorithm in (None, "adler32") and not options.is_decimal and (match := _PLAIN_ADLER32.fullmatch(text)):
         checksum = f"adler32:{match[1]}"
     else:
@@ -100,16 +106,29 @@ def convert_row(row: Row, options: DumpOptions) -> ArchiveFile:
     return file
 
 
+def _reject_truncated_row(row: Row, file: ArchiveFile, previous_file: ArchiveFile | None) -> None:
+    """Only a checksum shows by itself that it is whole. A cut one may pass for that of a shorter algorithm."""
+    if not (fields := row.get(UNTERMINATED_FIELDS)):
+        return
+    has_all_digits = fields in CHECKSUM_FIELDS and row[fields].lower().endswith(get_digest(file.checksum).hex())
+    if not has_all_digits or get_algorithm(file.checksum) != get_algorithm((previous_file or file).checksum):
+        raise UsageError(
+            f"the dump may be truncated: its last line has no line end, so the {fields} may be incomplete"
+            " (if the dump is whole, add a line end)"
+        )
+
+
 def convert_rows(unit: str, rows: NumberedRows, options: DumpOptions) -> Iterator[tuple[int, ArchiveFile]]:
     """Yield the valid files, and then raise one UsageError with a line for each of the first bad rows."""
     errors: list[str] = []
-    is_empty = True
+    is_empty, previous_file = True, None
     for number, row in rows:
         is_empty = False
         try:
             if isinstance(row, UsageError):
                 raise row
-            yield number, convert_row(row, options)
+            _reject_truncated_row(row, file := convert_row(row, options), previous_file)
+            yield number, (previous_file := file)
         except UsageError as error:
             errors.append(f"{unit} {number}: {error}")
             if len(errors) == MAX_ERROR_COUNT:

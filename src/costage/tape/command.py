@@ -12,10 +12,11 @@ from typing import Annotated
 
 import msgspec
 
-from costage.model.config import Duration, Section, TapeConfig
+from costage.model.config import Duration, TapeConfig
 from costage.model.errors import UsageError
 from costage.tape.drive import (
     CHUNK_SIZE,
+    FILE_FAULT_PATTERN,
     DriveFailedError,
     FileUnavailableError,
     TapeDrive,
@@ -23,17 +24,21 @@ from costage.tape.drive import (
     TapeReadError,
     parse_options,
 )
+from costage.tape.paths import PathOptions
 
 _ERROR_TYPES = {
+    os.EX_DATAERR: TapeReadError,
+    os.EX_NOINPUT: TapeReadError,
     os.EX_TEMPFAIL: DriveFailedError,
     os.EX_UNAVAILABLE: FileUnavailableError,
     -signal.SIGKILL: DriveFailedError,
     -signal.SIGTERM: DriveFailedError,
 }
-"""The exit statuses that do not count as a failed read of the file."""
+"""By exit status. After any other, the command's standard error decides."""
+_MAX_ERROR_SIZE = 16384
 
 
-class CommandOptions(Section, frozen=True):
+class CommandOptions(PathOptions, frozen=True):
     command: Annotated[list[str], msgspec.Meta(min_length=1)]
     """Writes the file to standard output: from `{offset}` if it has that placeholder, else from the start."""
     retry_delay: Duration = 30.0
@@ -44,6 +49,9 @@ class CommandDrive(TapeDrive):
         super().__init__(config, name)
         options = parse_options(config, CommandOptions)
         self._command, self.retry_delay = options.command, options.retry_delay
+        self._translate_path = options.translate_path
+        self._local_roots = [each.partition("{path}")[0] for each in self._command if "{path}" in each]
+        self._seen_roots = set(filter(os.path.isdir, self._local_roots))
         self._process: subprocess.Popen[bytes] | None = None
         self._failure, self._failed_at = "", -math.inf
         try:
@@ -56,6 +64,7 @@ class CommandDrive(TapeDrive):
 
     def _format_command(self, file: TapeFile, offset: int) -> list[str]:
         values = msgspec.structs.asdict(file) | {"offset": offset, "drive": self.name}
+        values["path"] = self._translate_path(file.path)
         return [argument.format_map(values) for argument in self._command]
 
     def check_health(self) -> None:
@@ -77,7 +86,7 @@ class CommandDrive(TapeDrive):
 
     def _run_command(self, file: TapeFile, offset: int, write: Callable[[bytes], None]) -> None:
         command = self._format_command(file, offset)
-        skip_count = 0 if any("{offset}" in argument for argument in self._command) else offset
+        position = offset if any("{offset}" in argument for argument in self._command) else 0
         with tempfile.TemporaryFile() as error_output:
             try:
                 process = self._process = subprocess.Popen(
@@ -89,13 +98,30 @@ class CommandDrive(TapeDrive):
                 assert process.stdout is not None
                 try:
                     while chunk := process.stdout.read(CHUNK_SIZE):
-                        write(chunk[skip_count:])
-                        skip_count = max(0, skip_count - len(chunk))
+                        # A short chunk before the file's end may be the error message of a failed command.
+                        if len(chunk) == CHUNK_SIZE or position + len(chunk) == file.size or not process.wait():
+                            write(chunk[max(0, offset - position) :])
+                            position += len(chunk)
                 except BaseException:
                     self.abort_operation()
                     raise
-            if process.returncode:
-                error_output.seek(max(0, error_output.seek(0, os.SEEK_END) - 300))
-                detail = " ".join(error_output.read().decode(errors="replace").split())
-                error_type = _ERROR_TYPES.get(process.returncode, TapeReadError)
-                raise error_type(f"{command[0]} exited with status {process.returncode}: {detail}")
+            # The status of a shell pipeline is 0 even if its first command could not reach the service.
+            if process.returncode or position in (0, offset):
+                error_output.seek(max(0, error_output.seek(0, os.SEEK_END) - _MAX_ERROR_SIZE))
+                text = error_output.read().decode(errors="replace")
+                error_type = _ERROR_TYPES.get(process.returncode) or self._classify_error(file, text)
+                detail = " ".join(text[-300:].split()) or "no message"
+                raise error_type(f"at byte {position}, {command[0]} exited with status {process.returncode}: {detail}")
+
+    def _classify_error(self, file: TapeFile, text: str) -> type[TapeReadError | FileUnavailableError]:
+        path = self._translate_path(file.path)
+        names_file = any(path in line and FILE_FAULT_PATTERN.search(line) for line in text.splitlines())
+        return TapeReadError if names_file and not self._is_archive_unmounted() else FileUnavailableError
+
+    def _is_archive_unmounted(self) -> bool:
+        """Return whether a local directory that precedes `{path}` in the command is empty or has disappeared."""
+        self._seen_roots.update(filter(os.path.isdir, self._local_roots))
+        try:
+            return not all(map(os.listdir, self._seen_roots))
+        except OSError:
+            return True

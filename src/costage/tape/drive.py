@@ -1,6 +1,7 @@
 """The interface between a mover and a tape system."""
 
 import pkgutil
+import re
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
 from typing import TypeVar
@@ -15,6 +16,11 @@ OptionsT = TypeVar("OptionsT", bound=Section)
 CHUNK_SIZE = 2**20
 """The unit of transfer from a drive."""
 _BUILT_IN_BACKENDS = {"command": "costage.tape.command:CommandDrive", "rest": "costage.tape.rest:RestDrive"}
+
+FILE_FAULT_PATTERN = re.compile(
+    r"no such file|(file|path) (\S+ )?(does not exist|not found)|checksum mismatch|medi(a|um) error", re.IGNORECASE
+)
+"""Matches the error messages with which a tape system says that a file is missing or corrupt."""
 
 
 class TapeFile(msgspec.Struct, frozen=True):
@@ -36,7 +42,7 @@ class CartridgeBusyError(CostageError):
 
 
 class TapeReadError(CostageError):
-    """The drive works, but could not read the file."""
+    """The tape system works, and the file itself is missing or corrupt. A backend needs evidence of both."""
 
 
 class FileUnavailableError(CostageError):

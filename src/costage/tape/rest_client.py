@@ -10,10 +10,11 @@ from urllib.parse import quote, urljoin
 import msgspec
 import urllib3
 
-from costage.model.config import Duration, Section
+from costage.model.config import Duration
 from costage.model.errors import AuthenticationError, UsageError
 from costage.protocol.token_discovery import validate_token_syntax
-from costage.tape.drive import CHUNK_SIZE, DriveFailedError, FileUnavailableError, TapeReadError
+from costage.tape.drive import CHUNK_SIZE, DriveFailedError, FileUnavailableError
+from costage.tape.paths import PathOptions
 
 BodyT = TypeVar("BodyT")
 
@@ -21,10 +22,15 @@ _FILE_ERROR_STATUSES = (400, 403, 404, 410, 416)
 """The service works and accepts the credentials, but refuses this path or request id."""
 
 
-class RestOptions(Section, frozen=True):
+class DownloadRefusedError(FileUnavailableError):
+    def __init__(self, message: str, status: int) -> None:
+        super().__init__(message)
+        self.status = status
+
+
+class RestOptions(PathOptions, frozen=True):
     url: Annotated[str, msgspec.Meta(pattern=r"^https?://[^/\s]+/?$")]
     """The WebDAV door."""
-    path_prefix: Annotated[str, msgspec.Meta(pattern=r"^(/[^/]+)*/?$")] = ""
     token_file: str | None = None
     certificate_file: str | None = None
     """An X.509 proxy, or a certificate followed by its key."""
@@ -33,6 +39,8 @@ class RestOptions(Section, frozen=True):
     queue_depth: Annotated[int, msgspec.Meta(ge=1, le=10_000)] = 2000
     disk_lifetime: Duration = 86400.0
     poll_interval: Duration = 30.0
+    stage_timeout: Duration = 6 * 3600.0
+    """A file that is not online after this long is requested again: it may have been evicted between two polls."""
     retry_delay: Duration = 60.0
     timeout: Duration = 60.0
 
@@ -130,6 +138,12 @@ class TapeRestClient:
         body = {"paths": [self._options.path_prefix or "/"]}
         self._send_request("POST", f"{self._get_endpoint()}/archiveinfo", body, _FILE_ERROR_STATUSES)
 
+    def fetch_lookup_error(self, path: str) -> str:
+        """Return the service's error for the metadata of `path`, if any. This reads no tape."""
+        url = f"{self._get_endpoint()}/archiveinfo"
+        files = _decode_body(url, self._send_request("POST", url, {"paths": [path]}), list[StagedFile])
+        return "".join(file.error or "" for file in files)
+
     def submit_request(self, paths: list[str]) -> str:
         url, lifetime = f"{self._get_endpoint()}/stage", f"PT{self._options.disk_lifetime:.0f}S"
         body = {"files": [{"path": path, "diskLifetime": lifetime} for path in paths]}
@@ -150,14 +164,14 @@ class TapeRestClient:
         self._send_request("DELETE", f"{self._get_endpoint()}/stage/{request_id}", None, _FILE_ERROR_STATUSES)
 
     def iterate_chunks(self, path: str, offset: int) -> Iterator[bytes]:
-        """Download a staged file from `offset`, or raise `TapeReadError` or `FileUnavailableError`."""
+        """Download a staged file from `offset`, or raise `FileUnavailableError`."""
         url = self._options.url.rstrip("/") + quote(path)
         try:
             headers = self._load_credentials() | ({"Range": f"bytes={offset}-"} if offset else {})
             with self._pool.request("GET", url, headers=headers, preload_content=False) as response:
                 if response.status not in (HTTPStatus.OK, HTTPStatus.PARTIAL_CONTENT):
-                    error_type = TapeReadError if response.status in _FILE_ERROR_STATUSES else FileUnavailableError
-                    raise error_type(_describe_refusal("GET", url, response.status, response.read(1000)))
+                    message = _describe_refusal("GET", url, response.status, response.read(1000))
+                    raise DownloadRefusedError(message, response.status)
                 skip_count = offset if response.status == HTTPStatus.OK else 0
                 while chunk := response.read(CHUNK_SIZE, decode_content=False):
                     yield chunk[skip_count:]

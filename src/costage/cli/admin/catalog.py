@@ -1,11 +1,16 @@
 """`costage admin catalog`"""
 
+import bz2
 import contextlib
+import gzip
 import io
+import json
+import lzma
 import os
-from collections.abc import Iterator
+import zlib
+from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import BinaryIO
+from typing import Any, BinaryIO
 
 import click
 
@@ -17,21 +22,26 @@ from costage.model.config import load_config
 from costage.model.errors import UsageError
 from costage.model.paths import normalize_path
 
+_DECOMPRESSORS: dict[str, Callable[[BinaryIO], Any]] = {".gz": gzip.open, ".bz2": bz2.open, ".xz": lzma.open}
+
 
 @click.group("catalog")
 def command() -> None:
     """Maintain the catalog of archive files."""
 
 
-def _read_lines(file: BinaryIO, encoding: str, report_progress: ProgressCallback) -> Iterator[str]:
+def _read_lines(file: BinaryIO, encoding: str | None, report_progress: ProgressCallback) -> Iterator[str]:
     total_size, size = os.fstat(file.fileno()).st_size, 0
+    stream: Any = decompress(file) if (decompress := _DECOMPRESSORS.get(Path(file.name).suffix.lower())) else file
     try:
-        with io.TextIOWrapper(file, encoding) as text:
+        with io.TextIOWrapper(stream, encoding or json.detect_encoding(stream.peek(4))) as text:
             while lines := text.readlines(2**20):
                 yield from lines
-                report_progress("Reading", size := size + 2**20, total_size or 2 * size)
+                report_progress("Reading", size := size + 2**20, total_size if size < total_size else 2 * size)
     except (UnicodeError, LookupError) as error:
         raise UsageError(f"{error}: give its --encoding, or decompress it first") from None
+    except (EOFError, OSError, zlib.error, lzma.LZMAError) as error:
+        raise UsageError(f"it is truncated or unreadable: {error}") from None
 
 
 @contextlib.contextmanager
@@ -55,7 +65,7 @@ def _name_file_in_errors(file: BinaryIO) -> Iterator[None]:
 @click.option(
     "--adler32-seed", type=click.Choice([1, 0]), default=1, show_default=True, help="0 for old Enstore files."
 )
-@click.option("--encoding", default="utf-8-sig", show_default=True)
+@click.option("--encoding", help="For text that is not UTF-8, UTF-16 or UTF-32.")
 @click.option(
     "--correct-checksums", is_flag=True, help="Replace the checksums of registered files that are not cached."
 )
@@ -68,7 +78,7 @@ def import_catalog(
     algorithm: str | None,
     adler32_radix: int,
     adler32_seed: int,
-    encoding: str,
+    encoding: str | None,
     correct_checksums: bool,
     dry_run: bool,
 ) -> None:
