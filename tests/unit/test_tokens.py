@@ -1,4 +1,5 @@
 import base64
+import itertools
 import json
 import os
 import time
@@ -9,7 +10,7 @@ from cryptography.hazmat.primitives.asymmetric import rsa
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from costage.model.errors import AuthenticationError
+from costage.model.errors import AccessDeniedError, AuthenticationError
 from costage.model.identity import Identity
 from costage.protocol.pki import create_security_directory
 from costage.protocol.token_discovery import discover_token
@@ -152,3 +153,44 @@ def test_discovery_follows_the_wlcg_order(tmp_path, monkeypatch):
     token_path.write_text("two\nlines")
     with pytest.raises(AuthenticationError, match="does not hold a valid bearer token"):
         discover_token()
+
+
+def test_every_valid_subject_gets_its_own_output_directory(verifier, external_key):
+    url = "https://id.example/users/"
+    subjects = ["user@lab", "a/b", "a=2Fb", "a%2Fb", "a b", "-a", url + "7", url + "7" * 200, url + "7" * 201]
+    tokens = [issue_external_token(external_key, sub=subject, scope="storage.create:/") for subject in subjects]
+    identities = list(map(verifier.verify_token, tokens))
+    assert identities[0].user == "user@lab"
+    assert len({identity.user for identity in identities}) == len(subjects)
+    for identity in identities:
+        identity.require_write(f"/outputs/{identity.user}/result")
+
+
+@pytest.mark.parametrize("scope", ["storage.read", "storage.modify:", "storage.read:/data storage.stage:data"])
+def test_storage_scope_without_an_absolute_path_invalidates_the_token(verifier, external_key, scope):
+    with pytest.raises(AuthenticationError, match="no absolute path"):
+        verifier.verify_token(issue_external_token(external_key, scope=scope))
+
+
+def test_scope_paths_are_percent_decoded_by_component(verifier, external_key):
+    scope = "storage.read:/data/run%201 storage.read:/data/a%2Fb storage.create:/outputs/alice/plots/"
+    identity = verifier.verify_token(issue_external_token(external_key, scope=scope))
+    paths = ["/data/run 1/x", "/data/run%201/x", "/data/a/b"]
+    assert list(filter(identity.can_read, paths)) == ["/data/run 1/x"]
+    identity.require_write("/outputs/alice/plots/mass")
+    with pytest.raises(AccessDeniedError):
+        identity.require_write("/outputs/alice/plots")
+
+
+def test_issuer_keys_change_without_a_restart(tmp_path, external_key, monkeypatch):
+    monkeypatch.setattr(time, "monotonic", itertools.count(step=10).__next__)
+    create_security_directory(tmp_path, [])
+    verifier, token, path = TokenVerifier(tmp_path), issue_external_token(external_key), tmp_path / "issuers/lab.json"
+    path.parent.mkdir()
+    path.write_text(json.dumps({"issuer": EXTERNAL_ISSUER, "keys": [convert_to_jwk(external_key.public_key())]}))
+    assert verifier.verify_token(token).user == "alice"
+    path.write_text('{"issuer":')
+    assert verifier.verify_token(token).user == "alice"
+    path.unlink()
+    with pytest.raises(AuthenticationError, match="not trusted"):
+        verifier.verify_token(token)

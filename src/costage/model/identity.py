@@ -1,10 +1,12 @@
 """Who is calling, and what their WLCG scopes allow."""
 
-from typing import Literal
+import hashlib
+from typing import Annotated, Literal
+from urllib.parse import quote, unquote
 
 import msgspec
 
-from costage.model.errors import AccessDeniedError
+from costage.model.errors import AccessDeniedError, UsageError
 
 DEFAULT_SCOPES = (
     "storage.read:/",
@@ -16,6 +18,27 @@ DEFAULT_SCOPES = (
     "compute.cancel",
 )
 _STAT_ACTIONS = ("storage.read", "storage.create", "storage.modify", "storage.stage")
+_MAX_SUBJECT_LENGTH = 255
+_MAX_USER_NAME_LENGTH = 64
+
+UserName = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9=][A-Za-z0-9_.@=-]*$", max_length=_MAX_USER_NAME_LENGTH)]
+
+
+def derive_user_name(subject: str) -> str:
+    """Return a distinct name for each subject of a token, which is also a valid path component."""
+    is_printable = subject.isascii() and subject.isprintable()
+    if not (is_printable and 0 < len(subject) <= _MAX_SUBJECT_LENGTH) or subject.startswith("."):
+        raise UsageError(
+            f"the subject {subject[:80]!r} is not 1 to {_MAX_SUBJECT_LENGTH} printable ASCII characters "
+            "without a leading '.'"
+        )
+    # '=' needs no further escaping in a URL or a shell.
+    name = quote(subject, safe="@").replace("~", "%7E").replace("%", "=")
+    if not (name[0].isalnum() or name[0] == "="):
+        name = f"={ord(name[0]):02X}{name[1:]}"
+    if len(name) > _MAX_USER_NAME_LENGTH:
+        name = f"{name[:30]}=={hashlib.sha256(subject.encode()).hexdigest()}"[:_MAX_USER_NAME_LENGTH]
+    return name
 
 
 def _split_components(path: str) -> list[str]:
@@ -44,6 +67,10 @@ class Identity(msgspec.Struct, frozen=True):
         """Return whether `path` may be shown in a listing; the ancestors of a scope's path may."""
         return self._find_denial(_STAT_ACTIONS, path, allow_ancestor=True) is None
 
+    def can_poll(self, path: str) -> bool:
+        """Return whether `storage.poll` lets the caller see where the file is stored, but nothing else about it."""
+        return self._find_denial(("storage.poll",), path) is None
+
     def require_stat(self, path: str) -> None:
         self._raise_denial(self._find_denial(_STAT_ACTIONS, path, allow_ancestor=True), path)
 
@@ -59,7 +86,7 @@ class Identity(msgspec.Struct, frozen=True):
         if components[:1] != ["outputs"] or not (self.is_privileged or components[1:2] == [self.user]):
             self._raise_denial(f"only paths under /outputs/{self.user}/ are writable", path)
         actions = ("storage.modify",) if modify else ("storage.create", "storage.modify")
-        self._raise_denial(self._find_denial(actions, path), path)
+        self._raise_denial(self._find_denial(actions, path, is_file=True), path)
 
     def require_jobs(self, action: Literal["create", "read", "modify", "cancel"], owner: str | None = None) -> None:
         """Check the scope `compute.<action>`, and that the job's `owner`, if given, is the caller."""
@@ -82,7 +109,9 @@ class Identity(msgspec.Struct, frozen=True):
         if reason is not None:
             raise AccessDeniedError(f"{path}: access denied to {self.user}: {reason}")
 
-    def _find_denial(self, actions: tuple[str, ...], path: str, *, allow_ancestor: bool = False) -> str | None:
+    def _find_denial(
+        self, actions: tuple[str, ...], path: str, *, allow_ancestor: bool = False, is_file: bool = False
+    ) -> str | None:
         components = _split_components(path)
         if ".." in components:
             return "the path contains '..'"
@@ -93,7 +122,10 @@ class Identity(msgspec.Struct, frozen=True):
             action, _, scope_path = scope.partition(":")
             if action not in actions or not scope_path.startswith("/"):
                 continue
-            prefix = _split_components(scope_path)
+            prefix = [unquote(component) for component in _split_components(scope_path)]
+            # A trailing slash limits the scope to a directory, so it does not cover a file of that name.
+            if prefix and components == prefix and scope_path.endswith("/") and is_file:
+                continue
             # A scope on "/" is what every user has, so it does not open other users' outputs.
             if is_foreign_output and not prefix:
                 continue

@@ -2,6 +2,7 @@
 
 import datetime
 import functools
+import logging
 import secrets
 import time
 from pathlib import Path
@@ -10,9 +11,8 @@ from typing import Annotated, Any
 import jwt
 import msgspec
 
-from costage.model.config import Name
 from costage.model.errors import AuthenticationError, UsageError
-from costage.model.identity import Identity
+from costage.model.identity import Identity, UserName, derive_user_name
 from costage.protocol import tls
 from costage.protocol.pki import load_private_key
 
@@ -23,6 +23,9 @@ DEFAULT_LIFETIME = 86400.0
 MAX_TOKEN_LENGTH = 8000
 CLOCK_SKEW_ALLOWANCE = 60.0
 VERIFICATION_CACHE_SIZE = 16384
+ISSUER_RELOAD_INTERVAL = 1.0
+
+_logger = logging.getLogger(__name__)
 
 _Timestamp = Annotated[float, msgspec.Meta(ge=0, le=2e11)]
 
@@ -83,16 +86,39 @@ class TokenIssuer:
 class TokenVerifier:
     def __init__(self, security_directory: str | Path) -> None:
         self._cluster_key = _convert_key(load_private_key(Path(security_directory, tls.TOKEN_KEY_FILE)).public_key())
+        self._issuer_directory = Path(security_directory, tls.ISSUERS_DIRECTORY)
+        self._issuer_files: dict[Path, _IssuerFile] = {}
         self._issuers: dict[str, tuple[_IssuerFile, jwt.PyJWKSet]] = {}
-        for path in sorted(Path(security_directory, tls.ISSUERS_DIRECTORY).glob("*.json")):
-            try:
-                issuer = msgspec.json.decode(path.read_text(encoding="utf-8-sig"), type=_IssuerFile)
-                self._issuers[issuer.issuer] = issuer, jwt.PyJWKSet(issuer.keys)
-            except (OSError, ValueError, msgspec.DecodeError, jwt.PyJWTError) as error:
-                raise UsageError(f"{path}: {error}") from None
         self._decode_cached = functools.lru_cache(VERIFICATION_CACHE_SIZE)(self._decode_token)
+        self._load_errors = self._load_issuers()
+        if self._load_errors:
+            raise UsageError(self._load_errors[0])
+
+    def _load_issuers(self) -> list[str]:
+        """Return an error message for each invalid file, whose previous content stays in effect."""
+        self._loaded_at, files, messages = time.monotonic(), {}, []
+        for path in sorted(self._issuer_directory.glob("*.json")):
+            if path in self._issuer_files:
+                files[path] = self._issuer_files[path]
+            try:
+                file = msgspec.json.decode(path.read_text(encoding="utf-8-sig"), type=_IssuerFile)
+                if file != files.get(path):
+                    jwt.PyJWKSet(file.keys)
+                files[path] = file
+            except (OSError, ValueError, msgspec.DecodeError, jwt.PyJWTError) as error:
+                messages.append(f"{path}: {error}")
+        if files != self._issuer_files:
+            self._issuers = {file.issuer: (file, jwt.PyJWKSet(file.keys)) for file in files.values()}
+            # A new cache, so that a removed key stops working.
+            self._decode_cached = functools.lru_cache(VERIFICATION_CACHE_SIZE)(self._decode_token)
+            self._issuer_files = files
+        return messages
 
     def verify_token(self, token: str) -> Identity:
+        if time.monotonic() - self._loaded_at >= ISSUER_RELOAD_INTERVAL:
+            logged_errors, self._load_errors = self._load_errors, self._load_issuers()
+            for message in set(self._load_errors).difference(logged_errors):
+                _logger.error("keeping the previous keys of the token issuer: %s", message)
         if len(token) > MAX_TOKEN_LENGTH:
             raise AuthenticationError(f"invalid token: {len(token)} characters exceed the limit of {MAX_TOKEN_LENGTH}")
         try:
@@ -122,12 +148,15 @@ class TokenVerifier:
             issuer, key_set = self._issuers[issuer_name]
             key = key_set[jwt.get_unverified_header(token).get("kid", "")]
             payload = _verify_signature(token, key, ["ES256", "RS256"], issuer.audience)
-            user, privileges = payload.get(issuer.user_claim), ()
+            user, privileges = derive_user_name(msgspec.convert(payload.get(issuer.user_claim), str)), ()
         else:
             raise AuthenticationError(f"invalid token: the issuer {issuer_name!r} is not trusted")
         claims = msgspec.convert(payload, _Claims)
-        if msgspec.convert(user, Name).endswith("\n"):
+        if msgspec.convert(user, UserName).endswith("\n"):
             raise AuthenticationError(f"invalid token: {user!r} is not a user name")
+        for scope in claims.scope.split():
+            if scope.startswith("storage.") and not scope.partition(":")[2].startswith("/"):
+                raise AuthenticationError(f"invalid token: the scope {scope!r} has no absolute path")
         return Identity(user, tuple(claims.scope.split()), *privileges), claims
 
 

@@ -9,7 +9,7 @@ import msgspec
 from costage.client.session import Session
 from costage.model.config import Name, load_config
 from costage.model.errors import UsageError
-from costage.model.identity import Identity
+from costage.model.identity import Identity, UserName
 from costage.protocol import tls
 from costage.protocol.tokens import TokenIssuer
 
@@ -38,6 +38,6 @@ def open_admin_session(config_path: Path) -> Session:
 
 def validate_name(kind: str, name: str) -> str:
     try:
-        return str(msgspec.convert(name.strip(), Name))
+        return str(msgspec.convert(name.strip(), UserName if kind == "user" else Name))
     except msgspec.ValidationError:
         raise UsageError(f"invalid {kind} name {name!r}: expected up to 64 letters, digits, '_', '.' and '-'") from None
