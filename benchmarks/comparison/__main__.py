@@ -9,11 +9,10 @@ from pathlib import Path
 
 from benchmarks.comparison.stage_then_run import submit_after_staging
 from benchmarks.comparison.xcache import run_on_xcache
-from benchmarks.goodput.options import add_workload_options, build_parameters
+from benchmarks.goodput.options import add_workload_options, build_workload
 from benchmarks.goodput.record import save_record
 from benchmarks.goodput.report import Report, build_report, format_report
 from benchmarks.goodput.runner import run_workload
-from benchmarks.goodput.workload import generate_workload
 from benchmarks.xrootd import get_executable
 from costage.model.errors import UsageError
 
@@ -42,7 +41,7 @@ def main() -> int:
             get_executable("xrootd")
         except UsageError as error:
             parser.error(str(error))
-    workload = generate_workload(build_parameters(parser, options))
+    workload = build_workload(parser, options)
     reports: dict[str, list[Report]] = {system: [] for system in options.systems}
     for repeat in range(options.repeats):
         for system in reports:

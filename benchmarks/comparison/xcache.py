@@ -129,7 +129,7 @@ class _XcacheCluster:
                 start_prefetch().wait(run.deadline - time.time())
             stack.enter_context(self._slots[job.site].allocate(job.worker_count))
             processes = [start_prefetch()] if staging == "at-start" else []
-            for index, share in enumerate(run.workload.list_shares(job)):
+            for index, share in enumerate(run.workload.list_tasks(job)):
                 processes.append(self._start_process(run, job, arguments, index, *share))
             exit_statuses = [process.wait(run.deadline - time.time()) for process in processes]
         result.end_time, result.state = time.time(), "failed" if any(exit_statuses) else "completed"

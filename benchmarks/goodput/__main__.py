@@ -5,11 +5,10 @@ import sys
 import tempfile
 from pathlib import Path
 
-from benchmarks.goodput.options import add_workload_options, build_parameters
+from benchmarks.goodput.options import add_workload_options, build_workload
 from benchmarks.goodput.record import save_record
 from benchmarks.goodput.report import build_report, format_report
 from benchmarks.goodput.runner import run_workload
-from benchmarks.goodput.workload import generate_workload
 
 
 def main() -> int:
@@ -22,7 +21,7 @@ def main() -> int:
     options = parser.parse_args()
     if options.directory and options.directory.exists():
         parser.error(f"--directory {options.directory} exists: the benchmark starts from empty caches")
-    workload = generate_workload(build_parameters(parser, options))
+    workload = build_workload(parser, options)
     with tempfile.TemporaryDirectory(prefix="goodput-") as temporary_directory:
         record = run_workload(workload, options.directory or Path(temporary_directory))
     save_record(record, options.events)

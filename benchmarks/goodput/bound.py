@@ -5,7 +5,8 @@ from collections import Counter
 
 import msgspec
 
-from benchmarks.goodput.workload import File, Job, Workload
+from benchmarks.goodput.workload import DISK_RATE, File, Job, Workload
+from costage.testbed.topology import Site
 
 
 class Bound(msgspec.Struct, frozen=True):
@@ -30,6 +31,20 @@ def list_distinct_files(workload: Workload, jobs: list[Job]) -> list[File]:
     return list(dict.fromkeys(file for job in jobs for file in workload.list_files(job)))
 
 
+def _compute_site_times(workload: Workload, site: Site, jobs: list[Job]) -> dict[str, float]:
+    requested_sizes = [workload.get_requested_size(job) for job in jobs]
+    staged_size = sum(file.size for file in list_distinct_files(workload, jobs))
+    slot_time = sum(size / job.rate for size, job in zip(requested_sizes, jobs, strict=True))
+    link_rate = sum(link.rate for link in workload.topology.list_links() if site.name in link.sites)
+    times = {f"slots at {site.name}": slot_time / site.slots, f"links to {site.name}": staged_size / link_rate}
+    if disk_count := sum(server.count for server in site.servers if server.hard_disk):
+        interface_rate = sum(server.count * server.rate for server in site.servers)
+        disk_size = sum(map(workload.get_span_size, jobs)) + staged_size
+        times[f"disks at {site.name}"] = disk_size / (disk_count * DISK_RATE)
+        times[f"interfaces at {site.name}"] = max(sum(requested_sizes), staged_size) / interface_rate
+    return times
+
+
 def compute_bound(workload: Workload) -> Bound:
     topology, tape = workload.topology, workload.topology.tape
     files = list_distinct_files(workload, workload.jobs)
@@ -37,10 +52,7 @@ def compute_bound(workload: Workload) -> Bound:
     times = {"tape": (sum(file.size for file in files) / tape.rate + mount_time) / tape.drives}
     for site in topology.sites:
         if jobs := [job for job in workload.jobs if job.site == site.name]:
-            slot_time = sum(job.worker_count * workload.compute_run_time(job) for job in jobs)
-            times[f"slots at {site.name}"] = slot_time / site.slots
-            link_rate = sum(link.rate for link in topology.list_links() if site.name in link.sites)
-            times[f"links to {site.name}"] = sum(file.size for file in list_distinct_files(workload, jobs)) / link_rate
+            times |= _compute_site_times(workload, site, jobs)
     times["last arrival"] = max(job.arrival_time + workload.compute_run_time(job) for job in workload.jobs)
     return Bound(sum(map(workload.get_requested_size, workload.jobs)), times)
 

@@ -5,14 +5,20 @@ import json
 
 import msgspec
 
-from benchmarks.goodput.workload import SCALES, Parameters
+from benchmarks.goodput.generator import generate_workload
+from benchmarks.goodput.scales import REPORTING_SEEDS, SCALES, TUNING_SEEDS
+from benchmarks.goodput.workload import Parameters, Workload
+from costage.model.errors import UsageError
 
 
-def add_workload_options(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("--scale", choices=SCALES, default="full")
-    parser.add_argument("--seed", type=int, default=SCALES["full"].seed)
-    parser.add_argument("--zipf", type=float, default=SCALES["full"].zipf_exponent, help="popularity exponent")
-    parser.add_argument("--faults", action=argparse.BooleanOptionalAction, default=True)
+def add_workload_options(parser: argparse.ArgumentParser, default_scale: str = "one-machine") -> None:
+    parser.add_argument("--scale", choices=SCALES, default=default_scale)
+    parser.add_argument(
+        "--seed", type=int, help=f"tune on {TUNING_SEEDS[0]} to {TUNING_SEEDS[-1]}, and report on {REPORTING_SEEDS}"
+    )
+    parser.add_argument("--zipf", dest="zipf_exponent", type=float, help="popularity exponent")
+    parser.add_argument("--task-fraction", type=float, help="the part of the jobs that use --files-per-task")
+    parser.add_argument("--faults", dest="has_faults", action=argparse.BooleanOptionalAction)
     parser.add_argument(
         "--set",
         action="append",
@@ -22,12 +28,12 @@ def add_workload_options(parser: argparse.ArgumentParser) -> None:
     )
 
 
-def build_parameters(parser: argparse.ArgumentParser, options: argparse.Namespace) -> Parameters:
+def build_workload(parser: argparse.ArgumentParser, options: argparse.Namespace) -> Workload:
     values = msgspec.structs.asdict(SCALES[options.scale])
-    values |= {"seed": options.seed, "zipf_exponent": options.zipf, "has_faults": options.faults}
+    values |= {name: value for name, value in vars(options).items() if name in values and value is not None}
     try:
         for name, _, value in (setting.partition("=") for setting in options.set):
             values[name] = json.loads(value)
-        return msgspec.convert(values, Parameters)
-    except (ValueError, msgspec.ValidationError) as error:
-        parser.error(f"invalid --set: {error}")
+        return generate_workload(msgspec.convert(values, Parameters))
+    except (ValueError, msgspec.ValidationError, UsageError) as error:
+        parser.error(f"invalid parameters: {error}")

@@ -5,27 +5,21 @@ Usage: python -m benchmarks.goodput.worker JOB_FILE, with the environment that c
 
 import os
 import pkgutil
-import random
 import sys
 import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
-from typing import Literal, Protocol
+from typing import Protocol
 
 import msgspec
 
+from benchmarks.goodput.access import REQUEST_SIZE, Pattern, Ranges, iterate_requests
 from costage.model.shares import split_shares
 from costage.testbed.tape_content import matches_content
 
-Pattern = Literal["sequential", "random", "sparse"]
-Ranges = list[tuple[int, int]]
-
 OUTPUT_NAME = "result.json"
-REQUEST_SIZE = 2**18
-SPARSE_EXTENT_SIZES = (1000, 30000)
-SPARSE_PASS_COUNT = 4
 
 
 class InputFile(Protocol):
@@ -61,27 +55,6 @@ class WorkerResult(msgspec.Struct):
     @property
     def wait_fraction(self) -> float:
         return self.wait_time / self.duration if self.duration else 0.0
-
-
-def iterate_requests(pattern: Pattern, path: str, size: int, request_size: int = REQUEST_SIZE) -> Iterator[Ranges]:
-    """Yield the (offset, length) ranges of each request. Every pattern reads each byte of the file once."""
-    generator = random.Random(path)
-    if pattern != "sparse":
-        offsets = list(range(0, size, request_size))
-        if pattern == "random":
-            generator.shuffle(offsets)
-        yield from ([(offset, min(request_size, size - offset))] for offset in offsets)
-        return
-    # Each pass reads a random part of the extents in ascending order, like an analysis of some branches of a tree.
-    passes: list[Ranges] = [[] for _ in range(SPARSE_PASS_COUNT)]
-    offset = 0
-    while offset < size:
-        length = min(generator.randint(*SPARSE_EXTENT_SIZES), size - offset)
-        generator.choice(passes).append((offset, length))
-        offset += length
-    extents = [extent for extents in passes for extent in extents]
-    count = max(2 * request_size // sum(SPARSE_EXTENT_SIZES), 1)
-    yield from (extents[index : index + count] for index in range(0, len(extents), count))
 
 
 def _read_requests(

@@ -14,11 +14,11 @@ import msgspec
 
 import costage
 from benchmarks.goodput import worker
-from benchmarks.goodput.options import add_workload_options, build_parameters
+from benchmarks.goodput.options import add_workload_options, build_workload
 from benchmarks.goodput.record import JobResult, RunRecord, save_record
 from benchmarks.goodput.report import build_report, format_report
 from benchmarks.goodput.submitter import Run, submit_jobs
-from benchmarks.goodput.workload import ARCHIVE_SITE, Job, Workload, generate_workload
+from benchmarks.goodput.workload import ARCHIVE_SITE, Job, Workload
 from benchmarks.hosts.deployment import archive_files, configure_client, open_tape
 from costage.model.config import format_toml
 from costage.testbed import ArchiveFile
@@ -63,7 +63,7 @@ def main() -> int:
     parser.add_argument("--events", type=Path, default=Path(".scratch/goodput.json"), help="gets the raw events")
     add_workload_options(parser)
     options = parser.parse_args()
-    workload = generate_workload(build_parameters(parser, options))
+    workload = build_workload(parser, options)
     if options.step == "topology":
         print(format_toml(workload.topology))
     elif options.step == "faults":

@@ -15,8 +15,9 @@ from dataclasses import dataclass, field
 from functools import partial
 
 import costage
-from benchmarks.goodput import worker as goodput_worker
-from benchmarks.goodput.worker import SPARSE_EXTENT_SIZES, InputFile, Pattern, Ranges
+from benchmarks.goodput import access
+from benchmarks.goodput.access import SPARSE_EXTENT_SIZES, Pattern, Ranges
+from benchmarks.goodput.worker import InputFile
 from costage.testbed.tape_content import matches_content
 from costage.transfer.planner import ReadPlanner, ReadPolicy
 
@@ -60,7 +61,7 @@ class Trace:
 
 def iterate_requests(load: Load, size: int, generator: random.Random) -> Iterator[Ranges]:
     if load.reads_bytes_once:
-        yield from goodput_worker.iterate_requests(load.pattern, str(generator.random()), size, load.request_size)
+        yield from access.iterate_requests(load.pattern, str(generator.random()), size, load.request_size)
         return
     for offset in range(0, size, load.request_size):
         if load.pattern == "sequential":

@@ -15,7 +15,7 @@ from typing import Any
 
 from XRootD import client
 
-from benchmarks.goodput.worker import Ranges
+from benchmarks.goodput.access import Ranges
 from benchmarks.reading.worker import Load, Trace, list_share, run_worker
 from costage.client.access_pattern import READ_AHEAD_TIME
 

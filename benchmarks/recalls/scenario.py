@@ -36,7 +36,7 @@ def build_files(sizes: list[int], cartridges: list[int]) -> list[File]:
 
 def build_workload(topology: Topology, files: list[File], jobs: list[tuple[float, str, int, int]]) -> Workload:
     """Each job is its arrival time, its site, and the start and the end index of its files."""
-    workload = Workload(Parameters(), topology, files, [(start, end) for _, _, start, end in jobs], [], [])
+    workload = Workload(Parameters(), topology, files, [[*range(start, end)] for _, _, start, end in jobs], [], [])
     for index, (arrival_time, site, start, end) in enumerate(jobs):
         rate = sum(file.size for file in files[start:end]) / WORKER_COUNT / RUN_TIME
         user = topology.users[index % len(topology.users)].name

@@ -8,8 +8,9 @@ from concurrent.futures import ProcessPoolExecutor
 from statistics import mean, median
 from typing import Any
 
+from benchmarks.goodput.generator import generate_workload
 from benchmarks.goodput.report import Report, build_report, get_percentile
-from benchmarks.goodput.workload import Parameters, generate_workload
+from benchmarks.goodput.workload import Parameters
 from benchmarks.scheduling.runner import simulate_workload
 from benchmarks.scheduling.tables import print_row
 from costage.broker.scheduler.policy import Policy

@@ -10,8 +10,9 @@ from typing import Any
 
 import numpy as np
 
+from benchmarks.goodput.generator import generate_workload
 from benchmarks.goodput.report import build_report, get_percentile
-from benchmarks.goodput.workload import Parameters, generate_workload
+from benchmarks.goodput.workload import Parameters
 from benchmarks.scheduling.runner import simulate_workload
 from costage.broker.scheduler.policy import Policy
 

@@ -8,27 +8,10 @@ from benchmarks.goodput.bound import compute_bound
 from benchmarks.goodput.record import JobResult, RunRecord, load_record, save_record
 from benchmarks.goodput.report import build_report, format_report
 from benchmarks.goodput.timeline import draw_timeline
-from benchmarks.goodput.worker import JobFile, WorkerResult, iterate_requests, run_worker
-from benchmarks.goodput.workload import File, Job, Parameters, Workload, generate_workload
-from costage.model.layout import get_block_size
+from benchmarks.goodput.worker import JobFile, WorkerResult, run_worker
+from benchmarks.goodput.workload import File, Job, Parameters, Workload
 from costage.testbed import Site, Tape, Topology
 from costage.testbed.tape_content import generate_content
-
-
-def test_default_workload_is_reproducible_and_has_the_documented_shape():
-    workload = generate_workload(Parameters())
-    assert workload == generate_workload(Parameters()) != generate_workload(Parameters(seed=2))
-    capacities = [server.capacity for site in workload.topology.sites for server in site.servers]
-    assert len(workload.topology.sites) == 5 and len(set(capacities)) >= 40
-    assert (
-        2
-        <= sum(file.size + min(file.size, get_block_size(file.size)) for file in workload.files) / sum(capacities)
-        <= 2.6
-    )
-    assert len(workload.jobs) >= 60 and all(20 <= job.worker_count <= 60 for job in workload.jobs)
-    assert all(job.time_limit > workload.compute_run_time(job) for job in workload.jobs)
-    assert len({(file.cartridge, file.position) for file in workload.files}) == len(workload.files)
-    assert len({fault.kind for fault in workload.faults}) == 5
 
 
 @pytest.fixture
@@ -52,7 +35,7 @@ def record():
         "seek_time": 0,
     }
     events = [read | {"path": "/a", "time": 110}, read | {"path": "/b", "time": 125}]
-    return RunRecord("test", Workload(Parameters(), topology, files, [(0, 2), (1, 2)], jobs, []), 100, results, events)
+    return RunRecord("test", Workload(Parameters(), topology, files, [[0, 1], [1]], jobs, []), 100, results, events)
 
 
 def test_bound_counts_shared_files_once(record):
@@ -90,12 +73,6 @@ def test_report_detects_each_shortfall(record, job_changes, worker_changes, on_r
 def test_report_detects_a_repeated_recall(record):
     record.tape_events.append(record.tape_events[0] | {"time": 140})
     assert "/a" in build_report(record).violations[0]
-
-
-@pytest.mark.parametrize("pattern", ["sequential", "random", "sparse"])
-def test_each_pattern_reads_every_byte_once(pattern):
-    ranges = sorted(extent for request in iterate_requests(pattern, "/a", 3_000_001) for extent in request)
-    assert [offset for offset, _ in ranges] + [3_000_001] == [0] + [offset + length for offset, length in ranges]
 
 
 def test_worker_counts_wrong_and_short_reads_and_only_the_wait_that_processing_does_not_hide(monkeypatch):

@@ -4,8 +4,9 @@ import random
 
 import pytest
 
+from benchmarks.goodput.generator import generate_workload
 from benchmarks.goodput.report import build_report
-from benchmarks.goodput.workload import Parameters, generate_workload
+from benchmarks.goodput.workload import Parameters
 from benchmarks.recalls import thrash
 from benchmarks.scheduling.runner import simulate_workload
 from benchmarks.sizing.scenarios import SCENARIOS, resize_cluster
