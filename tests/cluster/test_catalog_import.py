@@ -1,20 +1,39 @@
+import gzip
 import hashlib
 import json
+import sqlite3
 
 import pytest
 
-from costage.testbed import ArchiveFile, Server, Site, Tape, Topology
+from costage.testbed import ArchiveFile, Server, Site, Tape, Topology, wait_until
 
 
 @pytest.fixture(scope="module")
 def topology():
-    sites = tuple(Site(name, servers=(Server(),)) for name in ("archive", "east"))
+    sites = tuple(Site(name, 4, (Server(),)) for name in ("archive", "east"))
     return Topology(sites=sites, tape=Tape(drives=1, mount_time=0.1, seek_time=0.0))
 
 
 def import_dump(testbed, text, *options):
     command = ["costage", "admin", "catalog", "import", "-", *options]
     return testbed.run_command("archive", command, user="admin", input=text, timeout=120)
+
+
+def run_admin(testbed, *arguments):
+    return testbed.run_command("archive", ["costage", "admin", *arguments], user="admin", timeout=120)
+
+
+def run_costage(testbed, *arguments):
+    return testbed.run_command("east", ["costage", *arguments], timeout=60)
+
+
+def write_to_tape(testbed, local_path, path, content, cartridge="V1"):
+    """Replace the file on tape without registering it, and return its dump."""
+    local_path.write_text(content)
+    with sqlite3.connect(testbed.tape.directory / "library.sqlite") as database:
+        database.execute("DELETE FROM files WHERE path = ?", (path,))
+    (file,) = testbed.tape.add_files([ArchiveFile(path, cartridge=cartridge, content=local_path)])
+    return f"path,checksum,cartridge,position,size\n{path},{file.checksum},{cartridge},{file.position},{file.size}\n"
 
 
 def list_checksums(testbed, directory):
@@ -39,17 +58,20 @@ def test_imported_files_are_verified_against_every_checksum_spelling(testbed, tm
     mismatch = testbed.run_command("east", ["costage", "cat", paths[5]])
     assert (mismatch.returncode, mismatch.stdout) == (1, "")
     assert "024d0127" in mismatch.stderr and "024d0128" in mismatch.stderr
-    cached = import_dump(testbed, f"path,size,checksum\n{paths[0]},3,1\n", "--correct-checksums")
-    assert cached.returncode == 2 and "immutable" in cached.stderr
+    assert paths[5] in run_admin(testbed, "recalls").stdout
+    result = import_dump(testbed, text.replace("024d0128", "024d0127"), "--correct-checksums")
+    assert result.stdout == "Imported 0 new files; 1 updated, 5 unchanged.\n"
+    assert run_costage(testbed, "cat", paths[5]).stdout == "abc"
+    assert paths[5] not in run_admin(testbed, "recalls").stdout
 
 
 def test_import_is_atomic_across_segments_and_incremental(testbed):
     header = "path\tsize\tadler32\tcartridge\n"
     assert import_dump(testbed, header + "/z/last\t1\t1\tV1\n").returncode == 0
     rows = "".join(f"/many/{index // 100}/{index}\t{index}\t{index:x}\tV1\n" for index in range(20_100))
-    for bad_row in ("/z/last\t2\t1\tV1\n", "/z/last/child\t1\t1\tV1\n", "/z/new\t1\txyz\tV1\n"):
-        result = import_dump(testbed, header + rows + bad_row)
-        assert result.returncode == 2 and "line 20102: " in result.stderr and "nothing was imported" in result.stderr
+    for bad_rows in ("/z/last\t1\t1\tV1\n/z/last\t2\t1\tV1\n", "\n/z/new\t1\txyz\tV1\n", "\n/z/new\t1\t1\tV"):
+        result = import_dump(testbed, header + rows + bad_rows)
+        assert result.returncode == 2 and "line 20103: " in result.stderr and "nothing was imported" in result.stderr
     assert list_checksums(testbed, "/many/0") == {}
     result = import_dump(testbed, header + rows + "/z/last\t1\t1\tV2\n")
     assert result.stdout == "Imported 20,100 new files; 1 updated, 0 unchanged.\n"
@@ -57,3 +79,57 @@ def test_import_is_atomic_across_segments_and_incremental(testbed):
     result = import_dump(testbed, header + rows + "/z/last\t1\t2\t\n", "--correct-checksums")
     assert result.stdout == "Imported 0 new files; 1 updated, 20,100 unchanged.\n"
     assert list_checksums(testbed, "/z") == {"/z/last": "adler32:00000002"}
+    result = import_dump(testbed, header + rows, "--adler32-seed", "0")
+    assert result.returncode == 2 and "--replace-all" in result.stderr
+    assert list_checksums(testbed, "/many/0/1") == {"/many/0/1": "adler32:00000001"}
+    assert run_admin(testbed, "catalog", "remove", "/many").stdout == "Removed 20,100 files from the catalog.\n"
+    assert list_checksums(testbed, "/many") == {}
+    assert "no such archive file" in run_admin(testbed, "catalog", "remove", "/many").stderr
+
+
+def test_conflict_with_the_catalog_skips_only_its_row(testbed):
+    import_dump(testbed, "path,size,checksum\n/c/file,1,1\n/c/directory/a,1,1\n")
+    text = "path,size,checksum\n/c/file/a,1,1\n/c/directory,1,1\n/c/other,1,1\n"
+    result = import_dump(testbed, text)
+    assert (result.returncode, result.stdout) == (1, "Imported 1 new file; 0 updated, 0 unchanged.\n")
+    assert "skipped /c/file/a: " in result.stderr and "skipped /c/directory: " in result.stderr
+    for path in ("/c/file", "/c/directory"):
+        assert run_admin(testbed, "catalog", "remove", path).returncode == 0
+    assert import_dump(testbed, text).stdout == "Imported 2 new files; 0 updated, 1 unchanged.\n"
+
+
+def test_compressed_utf16_dump_is_read_unless_it_is_truncated(testbed, tmp_path):
+    data, path = gzip.compress("path,size,checksum\r\n/é,3,1:024d0127\r\n".encode("utf-16")), tmp_path / "a.csv.gz"
+    path.write_bytes(data[:-5])
+    result = run_admin(testbed, "catalog", "import", str(path))
+    assert result.returncode == 2 and "truncated" in result.stderr
+    path.write_bytes(data)
+    assert run_admin(testbed, "catalog", "import", str(path)).returncode == 0
+    assert list_checksums(testbed, "/é") == {"/é": "adler32:024d0127"}
+
+
+def test_running_job_fails_when_its_cached_input_is_replaced(testbed, tmp_path):
+    path, local_path = "/data/job/a", tmp_path / "a"
+    import_dump(testbed, write_to_tape(testbed, local_path, path, "old"))
+    script = f"costage cat {path} | grep newer || {{ echo started; sleep 100; }}"
+    run_costage(testbed, "submit", path, "--name", "replaced", "--workers", "1", "--", "sh", "-c", script)
+    wait_until(lambda: "started" in run_costage(testbed, "logs", "replaced").stdout)
+    assert f"replaced {path}: 5 bytes" in import_dump(testbed, write_to_tape(testbed, local_path, path, "newer")).stderr
+    status = json.loads(run_costage(testbed, "status", "replaced", "--json").stdout)
+    assert status["state"] == "failed" and path in status["reason"]
+    wait_until(lambda: run_costage(testbed, "retry", "replaced").returncode == 0)
+    assert run_costage(testbed, "wait", "replaced").returncode == 0
+
+
+def test_failures_end_with_a_repack_or_a_retry(testbed, tmp_path):
+    moved_path, corrupt_path, local_path = "/data/failed/moved", "/data/failed/corrupt", tmp_path / "a"
+    for path in (moved_path, corrupt_path):
+        import_dump(testbed, write_to_tape(testbed, local_path, path, "abc"))
+    repack_dump = write_to_tape(testbed, local_path, moved_path, "abc", "V2")
+    testbed.faults.corrupt_tape(corrupt_path, 3)
+    assert [run_costage(testbed, "cat", path).returncode for path in (moved_path, corrupt_path)] == [1, 1]
+    import_dump(testbed, repack_dump)
+    assert run_costage(testbed, "cat", moved_path).stdout == "abc"
+    listing = run_admin(testbed, "recalls", "--retry").stdout
+    assert corrupt_path in listing and moved_path not in listing and "Cleared 1 failure." in listing
+    assert run_costage(testbed, "cat", corrupt_path).stdout == "abc"

@@ -42,12 +42,18 @@ def check_jobs(jobs, expected_cause):
     assert MISSING_PATH in incomplete.reason and expected_cause in incomplete.reason
 
 
-def test_command_backend(start_testbed, tmp_path):
+def test_command_backend_survives_an_outage(start_testbed, tmp_path):
     (tmp_path / "data").mkdir()
     for path in PATHS:
         (tmp_path / path[1:]).write_bytes(generate_content(path, 0, FILE_SIZE))
-    testbed = start_cluster(start_testbed, "command", {"command": ["cat", f"{tmp_path}{{path}}"]})
-    testbed.run_function("east", lambda: check_jobs(submit_jobs(), "No such file"))
+    script = f'if ! test -e {tmp_path}/online; then echo "$0: connection refused" >&2; exit 1; fi; cat "$0"'
+    testbed = start_cluster(start_testbed, "command", {"command": ["sh", "-c", script, f"{tmp_path}{{path}}"]})
+    jobs = testbed.start_function("east", lambda: check_jobs(submit_jobs(), "No such file"))
+    wait_until(lambda: read_mover_logs(testbed).count(f"{PATHS[0]}: connection refused") >= MAX_READ_COUNT)
+    listing = testbed.run_command("archive", ["costage", "admin", "recalls"], user="admin").stdout
+    (tmp_path / "online").touch()
+    jobs.wait_for_result(JOB_TIMEOUT)
+    assert f"{PATHS[0]}: connection refused" in listing and "0 failed files" in listing
 
 
 def test_rest_backend_survives_an_expired_token_and_an_interrupted_download(start_testbed, tmp_path):

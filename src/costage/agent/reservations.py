@@ -36,6 +36,8 @@ class Reservations:
 
     def _observe_change(self, old: Change | None, new: Change | None) -> None:
         match record := new or old:
+            case Job() if old and new:
+                self._get_file_ids.cache_clear()
             case JobStatus() if new is None:
                 self._job_sequences.pop(record.job_id, None)
             case JobStatus() if isinstance(old, JobStatus) and old.state is record.state:

@@ -22,7 +22,7 @@ from costage.model.config import ClusterConfig, ProcessConfig, load_config
 from costage.model.errors import UnavailableError, UsageError
 from costage.model.identity import Identity
 from costage.model.jobs import JobKind, JobState
-from costage.protocol import admin_api, job_api, stage_api, upload_api, user_api
+from costage.protocol import admin_api, job_api, stage_api, tape_api, upload_api, user_api
 from costage.protocol.capabilities import RequestClass, load_authority
 from costage.protocol.conditions import Revision
 from costage.protocol.monitoring_api import GetSiteTelemetry
@@ -165,7 +165,7 @@ class AgentService:
 
 
 def _list_broker_requests() -> list[type]:
-    request_types = list_request_types(admin_api, job_api, stage_api, upload_api, user_api)
+    request_types = list_request_types(admin_api, job_api, stage_api, tape_api, upload_api, user_api)
     return [request_type for request_type in request_types if issubclass(request_type, BrokerRequest)]
 
 

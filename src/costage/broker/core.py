@@ -16,6 +16,9 @@ from costage.broker.storage.replicas import ReplicaTracker
 from costage.broker.storage.restriping import RestripeManager
 from costage.broker.storage.servers import ServerMonitor
 from costage.broker.storage.uploads import UploadManager
+from costage.broker.tape.catalog_changes import CatalogChanges
+from costage.broker.tape.failures import RecallFailures
+from costage.broker.tape.seal_waits import SealWaits
 from costage.model.config import ClusterConfig
 from costage.model.errors import UsageError
 from costage.model.identity import Identity
@@ -29,7 +32,7 @@ from costage.protocol.admin_api import (
     SiteStatus,
 )
 from costage.protocol.monitoring_api import GetOverview
-from costage.protocol.mover_api import MoverReport
+from costage.protocol.mover_api import MoverOrders, MoverReport
 from costage.protocol.rpc_base import BrokerRequest, GetRevision
 from costage.protocol.service_api import AgentReply, AgentReport
 from costage.store.namespace import Namespace
@@ -63,7 +66,10 @@ class BrokerCore:
         self.scheduler = Scheduler(indexes, now)
         self._drains = DrainMonitor(context, self._layouts, self._restripes, self.scheduler.best_effort.copy_replicas)
         self._overview = OverviewBuilder(context, self.scheduler.resources.index, self._repairer)
+        self.catalog_changes = CatalogChanges(context, indexes.tape, self.scheduler.abandon_inputs)
+        self._seal_waits = SealWaits(context)
         self.handlers: Handlers = {
+            **RecallFailures(context, self._overview.mover_reports).handlers,
             **names.handlers,
             **self._uploads.handlers,
             **self.scheduler.handlers,
@@ -86,10 +92,14 @@ class BrokerCore:
             identity.require_service()
             self.context.mover_report_times[message.mover] = now
             self._overview.mover_reports[message.mover] = message
+            self._seal_waits.handle_mover_report(message)
         reply: ReplyT = self.handlers[type(request)](now, identity, request)
+        if isinstance(reply, MoverOrders):
+            self._seal_waits.mark_orders(now, reply)
         return reply
 
     def handle_tick(self, now: float) -> None:
+        self.catalog_changes.handle_tick()
         self._servers.handle_tick(now)
         self._restripes.handle_tick(now)
         self._layouts.handle_tick(now)
@@ -105,6 +115,7 @@ class BrokerCore:
 
     def _handle_agent_report(self, now: float, identity: Identity, report: AgentReport) -> AgentReply:
         identity.require_service()
+        self._seal_waits.handle_agent_report(now, report.site)
         self.context.agent_report_times[self.context.config.get_site(report.site).name] = now
         self.context.agent_reports[report.site] = report
         probe_servers = self._servers.handle_agent_report(now, report)

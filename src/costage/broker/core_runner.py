@@ -5,7 +5,7 @@ import contextlib
 import logging
 import time
 import weakref
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from typing import Any
 
 from costage.broker.core import BrokerCore
@@ -69,10 +69,14 @@ class CoreRunner:
             self.core.context.apply(change)
         self._has_changes.set()
 
-    def add_segment(self, segment_id: str, kind: SegmentKind, file_count: int = 0) -> None:
-        state = self.follower.state
-        index = state.next_segment_index
-        self.apply_changes([CatalogSegment(segment_id, state.next_file_id, file_count, index, kind, self.get_time())])
+    def add_segment(
+        self, segment_id: str, kind: SegmentKind, file_count: int = 0, removed_ids: Sequence[int] = ()
+    ) -> None:
+        state, removed_range = self.follower.state, (min(removed_ids, default=0), max(removed_ids, default=-1) + 1)
+        index, now = state.next_segment_index, self.get_time()
+        self.apply_changes(
+            [CatalogSegment(segment_id, state.next_file_id, file_count, index, kind, now, removed_range)]
+        )
 
     async def wait_for_commit(self) -> None:
         """Return once every change applied so far is committed."""

@@ -1,17 +1,24 @@
-"""Checks new archive files against the catalog, saves them as segments, and commits the segments."""
+"""Checks changes of the archive against the catalog, saves them as segments, and commits the segments."""
 
 import asyncio
 import itertools
 import secrets
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 
 from msgspec.structs import replace
 
 from costage.broker.core_runner import CoreRunner
 from costage.model.errors import ConflictError, UsageError
 from costage.model.identity import Identity
+from costage.model.paths import normalize_path
 from costage.model.segments import ArchiveFile, Segment, SegmentKind, validate_archive_file
-from costage.protocol.store_api import MAX_SEGMENT_FILE_COUNT, CommitSegments, StagedSegment, StageSegment
+from costage.protocol.store_api import (
+    MAX_SEGMENT_FILE_COUNT,
+    CommitSegments,
+    StagedSegment,
+    StageSegment,
+    StagingResult,
+)
 from costage.store.catalog import Catalog
 from costage.store.segment_store import STAGING_TIMEOUT
 
@@ -24,37 +31,42 @@ def _list_ancestors(paths: Sequence[str]) -> set[str]:
     return ancestors
 
 
-def build_segment(catalog: Catalog, files: Sequence[ArchiveFile], may_correct: Callable[[int], bool]) -> Segment:
-    """Return a segment with the files that are new or changed. Each error message starts with a path and a colon.
-
-    `may_correct` tells whether the checksum of a file id may change.
-    """
+def build_segment(catalog: Catalog, files: Sequence[ArchiveFile]) -> tuple[Segment, StagingResult]:
+    """Return a segment with the files that are new or changed, and the messages about them."""
     paths = [file.path for file in files]
     if len(paths) > MAX_SEGMENT_FILE_COUNT or any(first >= second for first, second in itertools.pairwise(paths)):
         raise UsageError(f"a segment must have at most {MAX_SEGMENT_FILE_COUNT} distinct files, in path order")
     existing_files = {file.path: file for file in catalog.find_files(paths)}
-    new_files, updated_files = [], []
+    directories = catalog.find_directories(paths)
+    ancestors = {file.path for file in catalog.find_files(_list_ancestors(paths))}
+    new_files, updated_files, removed_ids, result = [], [], [], StagingResult(None, [], [])
     for file in files:
         validate_archive_file(file)
-        if (existing := existing_files.get(file.path)) is None:
+        if file.path in directories:
+            result.conflicts.append(f"{file.path}: the catalog has a directory of this name")
+        elif ancestors and (conflicts := ancestors & _list_ancestors([file.path])):
+            result.conflicts.append(f"{file.path}: {conflicts.pop()} is a file in the catalog, not a directory")
+        elif (existing := existing_files.get(file.path)) is None:
             new_files.append(file)
-        elif existing.size != file.size or (existing.checksum != file.checksum and not may_correct(existing.file_id)):
-            raise UsageError(
-                f"{file.path}: already registered with {existing.size} bytes and {existing.checksum},"
-                f" not {file.size} bytes and {file.checksum}: archive files are immutable"
+        elif (existing.size, existing.checksum) != (file.size, file.checksum):
+            new_files.append(file)
+            removed_ids.append(existing.file_id)
+            result.replacements.append(
+                f"{file.path}: {file.size} bytes and {file.checksum},"
+                f" instead of {existing.size} bytes and {existing.checksum}"
             )
-        else:
-            if file.cartridge is None:
-                file = replace(file, cartridge=existing.cartridge, position=existing.position)
-            if file != ArchiveFile(file.path, file.size, existing.checksum, existing.cartridge, existing.position):
-                updated_files.append(file)
-    if directory := catalog.find_directory(paths):
-        raise UsageError(f"{directory}: the catalog has a directory of this name")
-    for ancestor in catalog.find_files(_list_ancestors(paths)):
-        path = next(path for path in paths if path.startswith(ancestor.path + "/"))
-        raise UsageError(f"{path}: {ancestor.path} is a file in the catalog, not a directory")
+        elif file.cartridge is not None and (file.cartridge, file.position) != existing.tape_position:
+            updated_files.append(file)
     content_ids = tuple(number >> 1 for number in memoryview(secrets.token_bytes(8 * len(new_files))).cast("Q"))
-    return Segment(tuple(new_files), content_ids, tuple(updated_files))
+    return Segment(tuple(new_files), content_ids, tuple(updated_files), removed_file_ids=tuple(removed_ids)), result
+
+
+def build_removal(catalog: Catalog, path: str) -> tuple[Segment, StagingResult]:
+    prefix = path.rstrip("/")
+    file_ids = catalog.find_file_ids([path]) or catalog.scan_file_ids(
+        f"{prefix}/", f"{prefix}0", MAX_SEGMENT_FILE_COUNT
+    )
+    return Segment(removed_file_ids=tuple(file_ids)), StagingResult(None, [], [])
 
 
 def _get_catalog_version(runner: CoreRunner) -> str:
@@ -64,23 +76,21 @@ def _get_catalog_version(runner: CoreRunner) -> str:
     ]
 
 
-async def stage_segment(runner: CoreRunner, identity: Identity, request: StageSegment) -> StagedSegment | None:
+async def stage_segment(runner: CoreRunner, identity: Identity, request: StageSegment) -> StagingResult:
     identity.require_admin()
     follower, files = runner.follower, request.files
     follower.namespace.require_segments(SegmentKind.FILES)
     version, staged_at = _get_catalog_version(runner), runner.get_time()
-
-    def may_correct(file_id: int) -> bool:
-        # A disk copy has matched the registered checksum.
-        return request.may_correct_checksums and not follower.state.files.list_replicas(file_id)
-
-    segment = await asyncio.to_thread(build_segment, follower.catalog, files, may_correct)
-    if not (segment.files or segment.updated_files):
-        return None
+    if request.removed_path is None:
+        segment, result = await asyncio.to_thread(build_segment, follower.catalog, files)
+    else:
+        segment, result = await asyncio.to_thread(build_removal, follower.catalog, normalize_path(request.removed_path))
+    if segment == Segment():
+        return result
     segment_id = await follower.segments.save_segment(segment)
-    return StagedSegment(
-        segment_id, len(segment.files), len(segment.updated_files), files[0].path, files[-1].path, version, staged_at
-    )
+    counts, paths = (len(segment.files), len(segment.updated_files)), [file.path for file in files] or [""]
+    staged = StagedSegment(segment_id, *counts, paths[0], paths[-1], version, staged_at, segment.removed_file_ids)
+    return replace(result, segment=staged)
 
 
 async def commit_segments(runner: CoreRunner, identity: Identity, request: CommitSegments) -> int:
@@ -91,7 +101,10 @@ async def commit_segments(runner: CoreRunner, identity: Identity, request: Commi
     version, now = _get_catalog_version(runner), runner.get_time()
     if any(segment.catalog_version != version or now - segment.staged_at > STAGING_TIMEOUT for segment in segments):
         raise ConflictError("the catalog or the active broker changed during the registration: nothing was registered")
+    runner.require_leadership()
+    if removed_ids := {file_id for segment in segments for file_id in segment.removed_file_ids}:
+        runner.core.catalog_changes.withdraw_files(now, removed_ids)
     for segment in segments:
-        runner.add_segment(segment.segment_id, SegmentKind.FILES, segment.file_count)
+        runner.add_segment(segment.segment_id, SegmentKind.FILES, segment.file_count, segment.removed_file_ids)
     await runner.wait_for_commit()
     return runner.follower.state.sequence

@@ -36,6 +36,10 @@ class FileInfo(msgspec.Struct, frozen=True, gc=False):
     cartridge: str | None = None
     position: int = 0
 
+    @property
+    def tape_position(self) -> tuple[str | None, int]:
+        return self.cartridge, self.position
+
 
 class Dataset(Record, frozen=True):
     name: str
@@ -142,6 +146,8 @@ class FileFailure(Record, frozen=True):
     file_id: int
     message: str
     failed_at: float
+    tape_position: tuple[str | None, int] | None = None
+    """The failure ends when the catalog gives the file another one."""
 
 
 class UploadState(enum.StrEnum):

@@ -48,7 +48,7 @@ class Segment(msgspec.Struct, frozen=True, omit_defaults=True):
     content_ids: tuple[int, ...] = ()
     """One for each of `files`."""
     updated_files: tuple[ArchiveFile, ...] = ()
-    """Files of earlier segments with a new cartridge, position or checksum."""
+    """Files of earlier segments with a new cartridge or position. In a segment of release 0.1, also a new checksum."""
     outputs: tuple[Output, ...] = ()
     removed_output_paths: tuple[str, ...] = ()
     jobs: tuple[tuple[Job, JobStatus], ...] = ()
@@ -56,6 +56,8 @@ class Segment(msgspec.Struct, frozen=True, omit_defaults=True):
     """Checkpoint pages. A checkpoint names such a segment, and no `CatalogSegment` does."""
     nonce: bytes = b""
     """Gives two segments with the same content different ids."""
+    removed_file_ids: tuple[int, ...] = ()
+    """Files of earlier segments. A file whose content changed is removed, and added again with new ids."""
 
 
 class SegmentKind(enum.StrEnum):
@@ -75,6 +77,8 @@ class CatalogSegment(Record, frozen=True):
     """Segments are loaded in the order of their indexes."""
     kind: SegmentKind = SegmentKind.FILES
     created_at: float = 0.0
+    removed_id_range: tuple[int, int] = (0, 0)
+    """Half-open, and covers the removed files. Until the segment is loaded, no file in it may be looked up."""
 
 
 class OutputTombstone(Record, frozen=True):

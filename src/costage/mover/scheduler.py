@@ -26,8 +26,6 @@ DRIVE_CHECK_INTERVAL = 1.0
 PREFETCH_INTERVAL = 0.5
 MOUNT_RETRY_INTERVAL = 0.2
 SEND_RETRY_INTERVAL = 0.5
-SEAL_GRACE_TIME = 2.0
-"""After a start without the spool, agents get this long to seal the files that the earlier process had sent."""
 MAX_SENDS_PER_SITE = 64
 """Most of them only wait for their fsync."""
 
@@ -134,6 +132,11 @@ class DriveScheduler:
             },
             has_new_ledger=self._answered_at == -math.inf,
             queue_depth=self._queue_depth,
+            deferral_messages={
+                self._orders[key].file.file_id: text
+                for key, text in self._deferral_messages.items()
+                if key in self._orders
+            },
         )
 
     def handle_orders(self, now: float, report: MoverReport, reply: MoverOrders) -> list[Command]:
@@ -147,9 +150,6 @@ class DriveScheduler:
         self._batch_sizes = Counter(map(_get_batch_key, reply.orders))
         self._deferral_messages = {key: text for key, text in self._deferral_messages.items() if key in self._orders}
         self._sweep.clear()
-        for content_id, each in self._orders.items() if report.has_new_ledger else ():
-            if each.cause is RecallCause.COPIES_LOST and content_id not in self._ledger:
-                self._read_retry_times[content_id] = now + SEAL_GRACE_TIME
         returned_ids, confirmed_results = set(report.returned_file_ids), set(report.results)
         self._returned = {key: order for key, order in self._returned.items() if order.file.file_id not in returned_ids}
         commands: list[Command] = []
@@ -327,6 +327,8 @@ class DriveScheduler:
                 self._fail_order(order, f"its {size} exceed the spool_capacity of {self._mover.name}, {capacity}")
             elif self._count_failures(order) >= MAX_READ_COUNT:
                 self._fail_order(order, f"{MAX_READ_COUNT} tape reads failed or did not match {order.file.checksum}")
+            elif order.may_have_copy and order.file.content_id not in self._spool:
+                continue
             elif not self._is_refused(now, order) and order.file.content_id not in self._read_retry_times:
                 orders.append(order)
         return orders
@@ -410,7 +412,9 @@ class DriveScheduler:
 
     def _fail_order(self, order: RecallOrder, reason: str) -> None:
         error = f"cannot recall {order.file.path}: {reason}"
-        self._results[order.file.content_id] = RecallResult(order.file.file_id, order.destination, error)
+        self._results[order.file.content_id] = RecallResult(
+            order.file.file_id, order.destination, error, order.file.tape_position
+        )
 
 
 def _get_cartridge(order: RecallOrder) -> str:

@@ -12,9 +12,9 @@ from costage.model.identity import Identity
 from costage.model.layout import count_blocks
 from costage.model.records import FileInfo
 from costage.mover.spool import Spool, SpoolDamagedError
+from costage.protocol.mover_api import ReadSpoolBlock
 from costage.protocol.rpc_async import AsyncRpcClient
 from costage.protocol.rpc_server import RpcServer
-from costage.protocol.tape_api import ReadSpoolBlock
 
 REQUEST_TIMEOUT = 5.0
 UNREACHABLE_PEER_DELAY = 30.0

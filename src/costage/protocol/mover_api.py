@@ -1,4 +1,4 @@
-"""A mover's requests: a report, which the broker answers with all of its orders, and one for its shares of links."""
+"""A mover's requests: to the broker, to the agent of its site, and to other movers."""
 
 import msgspec
 
@@ -14,6 +14,8 @@ class RecallOrder(msgspec.Struct, frozen=True):
     cause: RecallCause | None = None
     failed_read_count: int = 0
     """By the movers that had the order before."""
+    may_have_copy: bool = False
+    """A mover may have written the file to block servers just before it lost its spool, so no read may start yet."""
 
 
 class RecallResult(msgspec.Struct, frozen=True):
@@ -21,6 +23,8 @@ class RecallResult(msgspec.Struct, frozen=True):
     destination: ReplicaLocation | None
     error: str = ""
     """Empty when `destination` is sealed and fsynced; otherwise why the file failed for good."""
+    tape_position: tuple[str | None, int] | None = None
+    """Where the failed reads looked for the file."""
 
 
 class MoverOrders(msgspec.Struct, frozen=True):
@@ -51,6 +55,8 @@ class MoverReport(ChangeRequest[MoverOrders], frozen=True):
     """The mover has just loaded its ledger, which lacks reads for its orders if the disk is empty or old."""
     queue_depth: int = 0
     """If positive, the mover takes further cartridges until it has this many unread orders."""
+    deferral_messages: dict[int, str] = msgspec.field(default_factory=dict)
+    """By file id, why the tape service did not deliver the file at the latest attempt."""
 
     def list_subjects(self) -> list[str]:
         return [f"mover {self.mover}"]
@@ -65,3 +71,10 @@ class AllocateSendRates(Request[dict[str, float]], frozen=True):
     mover: str
     demands: dict[str, float]
     """By destination site, the rate that the mover could use."""
+
+
+class ReadSpoolBlock(Request[bytes], frozen=True):
+    """The reply is empty unless the mover's spool has the block intact. The file may be incomplete and unverified."""
+
+    file: FileInfo
+    block_number: int

@@ -65,14 +65,22 @@ class StagedSegment(msgspec.Struct, frozen=True):
     catalog_version: str
     """The id of the latest segment of archive files that the files were checked against."""
     staged_at: float
+    removed_file_ids: tuple[int, ...] = ()
 
 
-class StageSegment(BrokerRequest[StagedSegment | None], frozen=True):
-    """The reply is None if the catalog already has all the files."""
+class StagingResult(msgspec.Struct, frozen=True):
+    segment: StagedSegment | None
+    """None if nothing would change."""
+    replacements: list[str]
+    conflicts: list[str]
+    """The files that were skipped. As in `replacements`, each message starts with a path and a colon."""
 
-    files: tuple[ArchiveFile, ...]
+
+class StageSegment(BrokerRequest[StagingResult], frozen=True):
+    files: tuple[ArchiveFile, ...] = ()
     """In path order."""
-    may_correct_checksums: bool = False
+    removed_path: str | None = None
+    """Instead of `files`: remove this file, or the first `MAX_SEGMENT_FILE_COUNT` files below this directory."""
 
 
 class CommitSegments(ChangeRequest[int], frozen=True):

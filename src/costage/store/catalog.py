@@ -25,6 +25,7 @@ CREATE TABLE IF NOT EXISTS segments (segment_id TEXT PRIMARY KEY, record BLOB);
 CREATE TABLE IF NOT EXISTS files (
     file_id INTEGER PRIMARY KEY, path TEXT UNIQUE, size INT, content_id INT, checksum TEXT, cartridge TEXT, position INT
 );
+CREATE TABLE IF NOT EXISTS removed_files (file_id INT UNIQUE, path TEXT);
 CREATE TABLE IF NOT EXISTS column_pages (page_index INTEGER PRIMARY KEY, data BLOB);
 CREATE TABLE IF NOT EXISTS outputs (
     path TEXT PRIMARY KEY, file_id INT, owner TEXT, size INT, segment_index INT, record BLOB
@@ -112,6 +113,9 @@ class Catalog:
     def load_segment(self, record: CatalogSegment, segment: Segment) -> None:
         with self._get_connection() as connection:
             connection.execute("INSERT INTO segments VALUES (?,?)", (record.segment_id, encode_value(record)))
+            removed_rows, removed_ids = f"FROM files WHERE file_id {_IN_LIST}", _encode_list(segment.removed_file_ids)
+            connection.execute(f"INSERT INTO removed_files SELECT file_id, path {removed_rows}", (removed_ids,))
+            connection.execute(f"DELETE {removed_rows}", (removed_ids,))
             connection.executemany(
                 "INSERT INTO files VALUES (?,?,?,?,?,?,?)",
                 (
@@ -127,7 +131,7 @@ class Catalog:
             )
             new_ids = range(record.first_file_id, record.first_file_id + len(segment.files))
             updated_ids = self.find_file_ids(file.path for file in segment.updated_files)
-            _update_column_pages(connection, [*new_ids, *updated_ids])
+            _update_column_pages(connection, [*new_ids, *updated_ids, *segment.removed_file_ids])
             replaced_paths = [*segment.removed_output_paths, *(output.path for output in segment.outputs)]
             connection.execute(f"DELETE FROM outputs WHERE path {_IN_LIST}", (_encode_list(replaced_paths),))
             connection.executemany(
@@ -155,8 +159,8 @@ class Catalog:
                     indexes = _encode_list(record.index for record in records if record.kind is kind)
                     connection.execute(f"DELETE FROM {kind.value} WHERE segment_index {_IN_LIST}", (indexes,))
                 if any(record.kind is SegmentKind.FILES for record in records):
-                    connection.execute("DELETE FROM files")
-                    connection.execute("DELETE FROM column_pages")
+                    for table in ("files", "removed_files", "column_pages"):
+                        connection.execute(f"DELETE FROM {table}")
         except sqlite3.Error:
             self.segments = previous_segments
             raise
@@ -175,6 +179,17 @@ class Catalog:
 
     def scan_files(self, start: str, end: str, limit: int) -> list[FileInfo]:
         return self._select_files("path >= ? AND path < ? ORDER BY path LIMIT ?", start, end, limit)
+
+    def list_removed_ids(self, start_index: int, limit: int) -> list[int]:
+        """Return a part of the removed files' ids, which are in the order of their removal."""
+        query = "SELECT file_id FROM removed_files WHERE rowid > ? ORDER BY rowid LIMIT ?"
+        return [file_id for (file_id,) in self._run_query(query, start_index, limit)]
+
+    def find_replacement_ids(self, file_ids: Iterable[int]) -> dict[int, int]:
+        """Return, for those of `file_ids` that were removed, the id of the file that now has the same path."""
+        tables = "removed_files AS old JOIN files AS new USING (path)"
+        query = f"SELECT old.file_id, new.file_id FROM {tables} WHERE old.file_id {_IN_LIST}"
+        return dict(self._run_query(query, _encode_list(file_ids)))
 
     def _select_file_ids(self, condition: str, *parameters: object) -> list[int]:
         # One result row, from the index alone: SQLite gives up the GIL for each row, and may wait 5 ms to regain it.
@@ -195,14 +210,14 @@ class Catalog:
 
         return read_columns(np.array(file_ids, np.int64), read_page)
 
-    def find_directory(self, paths: Iterable[str]) -> str | None:
-        """Return one of `paths` that has archive files below it."""
+    def find_directories(self, paths: Iterable[str]) -> set[str]:
+        """Return those of `paths` that have archive files below them."""
         rows = self._run_query(
             "SELECT value FROM json_each(?) WHERE EXISTS"
-            " (SELECT 1 FROM files WHERE files.path > value || '/' AND files.path < value || '0') LIMIT 1",
+            " (SELECT 1 FROM files WHERE files.path > value || '/' AND files.path < value || '0')",
             _encode_list(paths),
         )
-        return rows[0][0] if rows else None
+        return {path for (path,) in rows}
 
     def _select_outputs(self, condition: str, *parameters: object) -> list[Output]:
         rows = self._run_query(f"SELECT record FROM outputs WHERE {condition}", *parameters)

@@ -34,7 +34,7 @@ def build_columns(files: Iterable[FileInfo]) -> FileColumns:
 def encode_column_page(files: Iterable[FileInfo]) -> bytes:
     """`files` are the archive files of one page of file ids, in id order."""
     rows, cartridges = build_columns(files)
-    return msgspec.msgpack.encode((rows.tobytes(), cartridges))
+    return msgspec.msgpack.encode((rows.tobytes(), cartridges)) if len(rows) else b""
 
 
 def read_columns(file_ids: npt.NDArray[np.int64], read_page: Callable[[int], bytes | None]) -> FileColumns | None:

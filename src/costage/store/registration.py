@@ -1,10 +1,10 @@
-"""Adds archive files to the catalog, all of them or none."""
+"""Adds, replaces and removes archive files in the catalog."""
 
 import asyncio
 import contextlib
 import itertools
 import sqlite3
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
@@ -13,9 +13,12 @@ from costage.model.config import ClusterConfig
 from costage.model.errors import ConflictError, UsageError
 from costage.model.segments import ArchiveFile
 from costage.protocol.rpc_async import BrokerClient
-from costage.protocol.store_api import MAX_SEGMENT_FILE_COUNT, CommitSegments, StagedSegment, StageSegment
+from costage.protocol.store_api import MAX_SEGMENT_FILE_COUNT, CommitSegments, StageSegment, StagingResult
+from costage.protocol.tape_api import ARCHIVE_LOOKUP_LIFETIME
 from costage.store.peers import PeerClient, connect_peers
 
+MAX_REPLACEMENT_COUNT = 1000
+"""More changed files in one dump suggest a wrong radix, seed or algorithm, which would empty the caches."""
 _BROKER_TIMEOUT = 60.0
 _ATTEMPT_COUNT = 5
 
@@ -26,7 +29,10 @@ ProgressCallback = Callable[[str, int, int], None]
 class RegistrationResult(msgspec.Struct, frozen=True):
     added_count: int
     updated_count: int
+    """Includes the replaced files."""
     unchanged_count: int
+    replacements: list[str]
+    conflicts: list[str]
 
 
 class SortedFiles:
@@ -45,14 +51,6 @@ class SortedFiles:
 
     def close(self) -> None:
         self._connection.close()
-
-    def locate_error(self, error: UsageError, batch: Iterable[ArchiveFile]) -> UsageError:
-        """Add the number of the file in `batch` whose path starts the message."""
-        message = str(error)
-        for path in [file.path for file in batch if message.startswith(f"{file.path}: ")][-1:]:
-            (number,) = self._connection.execute("SELECT min(number) FROM files WHERE path = ?", (path,)).fetchone()
-            return UsageError(f"{self._unit} {number}: {message}")
-        return error
 
     def __iter__(self) -> Iterator[ArchiveFile]:
         """Yield each path once, with its first tape copy."""
@@ -85,32 +83,63 @@ async def register_files(config: ClusterConfig, files: Iterable[ArchiveFile]) ->
 
 
 async def register_sorted_files(
-    config: ClusterConfig, files: SortedFiles, report_progress: ProgressCallback, may_correct_checksums: bool = False
+    config: ClusterConfig, files: SortedFiles, report_progress: ProgressCallback, may_replace_all: bool = False
 ) -> RegistrationResult:
-    """Return once every reachable broker and agent knows the files.
+    """Commit all changes at once, and return when every reachable broker and agent knows them.
 
-    A registered path keeps its id and may move to another cartridge; another size or checksum is a UsageError.
+    A registered file keeps its id when it moves to another cartridge. Another size or checksum replaces it.
     """
+
+    async def stage_files(broker: BrokerClient) -> list[StagingResult]:
+        return await _stage_segments(broker, files, report_progress, may_replace_all)
+
+    results = await _change_catalog(config, stage_files, report_progress)
+    replacements = [message for result in results for message in result.replacements]
+    conflicts = [message for result in results for message in result.conflicts]
+    added_count = sum(result.segment.file_count for result in results if result.segment) - len(replacements)
+    updated_count = sum(result.segment.updated_file_count for result in results if result.segment) + len(replacements)
+    unchanged_count = files.row_count - added_count - updated_count - len(conflicts)
+    return RegistrationResult(added_count, updated_count, unchanged_count, replacements, conflicts)
+
+
+async def remove_path(config: ClusterConfig, path: str) -> int:
+    """Remove an archive file or directory, one segment at a time, and return the number of files."""
+
+    async def stage_removal(broker: BrokerClient) -> list[StagingResult]:
+        return [await broker.call(StageSegment(removed_path=path), timeout=_BROKER_TIMEOUT)]
+
+    file_count = 0
+    while segment := (await _change_catalog(config, stage_removal, lambda phase, completed, total: None))[0].segment:
+        file_count += len(segment.removed_file_ids)
+    return file_count
+
+
+async def _change_catalog(
+    config: ClusterConfig,
+    stage_changes: Callable[[BrokerClient], Awaitable[list[StagingResult]]],
+    report_progress: ProgressCallback,
+) -> list[StagingResult]:
     async with connect_peers(config) as peers:
         broker = BrokerClient(peers.client, [broker.address for broker in config.brokers])
         for attempt_number in itertools.count(1):
-            segments = await _stage_segments(broker, files, report_progress, may_correct_checksums)
+            results = await stage_changes(broker)
+            segments = tuple(result.segment for result in results if result.segment)
             try:
-                sequence = await broker.call(CommitSegments(tuple(segments)), timeout=_BROKER_TIMEOUT)
+                sequence = await broker.call(CommitSegments(segments), timeout=_BROKER_TIMEOUT)
                 break
             except ConflictError:
                 if attempt_number == _ATTEMPT_COUNT:
                     raise
         await wait_for_catalogs(peers, sequence, len(segments), report_progress)
-    added_count = sum(segment.file_count for segment in segments)
-    updated_count = sum(segment.updated_file_count for segment in segments)
-    return RegistrationResult(added_count, updated_count, files.row_count - added_count - updated_count)
+    if any(segment.removed_file_ids or segment.updated_file_count for segment in segments):
+        await asyncio.sleep(ARCHIVE_LOOKUP_LIFETIME)
+    return results
 
 
 async def _stage_segments(
-    broker: BrokerClient, files: SortedFiles, report_progress: ProgressCallback, may_correct_checksums: bool
-) -> list[StagedSegment]:
-    segments, iterator, staged_count = [], iter(files), 0
+    broker: BrokerClient, files: SortedFiles, report_progress: ProgressCallback, may_replace_all: bool
+) -> list[StagingResult]:
+    results, iterator, staged_count, replacement_count = [], iter(files), 0, 0
 
     def take_batch() -> tuple[ArchiveFile, ...]:
         return tuple(itertools.islice(iterator, MAX_SEGMENT_FILE_COUNT))
@@ -119,14 +148,15 @@ async def _stage_segments(
         next_batch = executor.submit(take_batch)
         while batch := await asyncio.wrap_future(next_batch):
             next_batch = executor.submit(take_batch)
-            try:
-                if segment := await broker.call(StageSegment(batch, may_correct_checksums), timeout=_BROKER_TIMEOUT):
-                    segments.append(segment)
-            except UsageError as error:
-                executor.shutdown()
-                raise files.locate_error(error, batch) from None
+            results.append(result := await broker.call(StageSegment(batch), timeout=_BROKER_TIMEOUT))
+            replacement_count += len(result.replacements)
+            if replacement_count > MAX_REPLACEMENT_COUNT and not may_replace_all:
+                raise UsageError(
+                    f"it changes more than {MAX_REPLACEMENT_COUNT:,} registered files, such as"
+                    f" {result.replacements[0]}: give --replace-all if that is intended"
+                )
             report_progress("Saving", staged_count := staged_count + len(batch), files.row_count)
-    return segments
+    return results
 
 
 async def wait_for_catalogs(

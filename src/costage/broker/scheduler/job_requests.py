@@ -13,6 +13,7 @@ from costage.broker.scheduler.lifecycle import JobLifecycle
 from costage.broker.scheduler.queue_planner import QueuePlanner
 from costage.broker.scheduler.reasons import Assessment, Reason
 from costage.broker.scheduler.resources import Resources
+from costage.broker.tape.catalog_changes import update_replaced_inputs
 from costage.model.errors import AccessDeniedError, ConflictError, JobNotFoundError, QuotaExceededError, UsageError
 from costage.model.identity import Identity
 from costage.model.jobs import Job, JobKind, JobSpec, JobState, JobStatus
@@ -210,9 +211,10 @@ class JobRequests:
         if job.job_id in self._state.job_plans:
             raise ConflictError(f"the workers of job {job.job_id} are still stopping: retry it when they have exited")
         self._check_queue_length(job.user)
+        job, status = update_replaced_inputs(self._context.namespace, job, status)
         self._resources.index.extend_columns(max(job.file_ids))
         self._check_access(identity, job)
-        if job.job_id not in self._state.jobs:
+        if self._state.jobs.get(job.job_id) is not job:
             self._context.apply(job)
             self._context.apply(status)
         for file_id in sorted(self._state.file_failures.keys() & job.file_ids):

@@ -16,6 +16,7 @@ from costage.model.records import (
     ReplicaLocation,
     ReplicaState,
 )
+from costage.model.segments import SegmentKind
 from costage.model.state import Change
 from costage.protocol.mover_api import MoverOrders, MoverReport, RecallOrder, RecallResult
 from costage.protocol.service_api import REPORT_INTERVAL
@@ -87,10 +88,11 @@ class RecallDispatcher:
         if recall is None or recall.mover not in (mover, None):
             return
         if result.error:
-            if recall.mover == mover:
+            # After a repack, the mover's next orders name the new position.
+            if recall.mover == mover and (position := self._confirm_position(result)):
                 context.remove_record(Recall, result.file_id)
                 context.apply(FailedRecall(result.file_id, now))
-                context.apply(FileFailure(result.file_id, result.error, now))
+                context.apply(FileFailure(result.file_id, result.error, now, position))
                 self._resources.stager.discard_incomplete_replicas(result.file_id)
             return
         if result.destination is None:
@@ -103,6 +105,13 @@ class RecallDispatcher:
             and context.servers.is_usable_without(replica, context.servers.lost)
         ):
             context.set_replica_state(replica, ReplicaState.SEALED)
+
+    def _confirm_position(self, result: RecallResult) -> tuple[str | None, int] | None:
+        namespace = self._context.namespace
+        if SegmentKind.FILES in namespace.get_stale_kinds():
+            return None
+        position = namespace.get_files([result.file_id])[result.file_id].tape_position
+        return position if result.tape_position in (None, position) else None
 
     def _take_back_orders(self, report: MoverReport) -> None:
         spooled_ids = set(report.spooled_file_ids)
@@ -146,6 +155,9 @@ class RecallDispatcher:
     def _sum_unread_size(self, report: MoverReport, queues: list[CartridgeQueue]) -> float:
         """Return the bytes of the mover's orders that it has not started; infinity if one of them needs a mount."""
         spooled_ids = set(report.spooled_file_ids)
+        # Deferred files must not block other cartridges, nor may an outage overfill the tape system's queue.
+        if not 0 < 2 * report.queue_depth <= len(report.deferral_messages):
+            spooled_ids.update(report.deferral_messages)
         return sum(
             file.size if file.cartridge in (report.mounted_cartridge, None) else float("inf")
             for queue in queues

@@ -14,6 +14,7 @@ from costage.broker.scheduler.planner import Planner
 from costage.broker.scheduler.policy import Policy
 from costage.broker.scheduler.prefetch import Prefetcher
 from costage.broker.scheduler.queue_planner import SLICE_WORK, QueuePlanner
+from costage.broker.scheduler.reasons import Reason
 from costage.broker.scheduler.recalls import RecallDispatcher
 from costage.broker.scheduler.resources import Resources
 from costage.broker.scheduler.supervisor import Supervisor
@@ -94,6 +95,14 @@ class Scheduler:
             self.resources.table.load_plans()
             for job_report in report.jobs:
                 self._lifecycle.handle_job_report(now, report.site, job_report)
+
+    def abandon_inputs(self, now: float, job_reasons: dict[int, str], file_ids: set[int]) -> None:
+        """Fail jobs, and create no further replicas of `file_ids`."""
+        self.resources.table.load_plans()
+        for job_id, text in job_reasons.items():
+            self._lifecycle.end_job(now, job_id, JobState.FAILED, Reason("input_removed", text))
+        for file_id in sorted(file_ids.intersection(self.resources.index.pending.nonzero()[0].tolist())):
+            self.resources.stager.discard_incomplete_replicas(file_id)
 
     def handle_tick(self, now: float) -> None:
         # Every step is level-triggered, so the next tick repeats one that a loading catalog interrupts.

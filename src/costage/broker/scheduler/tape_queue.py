@@ -148,7 +148,7 @@ class TapeQueue:
     def _observe_change(self, old: Change | None, new: Change | None) -> None:
         if isinstance(old, CatalogSegment) and old.kind is SegmentKind.FILES:
             # A restored catalog may give the same ids to other files.
-            self._queues, self._queues_by_file, self._new_recalls = {}, {}, dict(self._context.state.recalls)
+            self._discard_queues()
         if isinstance(old, Recall) and not self._new_recalls.pop(old.file_id, None):
             queue = self._queues_by_file[old.file_id]
             queue.file_counts[old.mover] -= 1
@@ -163,6 +163,17 @@ class TapeQueue:
                 del self._queues[queue.name]
         elif isinstance(new, Recall):
             self._new_recalls[new.file_id] = new
+
+    def _discard_queues(self) -> None:
+        self._queues, self._queues_by_file, self._new_recalls = {}, {}, dict(self._context.state.recalls)
+
+    def update_moved_files(self) -> list[int]:
+        """Follow a repack, and return the ids of the queued files that it moved."""
+        files = self._context.namespace.get_files(self._queues_by_file)
+        moved_ids = [file_id for file_id, file in files.items() if file != self._queues_by_file[file_id].files[file_id]]
+        if moved_ids:
+            self._discard_queues()
+        return moved_ids
 
     def record_spooled_files(self, file_ids: Iterable[int]) -> None:
         for file_id in file_ids:

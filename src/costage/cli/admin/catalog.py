@@ -14,12 +14,12 @@ from typing import Any, BinaryIO
 
 import click
 
-from costage.cli._output import ProgressCallback, format_count
+from costage.cli._output import ProgressCallback, format_count, print_message
 from costage.cli.admin._options import add_config_option
 from costage.cli.admin._phases import show_phases
 from costage.model.checksums import parse_algorithm
 from costage.model.config import load_config
-from costage.model.errors import UsageError
+from costage.model.errors import ConflictError, PathNotFoundError, UsageError
 from costage.model.paths import normalize_path
 
 _DECOMPRESSORS: dict[str, Callable[[BinaryIO], Any]] = {".gz": gzip.open, ".bz2": bz2.open, ".xz": lzma.open}
@@ -67,7 +67,7 @@ def _name_file_in_errors(file: BinaryIO) -> Iterator[None]:
 )
 @click.option("--encoding", help="For text that is not UTF-8, UTF-16 or UTF-32.")
 @click.option(
-    "--correct-checksums", is_flag=True, help="Replace the checksums of registered files that are not cached."
+    "--replace-all", "--correct-checksums", is_flag=True, help="Replace any number of changed files, not at most 1,000."
 )
 @click.option("--dry-run", is_flag=True, help="Print the files as they would be imported, and contact no service.")
 def import_catalog(
@@ -79,13 +79,14 @@ def import_catalog(
     adler32_radix: int,
     adler32_seed: int,
     encoding: str | None,
-    correct_checksums: bool,
+    replace_all: bool,
     dry_run: bool,
 ) -> None:
     """Register the archive files that FILE lists: all of them, or after any bad row none.
 
     FILE is CSV or TSV with a header, or JSON Lines, with the fields path, size, checksum and optionally cartridge and
-    position; or a Rucio or CTA dump. `-` is standard input.
+    position; or a Rucio or CTA dump. `-` is standard input. A registered file with another size or checksum is
+    replaced: its cached copies are deleted, and the unfinished jobs that use it fail.
     """
     import asyncio
 
@@ -105,7 +106,7 @@ def import_catalog(
             unit, rows = read_rows(_read_lines(file, encoding, report_progress))
             files = SortedFiles(convert_rows(unit, rows, options), unit)
             if not dry_run:
-                result = asyncio.run(register_sorted_files(config, files, report_progress, correct_checksums))
+                result = asyncio.run(register_sorted_files(config, files, report_progress, replace_all))
     if dry_run:
         with _name_file_in_errors(file):
             for each in files:
@@ -113,3 +114,29 @@ def import_catalog(
     else:
         added_files = format_count(result.added_count, "new file")
         click.echo(f"Imported {added_files}; {result.updated_count:,} updated, {result.unchanged_count:,} unchanged.")
+        for message in result.replacements:
+            print_message(f"replaced {message}")
+        for message in result.conflicts:
+            print_message(f"skipped {message}")
+        if result.conflicts:
+            skipped_files = format_count(len(result.conflicts), "file")
+            raise ConflictError(f"skipped {skipped_files}: remove the old entries with `costage admin catalog remove`")
+
+
+@command.command("remove")
+@click.argument("path")
+@add_config_option
+def remove_entries(path: str, config_path: Path) -> None:
+    """Remove the archive file PATH, or all files below the directory PATH, from the catalog.
+
+    Their cached copies are deleted, and the unfinished jobs that use them fail. The tape is not changed.
+    """
+    import asyncio
+
+    from costage.store.registration import remove_path
+
+    if (path := normalize_path(path)) == "/":
+        raise UsageError("invalid path '/': name a file or a directory below the root")
+    if not (file_count := asyncio.run(remove_path(load_config(config_path), path))):
+        raise PathNotFoundError(f"{path}: no such archive file or directory")
+    click.echo(f"Removed {format_count(file_count, 'file')} from the catalog.")

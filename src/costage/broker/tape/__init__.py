@@ -1,0 +1,1 @@
+"""What the broker does about changes and faults of the archive."""

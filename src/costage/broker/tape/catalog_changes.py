@@ -1,0 +1,72 @@
+"""Applies the removal, replacement and repack of archive files to jobs, recalls and replicas."""
+
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from costage.broker.context import BrokerContext
+from costage.broker.scheduler.tape_queue import TapeQueue
+from costage.model.jobs import Job, JobStatus
+from costage.model.records import FileFailure, Recall
+from costage.model.segments import SegmentKind
+from costage.store.namespace import Namespace
+
+_BATCH_SIZE = 2000
+"""The files that one tick handles, which bounds its time and the size of its delta."""
+
+
+class CatalogChanges:
+    def __init__(
+        self,
+        context: BrokerContext,
+        tape: TapeQueue,
+        abandon_inputs: Callable[[float, dict[int, str], set[int]], None],
+    ) -> None:
+        """`abandon_inputs` fails jobs, given by id with their reasons, and stops the staging of some file ids."""
+        self._context = context
+        self._tape = tape
+        self._abandon_inputs = abandon_inputs
+        self._handled_segments: object = None
+        self._removal_count = 0
+
+    def withdraw_files(self, now: float, file_ids: set[int]) -> None:
+        """Call this in the delta that removes the files, so that no job can complete with a mixture of versions."""
+        context, state, reasons = self._context, self._context.state, {}
+        for job_id, status in state.job_statuses.items():
+            if not status.state.is_final and (used_ids := file_ids.intersection(state.jobs[job_id].file_ids)):
+                (file,) = context.namespace.get_files([min(used_ids)]).values()
+                others = f", like {len(used_ids) - 1} other input files" * (len(used_ids) > 1)
+                reasons[job_id] = f"{file.path} was replaced or removed in the catalog{others}"
+        self._abandon_inputs(now, reasons, file_ids)
+        for file_id in sorted(file_ids & state.recalls.keys()):
+            context.remove_record(Recall, file_id)
+
+    def handle_tick(self) -> None:
+        """A new leader examines all removals again, since its predecessor may not have finished them."""
+        context, catalog = self._context, self._context.namespace.catalog
+        if catalog.segments is self._handled_segments or context.namespace.get_stale_kinds() - {SegmentKind.JOBS}:
+            return
+        removed_ids = catalog.list_removed_ids(self._removal_count, _BATCH_SIZE)
+        self._removal_count += len(removed_ids)
+        for file_id in removed_ids:
+            context.delete_replicas(file_id)
+        for file_id in self._tape.update_moved_files():
+            if (recall := context.state.recalls[file_id]).failed_read_count:
+                context.apply(replace(recall, failed_read_count=0))
+        failures = context.state.file_failures
+        positions = {file.file_id: file.tape_position for file in catalog.get_files(failures)}
+        obsolete_ids = [key for key, failure in failures.items() if failure.tape_position != positions.get(key, ())]
+        for file_id in obsolete_ids[:_BATCH_SIZE]:
+            context.remove_record(FileFailure, file_id)
+        if max(len(removed_ids), len(obsolete_ids)) < _BATCH_SIZE:
+            self._handled_segments = catalog.segments
+
+
+def update_replaced_inputs(namespace: Namespace, job: Job, status: JobStatus) -> tuple[Job, JobStatus]:
+    """Give a retried job the present version of each archive file. If one differs, all tasks must run again."""
+    namespace.require_segments(SegmentKind.FILES)
+    if not (new_ids := namespace.catalog.find_replacement_ids(job.file_ids)):
+        return job, status
+    file_ids = tuple(new_ids.get(file_id, file_id) for file_id in job.file_ids)
+    job = replace(job, file_ids=file_ids, total_size=int(namespace.get_columns(file_ids).rows["size"].sum()))
+    return job, replace(status, finished_tasks=b"", worker_indexes=None, failed_worker_indexes=())

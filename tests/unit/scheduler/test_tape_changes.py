@@ -1,0 +1,139 @@
+"""Changes of the catalog, and faults of movers and clocks, in the cluster model."""
+
+import pytest
+from msgspec.structs import replace
+
+from costage.broker.registrar import build_removal, build_segment
+from costage.broker.tape.clock import extend_recall_windows
+from costage.model.identity import Identity
+from costage.model.records import FileFailure
+from costage.model.segments import ArchiveFile, CatalogSegment
+from costage.protocol.job_api import RetryJob
+from costage.protocol.mover_api import MoverReport, RecallResult
+from costage.protocol.stage_api import StageFiles
+from costage.protocol.tape_api import ListRecalls, RetryRecalls
+from costage.testbed.topology import Tape
+
+PATH = "/data/a/0003"
+ADMIN = Identity("admin", is_admin=True)
+
+
+def commit_segment(model, segment):
+    context, state = model.core.context, model.state
+    first_id, index = max(state.next_file_id, 2000), state.next_segment_index
+    model.core.catalog_changes.withdraw_files(model.now, set(segment.removed_file_ids))
+    context.apply(record := CatalogSegment(str(index), first_id, len(segment.files), index))
+    context.namespace.catalog.load_segment(record, segment)
+
+
+def get_catalog(model):
+    return model.core.context.namespace.catalog
+
+
+def repack_file(model, cartridge):
+    file, empty_segment = get_catalog(model).get_file(PATH), build_segment(get_catalog(model), [])[0]
+    commit_segment(
+        model, replace(empty_segment, updated_files=(ArchiveFile(PATH, file.size, file.checksum, cartridge),))
+    )
+
+
+def send_report(model, **fields):
+    return model.call(MoverReport("mover-0", sent_at=model.now, **fields)).orders
+
+
+@pytest.fixture
+def recalling_model(create_model):
+    """The test plays the only mover, which has the order for `PATH`."""
+    model = create_model({"a": 4, "b": 1}, tape=Tape(drives=1))
+    model.unreachable.add("mover-0")
+    model.advance(2)
+    model.call(StageFiles((3,), "east"), ADMIN)
+    assert [order.file.path for order in send_report(model)] == [PATH]
+    model.step()
+    return model
+
+
+@pytest.mark.parametrize("has_failover", [False, True])
+@pytest.mark.parametrize("state", ["queued", "admitted", "running"])
+def test_job_fails_when_an_input_is_replaced_and_its_retry_reads_the_new_file(create_model, state, has_failover):
+    model = create_model({"a": 40, "b": 10})
+    job_id, other_id = model.submit("/data/a"), model.submit("/data/b")
+    model.wait_for_state(job_id, state)
+    model.advance_until(lambda: state != "running" or job_id in model.runs)
+    commit_segment(model, build_segment(get_catalog(model), [ArchiveFile(PATH, 7, "adler32:00000002", "a", 99)])[0])
+    if has_failover:
+        model.restart_broker()
+    assert PATH in model.wait_for_state(job_id, "failed").reason
+    model.wait_for_state(other_id, "completed")
+    model.advance_until(lambda: not model.state.job_plans and not model.state.files.list_replicas(3))
+    model.call(RetryJob(str(job_id)), Identity("demo"))
+    model.wait_for_state(job_id, "completed")
+    assert [replica.size for replica in model.state.files.list_replicas(model.state.jobs[job_id].file_ids[3])] == [7]
+
+
+@pytest.mark.parametrize("path", [PATH, "/data/a"])
+def test_retry_fails_while_an_input_is_removed(create_model, path):
+    model = create_model({"a": 40})
+    model.wait_for_state(job_id := model.submit("/data/a"), "admitted")
+    commit_segment(model, build_removal(get_catalog(model), path)[0])
+    model.call(RetryJob(str(job_id)), Identity("demo"))
+    assert model.wait_for_state(job_id, "failed").reason_code == "input_removed"
+
+
+def test_repack_redirects_a_pending_recall_and_clears_a_failure(recalling_model):
+    model = recalling_model
+    repack_file(model, "second")
+    model.step()
+    orders = send_report(model, results=(RecallResult(3, None, "not on the cartridge", ("a", 3)),))
+    assert [order.file.cartridge for order in orders] == ["second"] and not model.state.file_failures
+    send_report(model, results=(RecallResult(3, None, "not on the cartridge", ("second", 0)),))
+    model.restart_broker()
+    model.step()
+    assert [problem.path for problem in model.call(ListRecalls(), ADMIN).failed] == [PATH]
+    repack_file(model, "third")
+    model.step()
+    assert not model.state.file_failures
+
+
+def test_delayed_retry_clears_no_later_failure(recalling_model):
+    for file_id in (1, 2):
+        recalling_model.state.apply(FileFailure(file_id, "corrupt", failed_at=file_id))
+    assert recalling_model.call(RetryRecalls(latest_failed_at=1), ADMIN) == 1
+    assert list(recalling_model.state.file_failures) == [2]
+
+
+def test_deferred_file_is_listed_and_blocks_no_other_cartridge(recalling_model):
+    recalling_model.call(StageFiles((4,), "east"), ADMIN)
+    assert len(send_report(recalling_model)) == 1
+    assert len(send_report(recalling_model, deferral_messages={3: "offline"})) == 2
+    assert [(each.path, each.message) for each in recalling_model.call(ListRecalls(), ADMIN).deferred] == [
+        (PATH, "offline")
+    ]
+
+
+@pytest.mark.parametrize("does_agent_return", [True, False])
+def test_order_is_held_after_a_spool_loss_until_the_destination_is_inspected_or_lost(
+    recalling_model, does_agent_return
+):
+    def is_held():
+        return send_report(model)[0].may_have_copy
+
+    model, lost_at = recalling_model, recalling_model.now
+    model.unreachable.add("east")
+    send_report(model, has_new_ledger=True)
+    model.advance_until(lambda: not is_held() or model.now > lost_at + 10)
+    if does_agent_return:
+        model.unreachable.remove("east")
+    model.advance_until(lambda: not is_held(), timeout=1000)
+    assert model.now - lost_at == pytest.approx(13 if does_agent_return else model.config.server_lost_timeout, abs=1.5)
+
+
+def test_leader_whose_clock_is_ahead_keeps_the_recall_windows_whole(create_model):
+    model = create_model({"old": 1, "new": 1}, recall_window=100)
+    model.run_job("/data/old")
+    model.advance(100)
+    model.run_job("/data/new")
+    batches = list(extend_recall_windows(model.state, 100, model.now, model.now + 3600))
+    expected_time = model.state.files.get_recall_time(1) + 3600
+    assert [(change.file_id, change.completed_at) for batch in batches for change in batch] == [(1, expected_time)]
+    assert list(extend_recall_windows(model.state, 100, model.now, model.now + 0.1)) == []
