@@ -152,6 +152,8 @@ class FileFailure(Record, frozen=True):
 
 class UploadState(enum.StrEnum):
     OPEN = "open"
+    STAGED = "staged"
+    """Saved at two sites, but without a name until its task finishes. The end of the attempt aborts it."""
     COMMITTED = "committed"
     ABORTED = "aborted"
 
@@ -170,6 +172,8 @@ class Output(Record, frozen=True):
     """False for a version that `fsync()` saved before `close()`."""
     job_id: int | None = None
     attempt: int = 0
+    task_index: int | None = None
+    """None if the writer does not know it, as a job's mount does not."""
 
 
 class Upload(Record, frozen=True):
@@ -184,6 +188,8 @@ class Upload(Record, frozen=True):
     job_id: int | None = None
     output: Output | None = None
     """The result that a retried commit returns."""
+    attempt: int = 0
+    is_staged: bool = False
 
 
 class UploadManifest(msgspec.Struct, frozen=True):
@@ -197,6 +203,11 @@ class UploadManifest(msgspec.Struct, frozen=True):
     owner: str = ""
     upload_id: str = ""
     """With `owner`, it derives the content id, which proves whose output this is."""
+    job_id: int | None = None
+    attempt: int = 0
+    task_index: int | None = None
+    is_staged: bool = False
+    """The output gets its name only if its task finishes."""
     version: int = 1
 
     def encode(self) -> bytes:
