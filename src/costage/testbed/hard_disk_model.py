@@ -28,6 +28,7 @@ _BATCH_LENGTH = 16
 _READ_BATCHES_PER_WRITE_BATCH = 2
 _READ_EXPIRY = 0.5
 _WRITE_EXPIRY = 5.0
+_MAX_MERGED_COUNT = 4
 # A command counts as submitted this much earlier, which cancels the latency of the loop device and of FUSE.
 _TRANSPORT_LATENCY = 0.001
 
@@ -91,6 +92,9 @@ class CommandQueue:
         self._batch_source.remove(command)
         return command
 
+    def has_full_command(self, offset: int) -> bool:
+        return any(command.offset == offset and command.length == MAX_COMMAND_SIZE for command in self._batch_source)
+
     def _find_next_command(self, head_offset: int) -> Command | None:
         return min([command for command in self._batch_source if command.offset >= head_offset], default=None)
 
@@ -135,6 +139,13 @@ class Mechanism:
         self._idle_time = max(self._idle_time, command.arrival_time) + duration
         return command, self._idle_time
 
+    def start_transfer(self) -> tuple[list[Command], float]:
+        """Like `start_command`, but the parts of a long transfer complete together, for fewer wake-ups."""
+        commands = [self.start_command()[0]]
+        while len(commands) < _MAX_MERGED_COUNT <= len(self.queue) and self.queue.has_full_command(self._head_offset):
+            commands.append(self.start_command()[0])
+        return commands, self._idle_time
+
 
 class _FuseServer:
     def __init__(self, device: int, image: int, state: SharedState) -> None:
@@ -151,13 +162,12 @@ class _FuseServer:
         while True:
             while not self._mechanism.queue or poller.poll(0):
                 self._receive_request()
-            command, completion_time = self._mechanism.start_command()
+            commands, completion_time = self._mechanism.start_transfer()
             if (delay := completion_time - time.monotonic()) > 0:
                 time.sleep(delay)
-            if command.is_write:
-                self._send_reply(command.request_id, struct.pack("<I4x", command.length))
-            else:
-                self._send_reply(command.request_id, self._content[command.offset : command.offset + command.length])
+            for offset, length, is_write, _, request_id in commands:
+                body = struct.pack("<I4x", length) if is_write else self._content[offset : offset + length]
+                self._send_reply(request_id, body)
 
     def _send_reply(self, request_id: int, body: bytes | memoryview = b"", error_number: int = 0) -> None:
         os.writev(self._device, [_REPLY_HEADER.pack(_REPLY_HEADER.size + len(body), -error_number, request_id), body])
