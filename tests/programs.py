@@ -24,10 +24,16 @@ INTERFACE_TOPOLOGY = Topology(
 )
 
 
+def is_program_usable(name):
+    """Some systems install fusermount3, but let only root open /dev/fuse."""
+    return bool(shutil.which(name)) and (name != "fusermount3" or os.access("/dev/fuse", os.R_OK | os.W_OK))
+
+
 def require_programs(*names):
-    """Skip where a system package is missing, since `make test` needs no root. In CI the test fails instead."""
-    missing_names = [name for name in names if not shutil.which(name)]
-    return pytest.mark.skipif(bool(missing_names) and not os.environ.get("CI"), reason=f"{missing_names} not in PATH")
+    """Skip where a system package is unusable, since `make test` needs no root. In CI the test fails instead."""
+    unusable_names = [name for name in names if not is_program_usable(name)]
+    reason = f"{unusable_names} not in PATH, or not usable by this account"
+    return pytest.mark.skipif(bool(unusable_names) and not os.environ.get("CI"), reason=reason)
 
 
 def build_grid_environment(testbed, directory):
