@@ -128,8 +128,8 @@ class UploadIssuer:
 
 
 def _encode_manifest(identity: Identity, spec: UploadSpec, checksum: str, is_complete: bool) -> bytes:
-    path = normalize_path(spec.path)
-    return UploadManifest(path, spec.size, checksum, is_complete, time.time(), identity.user, spec.upload_id).encode()
+    fields = normalize_path(spec.path), spec.size, checksum, is_complete, time.time(), identity.user, spec.upload_id
+    return UploadManifest(*fields, identity.job_id, identity.attempt, spec.task_index, spec.is_staged).encode()
 
 
 async def _write_first_sites(

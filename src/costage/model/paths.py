@@ -5,11 +5,14 @@ import re
 from costage.model.errors import UsageError
 
 OUTPUT_ROOT = "/outputs"
+EARLIER_ATTEMPTS_NAME = "earlier-attempts"
+"""The directory in `/outputs/USER` to which a retry moves the files of unfinished tasks."""
 URL_PREFIX = "costage://"
 MAX_PATH_LENGTH = 4096
 
 # Control characters would split a line of a file list, and surrogates have no UTF-8 encoding.
 _INVALID_CHARACTER = re.compile(r"[\x00-\x1f\x7f\ud800-\udfff]")
+_JOB_OUTPUT_PATH = re.compile(OUTPUT_ROOT + r"/[^/]+/([1-9][0-9]{0,17})/(?:(0|[1-9][0-9]{0,8})/)?")
 
 
 def normalize_path(path: str) -> str:
@@ -35,3 +38,13 @@ def is_within(path: str, directory: str) -> bool:
 
 def is_output_path(path: str) -> bool:
     return is_within(path, OUTPUT_ROOT)
+
+
+def get_job_output_directory(user: str, job_id: int) -> str:
+    return f"{OUTPUT_ROOT}/{user}/{job_id}"
+
+
+def parse_job_output_path(path: str) -> tuple[int | None, int | None]:
+    """Return the job id of a path below `/outputs/USER/JOB`, and the task index of one below `JOB/INDEX`."""
+    match = _JOB_OUTPUT_PATH.match(path)
+    return (int(match[1]), int(match[2]) if match[2] else None) if match else (None, None)

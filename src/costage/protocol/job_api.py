@@ -35,6 +35,8 @@ class JobView(msgspec.Struct, frozen=True, kw_only=True):
     started_at: float | None = None
     ended_at: float | None = None
     attempt: int = 0
+    task_count: int = 0
+    completed_task_count: int = 0
     source_sizes: dict[str, int] = msgspec.field(default_factory=dict)
     """The plan: bytes read from each site."""
     recall_size: int = 0

@@ -69,7 +69,8 @@ class RpcServer:
         self.application.router.add_get(rpc_base.CHANNEL_PATH, self._serve_channel)
         self.application.router.add_post(r"/{version:v\d+}/{name}", self._handle_http_request)
         self._context = create_server_context(security_directory)
-        request_types = [rpc_base.GetIdentity, *request_types]
+        self._handled_types = set(request_types)
+        request_types = [rpc_base.GetIdentity, *self._handled_types]
         self._request_types = {rpc_base.PATH_PREFIX + kind.__name__: kind for kind in request_types}
         self._handle_request = handle_request
         self._channel_tasks: set[asyncio.Task[None]] = set()
@@ -169,7 +170,7 @@ class RpcServer:
         return identity, self._request_types[path]
 
     async def _dispatch_request(self, identity: Identity, request: Any) -> Any:
-        return identity if isinstance(request, rpc_base.GetIdentity) else await self._handle_request(identity, request)
+        return await self._handle_request(identity, request) if type(request) in self._handled_types else identity
 
 
 async def _encode_outcome(path: str, request_id: str, handling: Awaitable[Any]) -> tuple[int, bytes]:

@@ -9,6 +9,8 @@ from costage.protocol.rpc_base import ChangeRequest, ConditionalRequest, Request
 from costage.protocol.user_api import get_output_subject
 
 MAX_PROVISIONAL_UPLOAD_SIZE = 1 << 20
+MAX_TASK_OUTPUT_COUNT = 50_000
+"""Bounds the time for which one task's publication blocks the broker to about a second."""
 
 
 class CheckOutputName(Request[None], frozen=True):
@@ -28,6 +30,10 @@ class UploadSpec(msgspec.Struct, frozen=True):
     overwrite: bool
     site: str | None
     """The writer's site."""
+    task_index: int | None = None
+    """The task of the token's job that saves the output."""
+    is_staged: bool = False
+    """The commit saves the data, and leaves the name to `FinishTask`."""
 
 
 class UploadReservation(msgspec.Struct, frozen=True):
@@ -90,6 +96,16 @@ class CommitUpload(ChangeRequest[Output], frozen=True):
 
     def list_subjects(self) -> list[str]:
         return [get_output_subject(self.spec.path), _get_upload_subject(self.spec.upload_id)]
+
+
+class FinishTask(ChangeRequest[None], frozen=True):
+    """Publish the staged outputs with `content_ids` and mark the task finished, if the token's attempt is running."""
+
+    task_index: int
+    content_ids: Annotated[tuple[int, ...], msgspec.Meta(max_length=MAX_TASK_OUTPUT_COUNT)]
+
+    def list_subjects(self) -> list[str]:
+        return []  # A task finishes once, and whatever its outputs replace is moved aside.
 
 
 class AbortUpload(ChangeRequest[None], frozen=True):

@@ -25,7 +25,7 @@ from costage.model.records import FileInfo, Output, ReplicaState
 from costage.model.segments import CatalogSegment, OutputTombstone, SegmentKind
 from costage.model.state import Change, ClusterState
 from costage.protocol.user_api import MAX_LISTING_ENTRY_COUNT, Entry, ListDirectory, Listing
-from costage.store.catalog import Catalog
+from costage.store.catalog import Catalog, FinishedJob
 from costage.store.file_columns import FileColumns, build_columns
 
 MAX_DATASET_FILE_COUNT = 100_000
@@ -127,6 +127,12 @@ class Namespace:
             loaded_count, total_count = len(self.catalog.segments), len(self._state.segments)
             raise UnavailableError(f"the catalog is loading: it has {loaded_count} of {total_count} segments")
 
+    def find_job(self, job_id: int) -> FinishedJob | None:
+        if job_id in self._state.jobs:
+            return self._state.jobs[job_id], self._state.job_statuses[job_id]
+        self.require_segments(SegmentKind.JOBS)
+        return self.catalog.get_job(job_id)
+
     def get_output_size(self, owner: str) -> int:
         """Return the total size of the saved outputs of `owner`."""
         self.require_segments(SegmentKind.OUTPUTS)
@@ -190,6 +196,11 @@ class Namespace:
             indexes = range(bisect.bisect_left(self._state_paths, start), bisect.bisect_left(self._state_paths, end))
             sources.append(output for index in indexes if (output := self._state.outputs.get(self._state_paths[index])))
         return heapq.merge(*sources, key=_get_path)
+
+    def iterate_outputs(self, directory: str, start_after: str = "") -> Iterator[Output]:
+        start, end = _get_range(directory)
+        files = self._scan_range(max(start, _get_successor(start_after)), end)
+        return (file for file in files if isinstance(file, Output))
 
     def is_directory(self, path: str) -> bool:
         return path in ("/", OUTPUT_ROOT) or any(self._scan_range(*_get_range(path)))

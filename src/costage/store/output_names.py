@@ -1,20 +1,40 @@
 """The rules for naming an output. The broker enforces them; agents apply them early, when a file is opened."""
 
 import posixpath
+from collections.abc import Iterable
 
 from costage.model.errors import PathExistsError, PathIsDirectoryError
 from costage.model.identity import Identity
+from costage.model.paths import parse_job_output_path
 from costage.model.records import Output
 from costage.model.state import ClusterState
+from costage.model.tasks import list_unfinished_tasks
 from costage.store.namespace import Namespace
 
 _MIN_DEPTH = 3
 """`/outputs/USER/NAME`"""
 
 
-def get_attempt(state: ClusterState, identity: Identity) -> int:
-    status = state.job_statuses.get(identity.job_id or 0)
-    return status.attempt if status else 0
+def select_superseded_outputs(state: ClusterState, job_id: int | None, outputs: Iterable[Output]) -> list[Output]:
+    """Return those of `outputs` that an earlier attempt of the job saved, in a task that has to run again.
+
+    An output of an unknown task is superseded only if no task has finished, since a finished one may have saved it.
+    """
+    if (status := state.job_statuses.get(job_id or 0)) is None or not status.attempt:
+        return []
+    indexes: set[int | None] = set(list_unfinished_tasks(state.jobs[status.job_id], status))
+    if status.worker_indexes is None:
+        indexes.add(None)
+    return [
+        output
+        for output in outputs
+        if output.job_id == job_id and output.attempt < status.attempt and _find_task_index(output) in indexes
+    ]
+
+
+def _find_task_index(output: Output) -> int | None:
+    job_id, directory_index = parse_job_output_path(output.path)
+    return directory_index if output.task_index is None and job_id == output.job_id else output.task_index
 
 
 def check_output_name(
@@ -29,8 +49,7 @@ def check_output_name(
         if namespace.get_output(ancestor):
             raise PathExistsError(f"{path}: {ancestor} is a file, not a directory")
     if existing := namespace.get_output(path):
-        is_earlier_attempt = existing.job_id == identity.job_id and existing.attempt < get_attempt(state, identity)
-        if not (overwrite or is_earlier_attempt):
+        if not (overwrite or select_superseded_outputs(state, identity.job_id, [existing])):
             raise PathExistsError(f"{path}: the output exists")
         identity.require_write(path, modify=True)
     return existing

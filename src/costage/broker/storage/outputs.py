@@ -1,5 +1,6 @@
 """Output names and dataset names."""
 
+import posixpath
 import re
 
 from msgspec.structs import replace
@@ -12,7 +13,7 @@ from costage.model.errors import (
     UsageError,
 )
 from costage.model.identity import Identity
-from costage.model.paths import normalize_path
+from costage.model.paths import EARLIER_ATTEMPTS_NAME, OUTPUT_ROOT, normalize_path
 from costage.model.records import Dataset, Output
 from costage.protocol.user_api import ListDatasets, RegisterDataset, RemoveOutput, RenameOutput
 from costage.store.output_names import check_output_name
@@ -38,6 +39,29 @@ class OutputNames:
             self._require_unused(existing)
         return existing
 
+    def move_aside(self, now: float, output: Output, job_id: int) -> None:
+        """Give `output` a free name outside the directory of job `job_id`, which has superseded it."""
+        context, user = self._context, self._context.state.jobs[job_id].user
+        user_directory = f"{OUTPUT_ROOT}/{user}"
+        name = output.path.removeprefix(f"{user_directory}/").removeprefix(f"{job_id}/")
+        path = f"{user_directory}/{EARLIER_ATTEMPTS_NAME}/{job_id}/{output.attempt}/{name}"
+        try:
+            check_output_name(context.namespace, context.state, Identity(user), normalize_path(path), False)
+        except (OSError, UsageError):
+            path = f"{user_directory}/earlier-attempt-{output.content_id:016x}-{posixpath.basename(path)[:200]}"
+        self._move_output(now, output, path)
+
+    def _move_output(self, now: float, output: Output, new_path: str) -> None:
+        self._context.apply(replace(output, path=new_path))
+        self._context.remove_record(Output, output.path)
+
+    def retire_output(self, now: float, identity: Identity, output: Output) -> None:
+        """Prepare the replacement of `output`. A retry never deletes what an earlier attempt has saved."""
+        if identity.job_id is not None and output.job_id == identity.job_id and output.attempt < identity.attempt:
+            self.move_aside(now, output, identity.job_id)
+        else:
+            self._context.delete_replicas(output.file_id)
+
     def _require_unused(self, output: Output) -> None:
         state = self._context.state
         for job_id, status in state.job_statuses.items():
@@ -62,11 +86,9 @@ class OutputNames:
         new_path = normalize_path(request.new_path)
         if new_path == output.path:
             return
-        replaced = self.check_name(identity, new_path, request.overwrite)
-        self._context.apply(replace(output, path=new_path))
-        self._context.remove_record(Output, output.path)
-        if replaced:
-            self._context.delete_replicas(replaced.file_id)
+        if replaced := self.check_name(identity, new_path, request.overwrite):
+            self.retire_output(now, identity, replaced)
+        self._move_output(now, output, new_path)
 
     def _register_dataset(self, now: float, identity: Identity, request: RegisterDataset) -> None:
         datasets = self._context.state.datasets

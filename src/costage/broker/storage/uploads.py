@@ -1,4 +1,6 @@
-"""Uploads: each moves from open to committed or aborted, once."""
+"""Uploads: each moves from open to committed or aborted, once. That of a task's `--output` is staged in between."""
+
+from collections import Counter
 
 from msgspec.structs import replace
 
@@ -6,6 +8,7 @@ from costage.broker.context import BrokerContext, Handlers
 from costage.broker.request_guard import RECEIPT_RETENTION
 from costage.broker.storage.durability import choose_output_layouts, get_output_allowance
 from costage.broker.storage.outputs import OutputNames
+from costage.model.attempts import is_attempt_running
 from costage.model.checksums import parse_checksum
 from costage.model.errors import ConflictError, QuotaExceededError, UnavailableError, UploadExpiredError, UsageError
 from costage.model.identity import Identity
@@ -29,7 +32,6 @@ from costage.protocol.upload_api import (
     UploadReservation,
     UploadSpec,
 )
-from costage.store.output_names import get_attempt
 
 _EXPIRY_INTERVAL = 1.0
 
@@ -42,6 +44,13 @@ class UploadManager:
         self._open_uploads = {
             key: upload for key, upload in context.state.uploads.items() if upload.state is UploadState.OPEN
         }
+        self._staged_uploads = {
+            key: upload for key, upload in context.state.uploads.items() if upload.state is UploadState.STAGED
+        }
+        self._staged_sizes: Counter[str] = Counter()
+        for upload in self._staged_uploads.values():
+            self._staged_sizes[upload.owner] += upload.size
+        self.wait_times: dict[int, float] = {}
         self._next_expiry_time = 0.0
         self.handlers: Handlers = {
             ReserveUpload: self._reserve_upload,
@@ -55,6 +64,17 @@ class UploadManager:
             self._open_uploads[upload.content_id] = upload
         else:
             self._open_uploads.pop(upload.content_id, None)
+        if upload.state is UploadState.STAGED:
+            self._staged_uploads[upload.content_id] = upload
+            self._staged_sizes[upload.owner] += upload.size
+        elif self._staged_uploads.pop(upload.content_id, None):
+            self._staged_sizes[upload.owner] -= upload.size
+        if upload.is_staged:
+            self._record_wait(upload.updated_at, upload)
+
+    def _record_wait(self, now: float, upload: Upload) -> None:
+        if upload.job_id is not None:
+            self.wait_times[upload.job_id] = now
 
     def _load_upload(self, now: float, identity: Identity, spec: UploadSpec) -> Upload:
         """Return the upload's record, or a new open one that is not yet applied."""
@@ -63,6 +83,8 @@ class UploadManager:
         identity.require_write(path)
         if spec.size < 0:
             raise UsageError(f"{path}: invalid size {spec.size}")
+        if spec.is_staged and identity.job_id is None:
+            raise UsageError(f"{path}: only a job can stage an output")
         content_id = derive_request_key(self._content_key, identity.user, spec.upload_id)
         upload = state.uploads.get(content_id)
         if upload is None:
@@ -78,9 +100,8 @@ class UploadManager:
                     now,
                     output=output,
                 )
-            return Upload(
-                content_id, state.next_file_id, path, identity.user, spec.size, UploadState.OPEN, now, identity.job_id
-            )
+            fields = content_id, state.next_file_id, path, identity.user, spec.size, UploadState.OPEN, now
+            return Upload(*fields, identity.job_id, attempt=identity.attempt, is_staged=spec.is_staged)
         if (upload.path, upload.size) != (path, spec.size):
             raise ConflictError(f"{path}: upload {spec.upload_id} was opened for {upload.size} bytes at {upload.path}")
         if upload.state is UploadState.ABORTED:
@@ -93,6 +114,7 @@ class UploadManager:
             return
         used_size = self._context.namespace.get_output_size(upload.owner) - (replaced.size if replaced else 0)
         used_size += sum(other.size for other in self._open_uploads.values() if other.owner == upload.owner)
+        used_size += self._staged_sizes[upload.owner]
         if used_size + upload.size > policy.output_quota:
             raise QuotaExceededError(
                 f"{upload.path}: {format_size(upload.size)} exceeds the output quota of {upload.owner}, who uses "
@@ -128,6 +150,7 @@ class UploadManager:
         if (site_count := len(kept) + len(layouts)) < OUTPUT_SITE_COUNT:
             if not existing:
                 self._check_site_limits(upload)
+            self._record_wait(upload.updated_at, upload)
             raise UnavailableError(
                 f"{upload.path}: an output needs {OUTPUT_SITE_COUNT} reachable sites with "
                 f"{format_size(upload.size)} free, found {site_count}"
@@ -219,15 +242,28 @@ class UploadManager:
             now,
             request.is_complete,
             identity.job_id,
-            get_attempt(context.state, identity),
+            identity.attempt,
+            request.spec.task_index,
         )
-        self._put_upload(replace(upload, state=UploadState.COMMITTED, updated_at=now, output=output))
+        state = UploadState.STAGED if upload.is_staged else UploadState.COMMITTED
+        self._put_upload(replace(upload, state=state, updated_at=now, output=output))
         for replica in replicas:
             context.apply(replica)
-        context.apply(output)
-        if replaced:
-            context.delete_replicas(replaced.file_id)
+        if not upload.is_staged:
+            if replaced:
+                self._names.retire_output(now, identity, replaced)
+            context.apply(output)
         return output
+
+    def get_staged_output(self, identity: Identity, content_id: int) -> Output:
+        upload = self._staged_uploads.get(content_id)
+        if not (upload and upload.output and (upload.job_id, upload.attempt) == (identity.job_id, identity.attempt)):
+            raise ConflictError(f"attempt {identity.attempt} of job {identity.job_id} has not staged {content_id:016x}")
+        return upload.output
+
+    def publish_output(self, now: float, output: Output) -> None:
+        self._put_upload(replace(self._staged_uploads[output.content_id], state=UploadState.COMMITTED, updated_at=now))
+        self._context.apply(output)
 
     def _handle_abort(self, now: float, identity: Identity, request: AbortUpload) -> None:
         if upload := self._open_uploads.get(derive_request_key(self._content_key, identity.user, request.upload_id)):
@@ -245,9 +281,15 @@ class UploadManager:
         for upload in list(self._open_uploads.values()):
             if now - max(upload.updated_at, context.started_at) > context.config.upload_timeout:
                 self._abort_upload(now, upload)
+            elif upload.is_staged:
+                self._record_wait(now, upload)
+        for upload in [*self._open_uploads.values(), *self._staged_uploads.values()]:
+            writer = Identity(upload.owner, job_id=upload.job_id, attempt=upload.attempt)
+            if upload.job_id is not None and not is_attempt_running(state, writer):
+                self._abort_upload(now, upload)
         oldest_time = now - RECEIPT_RETENTION
         if context.started_at > oldest_time + RECEIPT_RETENTION / 2:
             return  # Clients that retried throughout an outage have yet to hear their results.
         for upload in [upload for upload in state.uploads.values() if upload.updated_at < oldest_time]:
-            if upload.state is not UploadState.OPEN:
+            if upload.state in (UploadState.COMMITTED, UploadState.ABORTED):
                 context.remove_record(Upload, upload.content_id)
