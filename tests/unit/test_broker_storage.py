@@ -1,6 +1,7 @@
 import random
 from collections import Counter
 
+import numpy as np
 import pytest
 
 from costage.broker.core import BrokerCore
@@ -19,6 +20,7 @@ from costage.model.layout import BLOCK_SIZE, FILE_SIZE_LIMITS, get_stored_size
 from costage.model.records import (
     PROVISIONAL_GENERATION_BASE,
     FileInfo,
+    Recall,
     ReplicaLocation,
     ReplicaState,
     ServerState,
@@ -381,7 +383,8 @@ def test_provisional_commit_is_refused_at_a_draining_site(cluster):
 def test_lost_site_keeps_its_cache_while_its_servers_return_one_by_one(cluster):
     context = cluster.core.context
     (layout,) = context.servers.list_active_layouts("east")
-    replica = context.create_replica(FileInfo(0, "/file", 20 * BLOCK_SIZE, 1, CHECKSUM), layout)
+    file, stager = FileInfo(0, "/file", 20 * BLOCK_SIZE, 1, CHECKSUM), cluster.core.scheduler.resources.stager
+    replica = context.create_replica(file, layout)
     context.set_replica_state(replica, ReplicaState.SEALED)
     cluster.stop_site("east")
     cluster.advance_time(2 * LOST_TIMEOUT)
@@ -389,8 +392,12 @@ def test_lost_site_keeps_its_cache_while_its_servers_return_one_by_one(cluster):
     for name in ("east-0", "east-1"):
         cluster.stopped.remove(name)
         cluster.advance_time(LOST_TIMEOUT - 1)
+        stager.request_replicas(cluster.now, "east", [file])
         assert cluster.get_states(0) == {"east": "DAMAGED"}
+        context.remove_record(Recall, 0)
     cluster.advance_time(2)
+    assert cluster.get_states(0) == {"east": "DAMAGED"}
+    stager.request_replicas(cluster.now, "east", [file])
     assert cluster.get_states(0) == {"east": "DELETING"}
 
 
@@ -399,9 +406,13 @@ def test_damaged_output_replica_is_kept_until_a_third_site_has_sealed_one(cluste
     cluster.stopped.update({"east-0", "east-1"})
     cluster.advance_time(2 * LOST_TIMEOUT)
     assert cluster.get_states(output.file_id) == {"archive": "SEALED", "east": "DAMAGED", "west": "FILLING"}
+    space = cluster.core.scheduler.resources.space
+    assert not space.evict_files(cluster.now, "east", np.array([output.file_id]))
     generation = cluster.state.files.get_replica(output.file_id, "west").generation
     cluster.call(AgentReport("west", 0, sealed=(ReplicaKey(output.file_id, generation),)), SERVICE)
     cluster.advance_time(2)
+    assert cluster.get_states(output.file_id)["east"] == "DAMAGED"
+    assert space.evict_files(cluster.now, "east", np.array([output.file_id]))
     assert cluster.get_states(output.file_id)["east"] == "DELETING"
 
 

@@ -10,7 +10,7 @@ from costage.agent.wakeups import wait_for_event
 from costage.model.errors import CostageError
 from costage.model.state import ClusterState
 from costage.protocol.rpc_async import BrokerClient
-from costage.protocol.service_api import REPORT_INTERVAL, AgentReport
+from costage.protocol.service_api import REPORT_INTERVAL, AgentReply, AgentReport
 from costage.transfer.admin import ServerAdmin
 from costage.transfer.pool import ConnectionPool
 
@@ -39,15 +39,15 @@ class Reporter:
         broker: BrokerClient,
         pool: ConnectionPool,
         build_report: Callable[[], AgentReport],
-        handle_sequence: Callable[[float, int], None],
+        handle_reply: Callable[[float, AgentReply], None],
     ) -> None:
-        """`handle_sequence` receives the monotonic time at which a report was sent, and its reply's `sequence`."""
+        """`handle_reply` receives the monotonic time at which a report was sent, and its reply."""
         self.may_have_facts = asyncio.Event()
         self._state = state
         self._broker = broker
         self._pool = pool
         self._build_report = build_report
-        self._handle_sequence = handle_sequence
+        self._handle_reply = handle_reply
         self._probes: dict[str, asyncio.Task[None]] = {}
         self._probe_results: dict[str, bool] = {}
 
@@ -64,7 +64,7 @@ class Reporter:
                     is_connected = False
                 else:
                     is_connected = True
-                    self._handle_sequence(sent_at, reply.sequence)
+                    self._handle_reply(sent_at, reply)
                     self._update_probes(tasks, set(reply.probe_servers).intersection(self._state.servers))
                 await self._wait_for_facts(report, sent_at + REPORT_INTERVAL)
 

@@ -15,8 +15,8 @@ from costage.agent.compute.runner import JobRunner
 from costage.agent.lookups import PEER_TIMEOUT, LookupService
 from costage.agent.monitoring.routes import Monitor
 from costage.agent.reporter import Reporter
+from costage.agent.storage.deputies import MultiSiteReconciler
 from costage.agent.storage.driver import StorageDriver
-from costage.agent.storage.reconciler import StorageReconciler
 from costage.agent.uploads import UploadIssuer
 from costage.model.config import ClusterConfig, ProcessConfig, load_config
 from costage.model.errors import UnavailableError, UsageError
@@ -59,9 +59,9 @@ class AgentService:
         output_capability = authority.issue_service_capability(process.name, RequestClass.RESERVED_WRITE)
         self._output_pool = ConnectionPool(process.site, output_capability, create_client_context(security_directory))
         self._broker = BrokerClient(follower.peers.client, [broker.address for broker in config.brokers])
-        self._reconciler = StorageReconciler(config, process.site, state)
+        self._reconciler = MultiSiteReconciler(config, process.site, state)
         self._reporter = Reporter(
-            state, self._broker, self._pool, self._build_report, self._reconciler.handle_broker_sequence
+            state, self._broker, self._pool, self._build_report, self._reconciler.handle_broker_reply
         )
         handle_step = self._reporter.may_have_facts.set
         self._storage = StorageDriver(self._reconciler, self._pool, handle_step)

@@ -1,7 +1,7 @@
 """What the parts of the broker's state machine share."""
 
 from collections.abc import Callable
-from typing import Any
+from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
@@ -22,6 +22,12 @@ _MAX_SPACE_REQUEST_COUNT = 1000
 Handlers = dict[type, Callable[[float, Identity, Any], Any]]
 
 
+class SpaceRequest(NamedTuple):
+    file: Upload | Replica
+    is_urgent: bool
+    """The repair of an output, for which retained files are evicted too."""
+
+
 class BrokerContext:
     def __init__(self, config: ClusterConfig, state: ClusterState, namespace: Namespace, now: float) -> None:
         self.config = config
@@ -36,9 +42,13 @@ class BrokerContext:
         """When this broker became the leader; every timeout restarts then."""
         self.agent_report_times: dict[str, float] = {}
         self.agent_reports: dict[str, AgentReport] = {}
-        """The latest report of each site."""
+        """The latest report of each site, from its agent or from a deputy."""
+        self.storage_report_times: dict[str, float] = {}
+        """When each of `agent_reports` arrived."""
+        self.server_return_times: dict[str, float] = {}
+        """By site, when a lost server last returned. After an outage of the site, the others are likely to follow."""
         self.mover_report_times: dict[str, float] = {}
-        self.space_requests: dict[int, list[Upload | Replica]] = {}
+        self.space_requests: dict[int, list[SpaceRequest]] = {}
         """By layout id, the outputs that found no space. The scheduler evicts for them and removes the entry."""
         self.changes: list[Change] = []
         self.is_read_only = False
@@ -68,13 +78,13 @@ class BrokerContext:
         self.apply(replica)
         return replica
 
-    def request_space(self, layout: Layout, file: Upload | Replica) -> None:
+    def request_space(self, layout: Layout, file: Upload | Replica, *, is_urgent: bool = False) -> None:
         """Have the scheduler evict for `file`, unless the pending deletions free enough space in `layout`."""
         if not self.space.has_space(layout, [file], after_deletions=True, for_output=True):
             requests = self.space_requests.setdefault(layout.layout_id, [])
-            is_new = all(other.content_id != file.content_id for other in requests)
+            is_new = all(other.file.content_id != file.content_id for other in requests)
             if is_new and len(requests) < _MAX_SPACE_REQUEST_COUNT:
-                requests.append(file)
+                requests.append(SpaceRequest(file, is_urgent))
 
     def set_replica_state(self, replica: Replica, state: ReplicaState) -> None:
         if replica.state is not state:
@@ -96,6 +106,17 @@ class BrokerContext:
     def is_site_reachable(self, now: float, site: str) -> bool:
         """Return whether the site's agent has reported to this broker recently."""
         return now - self.agent_report_times.get(site, -float("inf")) < SILENCE_TIMEOUT
+
+    def is_storage_managed(self, now: float, site: str) -> bool:
+        """Return whether the site's agent, or a deputy, has recently reported on its block servers."""
+        return now - self.storage_report_times.get(site, -float("inf")) < SILENCE_TIMEOUT
+
+    def can_replace_replicas(self, now: float, site: str) -> bool:
+        """Return whether `site` can take new replicas, and has stopped getting its lost servers back."""
+        is_settled = now - self.server_return_times.get(site, -float("inf")) >= self.config.server_lost_timeout
+        layouts = self.servers.list_active_layouts(site)
+        has_up_layout = any(self.servers.unavailable.isdisjoint(layout.servers) for layout in layouts)
+        return is_settled and has_up_layout and self.is_storage_managed(now, site)
 
     def is_mover_reachable(self, now: float, mover: str) -> bool:
         return now - self.mover_report_times.get(mover, -float("inf")) < SILENCE_TIMEOUT

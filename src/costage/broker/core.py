@@ -8,6 +8,7 @@ from costage.broker.indexes import StateIndexes
 from costage.broker.overview import OverviewBuilder
 from costage.broker.request_guard import RequestGuard
 from costage.broker.scheduler.scheduler import Scheduler
+from costage.broker.storage.deputies import DeputyTable
 from costage.broker.storage.draining import DrainMonitor
 from costage.broker.storage.durability import OutputRepairer
 from costage.broker.storage.layouts import LayoutManager
@@ -60,7 +61,8 @@ class BrokerCore:
         self._layouts = LayoutManager(context)
         self._restripes = RestripeManager(context)
         self._replicas = ReplicaTracker(context, self._restripes)
-        self._repairer = OutputRepairer(context, self._replicas)
+        self._repairer = OutputRepairer(context, self._replicas, self._restripes)
+        self._deputies = DeputyTable(context)
         names = OutputNames(context)
         self._uploads = UploadManager(context, names, content_key)
         self.scheduler = Scheduler(indexes, now)
@@ -117,12 +119,16 @@ class BrokerCore:
         identity.require_service()
         self._seal_waits.handle_agent_report(now, report.site)
         self.context.agent_report_times[self.context.config.get_site(report.site).name] = now
-        self.context.agent_reports[report.site] = report
-        probe_servers = self._servers.handle_agent_report(now, report)
-        self._replicas.handle_agent_report(report)
-        self._restripes.handle_agent_report(now, report)
+        deputy_sites = self._deputies.assign_sites(now, report)
+        for site_report in (report, *(each for each in report.deputy_reports if each.site in deputy_sites)):
+            self.context.agent_reports[site_report.site] = site_report
+            self.context.storage_report_times[site_report.site] = now
+            self._servers.record_heartbeats(now, site_report)
+            self._replicas.handle_agent_report(site_report)
+            self._restripes.handle_agent_report(now, site_report)
+        probe_servers = self._servers.record_probes(now, report)
         self.scheduler.handle_agent_report(now, report)
-        return AgentReply(self.context.state.epoch, self.context.state.sequence, probe_servers)
+        return AgentReply(self.context.state.epoch, self.context.state.sequence, probe_servers, deputy_sites)
 
     def _set_user_policy(self, now: float, identity: Identity, request: SetUserPolicy) -> None:
         identity.require_admin()
@@ -154,6 +160,7 @@ class BrokerCore:
             job_counts=dict(Counter(status.state for status in state.job_statuses.values())),
             pending_recall_count=len(state.recalls),
             under_replicated_output_count=len(self._repairer.under_replicated_file_ids),
+            endangered_outputs=self._repairer.list_endangered_outputs(),
             user_policies=list(state.user_policies.values()),
             output_sizes={user: context.namespace.get_output_size(user) for user in users},
         )

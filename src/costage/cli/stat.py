@@ -3,9 +3,16 @@
 import click
 
 from costage.cli._files import complete_path
-from costage.cli._output import format_time, json_option, print_fields, print_json
+from costage.cli._output import format_count, format_time, json_option, print_fields, print_json
 from costage.client.client import Client
 from costage.model.units import format_size
+from costage.protocol.user_api import Entry
+
+
+def _describe_margin(entry: Entry) -> str | None:
+    if entry.failure_margin is None or entry.failure_margin < 0:
+        return None
+    return format_count(entry.failure_margin, "more disk failure")
 
 
 @click.command("stat")
@@ -27,6 +34,7 @@ def command(path: str, as_json: bool) -> None:
                 "checksum": entry.checksum,
                 "on tape": "yes" if entry.is_on_tape else "no",
                 "cached at" if entry.is_on_tape else "saved at": ", ".join(entry.sites) or "no site",
+                "survives": _describe_margin(entry),
                 "owner": entry.owner,
                 "saved": format_time(entry.saved_at),
             }

@@ -1,11 +1,13 @@
 """Which layouts take new replicas, and which replicas the servers' present states leave usable."""
 
 import hmac
+from collections.abc import Sequence
 from functools import partial
 
 from costage.model.config import ClusterConfig
+from costage.model.health import Holding, build_holding, compute_margin, is_recoverable
 from costage.model.layout import Layout
-from costage.model.records import Replica, Server, ServerState
+from costage.model.records import Replica, ReplicaState, Server, ServerState
 from costage.model.state import Change, ClusterState
 
 OUTPUT_SITE_COUNT = 2
@@ -22,6 +24,12 @@ def accepts_replicas(server: Server) -> bool:
     )
 
 
+def is_scattered(replicas: Sequence[Replica]) -> bool:
+    """Return whether no replica of the file is whole, but its damaged ones may together have every block."""
+    states = [replica.state for replica in replicas if replica.is_readable]
+    return len(states) > 1 and ReplicaState.DAMAGED in states and ReplicaState.SEALED not in states
+
+
 class ServerIndex:
     """Derived from the server and layout tables."""
 
@@ -31,6 +39,10 @@ class ServerIndex:
         self.lost: set[str] = set()
         self.unavailable: set[str] = set()
         """Lost or unreachable servers."""
+        self.refusing: set[str] = set()
+        """Lost servers, and those whose disk refuses writes."""
+        self.retired: set[str] = set()
+        """Lost or failed servers, whose blocks are rebuilt elsewhere."""
         self.draining: set[str] = set()
         for server in state.servers.values():
             self._observe_change(None, server)
@@ -42,7 +54,10 @@ class ServerIndex:
         if isinstance(new, Server):
             (self.draining.add if new.is_draining else self.draining.discard)(new.name)
             (self.lost.add if new.state is ServerState.LOST else self.lost.discard)(new.name)
-            (self.unavailable.discard if new.state is ServerState.UP else self.unavailable.add)(new.name)
+            (self.unavailable.discard if new.is_reachable else self.unavailable.add)(new.name)
+            (self.refusing.add if new.name in self.lost or new.write_error else self.refusing.discard)(new.name)
+            is_retired = new.state in (ServerState.LOST, ServerState.FAILED)
+            (self.retired.add if is_retired else self.retired.discard)(new.name)
 
     def list_active_layouts(self, site: str, *, parity: bool = True) -> list[Layout]:
         """Return the layouts for new replicas at `site`. They share no server; a single server never has parity."""
@@ -80,6 +95,30 @@ class ServerIndex:
 
     def is_replica_reachable(self, replica: Replica) -> bool:
         return self.is_usable_without(replica, self.unavailable)
+
+    def is_replica_writable(self, replica: Replica) -> bool:
+        """Return whether writing the replica now would seal it."""
+        return self.is_usable_without(replica, self.unavailable | self.refusing)
+
+    def _list_holdings(self, replicas: Sequence[Replica], missing_servers: set[str]) -> list[Holding]:
+        layouts = self._state.layouts
+        return [
+            build_holding(layouts[each.layout_id], each.content_id, each.size, missing_servers) for each in replicas
+        ]
+
+    def may_be_recoverable(self, replicas: Sequence[Replica]) -> bool:
+        """Return whether a file's readable replicas give every block, if only the lost servers lack theirs."""
+        readable = [replica for replica in replicas if replica.is_readable]
+        return bool(readable) and is_recoverable(readable[0].size, self._list_holdings(readable, self.lost))
+
+    def estimate_margin(self, replicas: Sequence[Replica]) -> int:
+        """Return `compute_margin` for a file's sealed replicas without the retired servers; 0 while it depends on more.
+
+        Only agents know which single blocks await their repair, so those count as present.
+        """
+        if not (sealed := [replica for replica in replicas if replica.state is ReplicaState.SEALED]):
+            return 0 if is_scattered(replicas) else -1
+        return max(compute_margin(sealed[0].size, self._list_holdings(sealed, self.retired)), 0)
 
     def list_output_layouts(self, config: ClusterConfig, writer_site: str | None, content_id: int) -> list[Layout]:
         """Return one writable layout of each site, in order of the round trip from `writer_site`."""

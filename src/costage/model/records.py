@@ -49,7 +49,10 @@ class Dataset(Record, frozen=True):
 
 class ServerState(enum.StrEnum):
     UP = "up"
+    FAILED = "failed"
+    """The disk has refused writes for `server_lost_timeout`. Its blocks are served until they have moved."""
     UNREACHABLE = "unreachable"
+    """The process does not answer, or its disk cannot read."""
     LOST = "lost"
 
 
@@ -66,6 +69,10 @@ class Server(Record, frozen=True):
     inventory_id: str = ""
     """The latest inventory that an agent reconciled; empty once the server was lost."""
 
+    @property
+    def is_reachable(self) -> bool:
+        return self.state in (ServerState.UP, ServerState.FAILED)
+
 
 class ReplicaState(enum.IntEnum):
     FILLING = 1
@@ -76,6 +83,8 @@ class ReplicaState(enum.IntEnum):
     """Some blocks are lost. The others are still served, but the replica does not count as a copy."""
     DELETING = 4
     """The tombstone. The record is removed, and its space credited, when the servers confirm the deletion."""
+    UNRECOVERABLE = 5
+    """DAMAGED, and the blocks of all sites together did not give the whole file when they were last counted."""
 
 
 class Replica(Record, frozen=True, gc=False):
@@ -91,7 +100,11 @@ class Replica(Record, frozen=True, gc=False):
 
     @property
     def is_readable(self) -> bool:
-        return self.state in (ReplicaState.SEALED, ReplicaState.DAMAGED)
+        return self.state is ReplicaState.SEALED or self.is_damaged
+
+    @property
+    def is_damaged(self) -> bool:
+        return self.state in (ReplicaState.DAMAGED, ReplicaState.UNRECOVERABLE)
 
 
 class ReplicaRemoval(Record, frozen=True):
@@ -100,7 +113,7 @@ class ReplicaRemoval(Record, frozen=True):
 
 
 class Restripe(Record, frozen=True):
-    """Moves a sealed replica into another layout of its site, under the new `generation`."""
+    """Rebuilds a replica in another layout of its site, under the new `generation`."""
 
     generation: int
     replica: Replica
@@ -131,6 +144,12 @@ class RecallCompletion(Record, frozen=True):
 
     file_id: int
     completed_at: float
+
+
+class RecallDeferral(Record, frozen=True):
+    """The file's last replica was evicted within its recall window, so it is not recalled until the window ends."""
+
+    file_id: int
 
 
 class FailedRecall(Record, frozen=True):

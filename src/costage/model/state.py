@@ -17,6 +17,7 @@ from costage.model.records import (
     Output,
     Recall,
     RecallCompletion,
+    RecallDeferral,
     Receipt,
     Recovery,
     Removal,
@@ -44,6 +45,7 @@ Change = (
     | Recall
     | RecallCharge
     | RecallCompletion
+    | RecallDeferral
     | Receipt
     | Recovery
     | Removal
@@ -107,6 +109,7 @@ class ClusterState:
         self.restripes: dict[int, Restripe] = {}
         self.recalls: dict[int, Recall] = {}
         self.recall_charges: dict[str, RecallCharge] = {}
+        self.recall_deferrals: dict[int, RecallDeferral] = {}
         self.failed_recalls: dict[int, FailedRecall] = {}
         self.file_failures: dict[int, FileFailure] = {}
         self.uploads: dict[int, Upload] = {}
@@ -128,6 +131,7 @@ class ClusterState:
             "Restripe": self.restripes,
             "Recall": self.recalls,
             "RecallCharge": self.recall_charges,
+            "RecallDeferral": self.recall_deferrals,
             "FailedRecall": self.failed_recalls,
             "FileFailure": self.file_failures,
             "Upload": self.uploads,

@@ -18,6 +18,15 @@ class SiteStatus(msgspec.Struct, frozen=True):
     pending_repair_count: int
 
 
+class EndangeredOutput(msgspec.Struct, frozen=True):
+    path: str
+    sites: list[str]
+    """Where it is whole."""
+    failure_margin: int
+    """How many more disk failures it survives; -1 if a block is on no available disk."""
+    repair_status: str
+
+
 class ClusterStatus(msgspec.Struct, frozen=True):
     epoch: int
     sequence: int
@@ -28,6 +37,8 @@ class ClusterStatus(msgspec.Struct, frozen=True):
     job_counts: dict[JobState, int]
     pending_recall_count: int
     under_replicated_output_count: int
+    endangered_outputs: list[EndangeredOutput]
+    """The first of those outputs, in ascending order of their whole replicas."""
     user_policies: list[UserPolicy]
     output_sizes: dict[str, int]
     """By owner."""

@@ -54,6 +54,8 @@ class AgentReply(msgspec.Struct, frozen=True):
     """The latest delta that the broker has committed."""
     probe_servers: list[str]
     """Servers of other sites to probe directly, because their own agent does not report them."""
+    deputy_sites: tuple[str, ...] = ()
+    """The sites whose block servers this agent is to manage, because their own agent is silent."""
 
 
 class AgentReport(ChangeRequest[AgentReply], frozen=True):
@@ -68,7 +70,13 @@ class AgentReport(ChangeRequest[AgentReply], frozen=True):
     """Sealed replicas with more blocks known to be lost, not merely unreachable, than parity can reconstruct."""
     displaced: tuple[ReplicaKey, ...] = ()
     """Sealed replicas that are readable only with blocks on servers whose cells have moved to others."""
+    unrecoverable: tuple[ReplicaKey, ...] = ()
+    """Replicas of files that lack a block even with the blocks of all sites combined."""
     deleted: tuple[ReplicaKey, ...] = ()
+    disk_errors: dict[str, str] = msgspec.field(default_factory=dict)
+    """By server, why its disk cannot read. Such a server has no heartbeat."""
+    deputy_reports: "tuple[AgentReport, ...]" = ()
+    """The facts about the block servers of each of `AgentReply.deputy_sites`."""
     jobs: tuple[JobReport, ...] = ()
     link_rates: dict[str, float] = msgspec.field(default_factory=dict)
     """The rate achieved towards each other site while that link had a backlog."""

@@ -23,6 +23,8 @@ class Entry(msgspec.Struct, frozen=True):
     saved_at: float | None = None
     content_id: int | None = None
     """Identifies the version of an output."""
+    failure_margin: int | None = None
+    """How many more disk failures the disk copies survive; -1 if they lack a block. None in listings."""
 
 
 class StatPath(Request[Entry], frozen=True):

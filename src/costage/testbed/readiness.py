@@ -6,7 +6,6 @@ from pathlib import Path
 
 from costage.model.config import ClusterConfig, load_config, split_address
 from costage.model.errors import CostageTimeoutError, UnavailableError
-from costage.model.records import ServerState
 from costage.protocol.admin_api import GetClusterStatus
 from costage.protocol.rpc_base import ReplyT, Request
 from costage.protocol.rpc_sync import RpcClient
@@ -28,7 +27,7 @@ def _check_cluster(config: ClusterConfig, client: RpcClient) -> None:
     status = client.call(config.agents[0].address, GetClusterStatus(), token=token, timeout=_REQUEST_TIMEOUT)
     ready_names = {
         *(f"agent-{site.name}" for site in status.sites if site.is_reachable),
-        *(server.name for server in status.servers if server.state is ServerState.UP),
+        *(server.name for server in status.servers if server.is_reachable),
         *status.reachable_movers,
     }
     expected_names = {process.name for process in (*config.agents, *config.servers, *config.movers)}

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from costage.agent.compute.tracker import JobTracker, RunWorkers
 from costage.agent.storage.calls import StartCall
-from costage.agent.storage.reconciler import StorageReconciler
+from costage.agent.storage.deputies import MultiSiteReconciler
 from costage.model.errors import CostageError, UnavailableError
 from costage.model.paths import is_output_path
 from costage.model.placement import OUTPUT_SITE_COUNT, ServerIndex, derive_request_key
@@ -65,7 +65,7 @@ class Agent(Process):
         self.state = state = cluster.load_state(len(etcd.deltas) if etcd.is_available(self) else self.disk.sequence)
         self._namespace, self._servers = Namespace(cluster.catalog, state), ServerIndex(state)
         self._config = cluster.config
-        self._reconciler = StorageReconciler(cluster.config, self.site, state)
+        self._reconciler = MultiSiteReconciler(cluster.config, self.site, state)
         self.tracker = JobTracker(self.site, state, self.disk.attempts.values())
         self._broker = BrokerClient(self)
         self._is_synchronized = self._is_step_due = False
@@ -79,7 +79,7 @@ class Agent(Process):
             report = replace(report, jobs=self._job_reports, probe_results=dict(self._probe_results))
             with contextlib.suppress(UnavailableError):
                 sent_at, reply = self.get_time(), await self._broker.call(SERVICE, report)
-                self._reconciler.handle_broker_sequence(sent_at, reply.sequence)
+                self._reconciler.handle_broker_reply(sent_at, reply)
                 self._update_probes(reply.probe_servers)
             await interval
 

@@ -106,6 +106,12 @@ class Cluster:
         process.crash()
         process.is_removed = True
 
+    def fail_disk(self, server, error_name, loses_blocks):
+        self.kernel.trace("FAULT fails the disk of", server.name, error_name, loses_blocks)
+        server.disk_failure = error_name
+        if loses_blocks:
+            server.corrupt_disk()
+
     def add_server(self, site):
         siblings = [server for server in self.config.servers if server.site == site]
         config = build_server_config(site, len(siblings), siblings[0].capacity)

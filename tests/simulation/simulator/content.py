@@ -50,4 +50,6 @@ def is_recoverable(size, pieces):
                 missing.discard(number)
             elif not corruption:
                 stripes.append(range((-1 - number) * data_count, -number * data_count))
-    return all(any(missing.intersection(stripe) == {number} for stripe in stripes) for number in missing)
+    while solved := [numbers for stripe in stripes if len(numbers := missing.intersection(stripe)) == 1]:
+        missing.difference_update(*solved)
+    return not missing

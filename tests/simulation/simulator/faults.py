@@ -4,7 +4,6 @@ import contextlib
 
 from costage.model.errors import UsageError
 from costage.model.layout import BLOCK_SIZE
-from costage.model.records import ServerState
 from costage.protocol.admin_api import SetDraining
 from tests.simulation.simulator.brokers import SERVICE
 from tests.simulation.simulator.clients import Client
@@ -162,6 +161,11 @@ class FaultInjector:
             self._cluster.remove_process(server)
             server.replace_disk(server.create_disk())
 
+    async def inject_disk_failure(self):
+        """The disks fail for good while their servers keep answering."""
+        for server in self._draw_leaving_servers():
+            self._cluster.fail_disk(server, *self._random.choice([("EIO", True), ("ENOSPC", True), ("ENOSPC", False)]))
+
     async def inject_drain(self):
         """Drain servers, and discard their disks as soon as the broker calls that safe. It excuses no loss."""
         cluster, servers = self._cluster, self._draw_leaving_servers()
@@ -185,8 +189,11 @@ class FaultInjector:
             cluster.event_counts["completed drain"] += 1
             has_undetected_loss = any(
                 record.site == server.site
-                and record.state is ServerState.UP
-                and not (record.is_draining or cluster.servers[name].is_responsive)
+                and record.is_reachable
+                and not (
+                    record.is_draining
+                    or (cluster.servers[name].is_responsive and not cluster.servers[name].disk_failure)
+                )
                 for name, record in cluster.state.servers.items()
             )
             cluster.remove_process(server)

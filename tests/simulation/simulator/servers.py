@@ -37,7 +37,17 @@ class BlockServer(Process):
         self.config = config
         self.disk = self.create_disk()
         self.write_error = None
+        self.disk_failure = None
+        """A lasting error under the running process: ENOSPC for writes, or EIO for every operation."""
         self.service_rate = config.rate
+
+    @property
+    def is_retired(self):
+        return self.is_removed or bool(self.disk_failure)
+
+    def _require_readable_disk(self):
+        if self.disk_failure == "EIO":
+            raise DiskError("cannot read: EIO")
 
     def create_disk(self):
         return Disk(f"{self.random.getrandbits(32):08x}")
@@ -49,6 +59,14 @@ class BlockServer(Process):
         previous, self.disk = self.disk, disk
         changed_keys = [key for key, piece in previous.pieces.items() if disk.pieces.get(key) != piece]
         self.cluster.copies.record_damage(self, changed_keys)
+
+    def corrupt_disk(self):
+        pieces = {
+            key: {number: block._replace(corruption="flipped") for number, block in piece.items()}
+            for key, piece in self.disk.pieces.items()
+            if self.disk_failure != "EIO"
+        }
+        self.replace_disk(Disk(self.disk.disk_id, pieces, self.disk.tombstones))
 
     def handle_start(self):
         self._inventory_id = f"{self.name}/{self.incarnation}"
@@ -69,6 +87,7 @@ class BlockServer(Process):
         return sorted(intact)
 
     def handle_management(self, request):
+        self._require_readable_disk()
         match request:
             case block_admin.GetStatus():
                 return self.get_status(request.damage_cursor)
@@ -90,6 +109,7 @@ class BlockServer(Process):
                 return self._copy_file(request)
 
     def get_status(self, damage_cursor=0):
+        self._require_readable_disk()
         return block_admin.ServerStatus(
             disk_id=self.disk.disk_id,
             inventory_id=self._inventory_id,
@@ -99,7 +119,7 @@ class BlockServer(Process):
             piece_count=len(self.disk.pieces),
             damaged_pieces=self._damaged_keys[max(damage_cursor - self._first_cursor, 0) :],
             damage_cursor=self._first_cursor + len(self._damaged_keys),
-            write_error=self.write_error,
+            write_error=self.write_error or self.disk_failure,
             sent_bytes={},
             unreserved_sent_bytes={},
             throttled_sites=[],
@@ -129,8 +149,8 @@ class BlockServer(Process):
         await self.sleep(self.random.uniform(0, 2) * (0.01 + len(blocks) * BLOCK_SIZE / self.service_rate))
         if key in self.disk.tombstones:
             raise PieceDeletedError(f"piece {key} was deleted")
-        if self.write_error:
-            raise DiskError(self.write_error)
+        if error := self.write_error or self.disk_failure:
+            raise DiskError(error)
         if (
             sum(map(compute_piece_size, (self.disk.pieces | {key: blocks}).values()))
             > self.config.capacity * _CAPACITY_SLACK
@@ -140,6 +160,7 @@ class BlockServer(Process):
         self.disk.pieces[key] = self.disk.pieces.get(key, {}) | blocks
 
     def read_blocks(self, key, numbers):
+        self._require_readable_disk()
         piece = self.disk.pieces.get(key, {})
         if not all(number in piece for number in numbers):
             raise BlockMissingError(f"{self.name} lacks one of the blocks {numbers} of piece {key}")

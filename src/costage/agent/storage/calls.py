@@ -26,8 +26,10 @@ class CancelCall(msgspec.Struct, frozen=True):
 class CallTable:
     """The calls in flight."""
 
+    _call_ids = itertools.count()
+    """Shared, since one driver runs the calls of several sites' tables."""
+
     def __init__(self) -> None:
-        self._call_ids = itertools.count()
         self._calls: dict[int, tuple[str, ReplyHandler]] = {}
         self._commands: list[StartCall | CancelCall] = []
 
@@ -40,6 +42,10 @@ class CallTable:
     def cancel_call(self, call_id: int) -> None:
         if self._calls.pop(call_id, None):
             self._commands.append(CancelCall(call_id))
+
+    def cancel_all_calls(self) -> None:
+        for call_id in list(self._calls):
+            self.cancel_call(call_id)
 
     def fail_calls(self, now: float, server_name: str, error: CostageError) -> None:
         for call_id, (name, handle_reply) in list(self._calls.items()):

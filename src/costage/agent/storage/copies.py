@@ -11,12 +11,13 @@ from costage.agent.storage.calls import CallTable
 from costage.agent.storage.links import LinkController
 from costage.agent.storage.replica_index import ReplicaIndex
 from costage.agent.storage.servers import ServerPoller, SiteServer
+from costage.agent.storage.surveys import Surveyor
 from costage.model.config import ClusterConfig
 from costage.model.errors import CostageError
 from costage.model.layout import Layout
 from costage.model.placement import ServerIndex
 from costage.model.records import Replica, ReplicaState
-from costage.protocol.block_admin import CopyFile, CopyReplica, CopyResult, CopyServer
+from costage.protocol.block_admin import CopyFile, CopyReplica, CopyResult
 from costage.protocol.capabilities import RequestClass
 
 MAX_COPIES_PER_COORDINATOR = 4
@@ -90,6 +91,7 @@ class CopyScheduler:
         poller: ServerPoller,
         servers: ServerIndex,
         links: LinkController,
+        surveyor: Surveyor,
         handle_end: Callable[[float, Replica, bool], None],
     ) -> None:
         """`handle_end` receives the time, the replica and whether its copy succeeded."""
@@ -100,6 +102,7 @@ class CopyScheduler:
         self._poller = poller
         self._servers = servers
         self._links = links
+        self._surveyor = surveyor
         self._handle_end = handle_end
         self._source_layouts: dict[int, Layout | None] = {}
         """Has an entry for each requested copy: where the replica's own blocks are, if they can restore the others."""
@@ -192,12 +195,14 @@ class CopyScheduler:
         return (
             current is not None
             and current.generation == source.generation
-            and current.is_readable
+            and (current.state is ReplicaState.SEALED or current.site == self._index.site)
             and self._servers.is_replica_reachable(current)
         )
 
     def _list_sources(self, replica: Replica) -> list[Replica]:
         """Return the replicas to copy from, the best first; none if the copy cannot or should not run now."""
+        if replica.is_damaged and not self._servers.is_usable_without(replica, self._servers.refusing):
+            return []
         if self._source_layouts[replica.file_id]:
             return [replica]
         recall = self._state.recalls.get(replica.file_id)
@@ -205,16 +210,18 @@ class CopyScheduler:
             return []
         others = [other for other in self._state.files.list_replicas(replica.file_id) if other.site != replica.site]
         sources = sorted(filter(self._is_usable_source, others), key=self._rank_source)
+        if not sources and any(other.is_readable for other in others) and self._surveyor.find_sources(replica.file_id):
+            sources = [other for other in others if other.is_readable]
         return [*sources, replica] if sources and replica.is_readable else sources
 
-    def _rank_source(self, source: Replica) -> tuple[bool, float]:
-        """Order sealed replicas first, then by the estimated time for a fill to pass through the site's queue."""
+    def _rank_source(self, source: Replica) -> float:
+        """Return the estimated time for a fill to pass through the site's queue."""
         link = self._config.get_link(source.site, self._index.site)
         rate, position = link.rate if link else STALL_RATE, 1
         if queue := self._queues.get((source.site, RequestClass.RESERVED_WRITE, False)):
             rate = min(rate, queue.last_rate * queue.active_count or rate)
             position += queue.active_count + len(queue.waiting)
-        return source.state is not ReplicaState.SEALED, position * source.size / rate + (link.round_trip if link else 0)
+        return position * source.size / rate + (link.round_trip if link else 0)
 
     def _drain_queue(self, now: float, queue: _Queue, rate: float, fraction: float) -> None:
         per_server = fraction * (FILLS_PER_SERVER if queue.is_fill else REPAIRS_PER_SERVER)
@@ -273,13 +280,9 @@ class CopyScheduler:
         )
         if (layout := self._source_layouts[copy.replica.file_id]) and layout is not destination.layout:
             sources.insert(0, CopyReplica(destination.generation, layout))
-        endpoints = []
-        for name in dict.fromkeys(name for replica in (destination, *sources) for name in replica.layout.servers):
-            if server := self._poller.find_reachable(name):
-                endpoints.append(server.endpoint)
-            elif name not in self._poller.servers and name not in self._servers.unavailable:
-                record = self._state.servers[name]
-                endpoints.append(CopyServer(name, record.site, record.address, record.rate))
+        remote_sources = (source for source in copy.sources if source.site != self._index.site)
+        if combines_sources := not (layout or any(map(self._is_usable_source, remote_sources))):
+            sources = self._surveyor.find_sources(copy.replica.file_id)
         replica, request_class = copy.replica, copy.queue.request_class
         is_output = any(other.is_durable for other in self._state.files.list_replicas(replica.file_id))
         return CopyFile(
@@ -287,9 +290,10 @@ class CopyScheduler:
             replica.size,
             sources,
             destination,
-            endpoints,
+            self._surveyor.list_endpoints([destination, *sources]),
             request_class,
             has_source_record=is_output,
+            combines_sources=combines_sources,
         )
 
     def _hedge_copies(self, now: float) -> None:

@@ -6,7 +6,7 @@ proportion to what changed, and an agent restart loses nothing that the next aud
 
 import functools
 import heapq
-from collections import Counter, OrderedDict, defaultdict
+from collections import OrderedDict, defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -18,6 +18,7 @@ from costage.agent.storage.replica_index import ReplicaIndex, get_piece_key
 from costage.agent.storage.servers import ServerPoller, SiteServer
 from costage.agent.storage.surplus import SurplusCollector
 from costage.model.errors import CostageError
+from costage.model.health import Holding, is_recoverable, map_expected_blocks
 from costage.model.layout import Layout, count_blocks
 from costage.model.placement import ServerIndex
 from costage.model.records import Replica, ReplicaState
@@ -48,25 +49,20 @@ class _Batch:
     """Has an entry for each server that answered."""
 
 
-def _map_expected_blocks(replica: Replica, layout: Layout) -> dict[str, list[int]]:
-    """Return the block numbers by server. Each piece of an empty file counts as one block, numbered by its column."""
-    pieces = layout.map_pieces(replica.content_id, replica.size)
-    return {name: numbers or [column] for column, (name, numbers) in enumerate(pieces.items())}
-
-
 def _is_readable_without(replica: Replica, layout: Layout, block_numbers: list[int]) -> bool:
-    if not replica.size:
-        return len(block_numbers) < len(layout.get_row(replica.content_id, 0))
-    return max(Counter(map(layout.get_stripe_index, block_numbers)).values(), default=0) <= layout.parity_count
+    return is_recoverable(replica.size, [Holding(layout, set(block_numbers))])
 
 
-def _relocate_cells(layout: Layout, content_id: int, holders: dict[int, str]) -> Layout:
-    """Return `layout` with the cell of each block number in `holders` given to the server that holds the block."""
-    rows = list(map(list, layout.rows))
+def relocate_blocks(layout: Layout, replica: Replica, holders: dict[int, str]) -> Layout:
+    """Return a layout for `replica` alone, in which each block number of `holders` is on the server that holds it."""
+    if not holders:
+        return layout
+    content_id, row_count = replica.content_id, max(layout.count_stripes(replica.size), 1)
+    rows = [list(layout.get_row(content_id, index)) for index in range(row_count)]
     for number, name in holders.items():
-        row_index = (content_id + layout.get_stripe_index(number)) % len(rows)
-        rows[row_index][layout.rows[row_index].index(layout.get_server(content_id, number))] = name
-    return replace(layout, rows=tuple(map(tuple, rows)))
+        index = layout.get_stripe_index(number)
+        rows[index][layout.get_row(content_id, index).index(layout.get_server(content_id, number))] = name
+    return replace(layout, rows=tuple(tuple(rows[(index - content_id) % row_count]) for index in range(row_count)))
 
 
 class Inspector:
@@ -80,13 +76,14 @@ class Inspector:
     ) -> None:
         self.sealed: dict[ReplicaKey, None] = {}
         self.damaged: dict[ReplicaKey, None] = {}
-        self.displaced: dict[ReplicaKey, Layout] = {}
-        """The sealed replicas that are readable only with blocks on former holders, and the layouts that find them."""
+        self.displaced: dict[ReplicaKey, None] = {}
+        """The sealed replicas that are readable only with blocks on former holders."""
         self.surplus = SurplusCollector(index.state, calls, poller, self.request_inspection)
         self._index = index
         self._calls = calls
         self._poller = poller
         self._lost_servers, self._draining_servers = servers.lost, servers.draining
+        self._retired_servers = servers.retired
         self._handle_verdict = handle_verdict
         self._queue: OrderedDict[int, None] = OrderedDict()
         self._search_ids: set[int] = set()
@@ -102,7 +99,9 @@ class Inspector:
         return len(self._queue) + (len(self._batch.replicas) if self._batch else 0)
 
     def count_deferred(self) -> int:
-        return sum(map(len, [*self._awaiting_answer.values(), *self._awaiting_space.values()]))
+        """The blocks that a failed disk lacks do not count: they are rebuilt only once its cells have moved."""
+        refused = [file_ids for name, file_ids in self._awaiting_space.items() if name not in self._retired_servers]
+        return sum(map(len, [*self._awaiting_answer.values(), *refused]))
 
     def request_inspection(self, file_id: int) -> None:
         self._queue[file_id] = None
@@ -151,7 +150,7 @@ class Inspector:
             replica = self._index.get_replica(file_id)
             if replica is not None and replica.state is not ReplicaState.DELETING:
                 layout = self._index.state.layouts[replica.layout_id]
-                batch.replicas.append((replica, _map_expected_blocks(replica, layout)))
+                batch.replicas.append((replica, map_expected_blocks(layout, replica.content_id, replica.size)))
                 block_count += count_blocks(replica.size)
         return batch
 
@@ -203,7 +202,7 @@ class Inspector:
         elif replica.file_id in batch.searched_ids:
             source_layout = self._judge_search(replica, layout, lost, unknown, batch)
             if source_layout and replica.state is ReplicaState.SEALED:
-                self.displaced[ReplicaKey(replica.file_id, replica.generation)] = source_layout
+                self.displaced[ReplicaKey(replica.file_id, replica.generation)] = None
             self._handle_verdict(replica, Verdict(False, is_repairable, source_layout))
         else:
             self._search_ids.add(replica.file_id)
@@ -218,11 +217,11 @@ class Inspector:
         """
         key = get_piece_key(replica)
         if not replica.size and (names := [name for name, pieces in batch.held_blocks.items() if key in pieces]):
-            return _relocate_cells(layout, replica.content_id, {0: names[0]})
+            return relocate_blocks(layout, replica, {0: names[0]})
         found = {number: name for name, pieces in batch.held_blocks.items() for number in pieces.get(key, ())}
         if _is_readable_without(replica, layout, [number for number in lost + unknown if number not in found]):
             holders = {number: found[number] for number in lost + unknown if number in found}
-            return _relocate_cells(layout, replica.content_id, holders)
+            return relocate_blocks(layout, replica, holders)
         candidates = (self.former_holders | self._draining_servers).intersection(self._poller.servers)
         if silent_names := sorted(candidates.difference(batch.held_blocks, self._lost_servers)):
             self._awaiting_answer[silent_names[0]][replica.file_id] = None

@@ -13,6 +13,7 @@ from costage.agent.storage.links import LinkController
 from costage.agent.storage.replica_index import ReplicaIndex, get_piece_key
 from costage.agent.storage.restripes import Restriper
 from costage.agent.storage.servers import ServerPoller, SiteServer
+from costage.agent.storage.surveys import Surveyor
 from costage.model.config import ClusterConfig
 from costage.model.id_sets import IdSet
 from costage.model.layout import Layout
@@ -36,7 +37,10 @@ MAX_FACTS_PER_REPORT = 10_000
 class StorageReconciler:
     """Call `take_commands` after every event, at least every 0.1 s, and again while `has_pending_work`."""
 
-    def __init__(self, config: ClusterConfig, site: str, state: ClusterState) -> None:
+    def __init__(self, config: ClusterConfig, site: str, state: ClusterState, *, is_deputy: bool = False) -> None:
+        """A deputy runs at another site. It leaves the link rates alone, which the site's agent may still set."""
+        self._is_deputy = is_deputy
+        observer_count = len(state.observers)
         self._site = site
         self._state = state
         self._index = index = ReplicaIndex(site, state)
@@ -47,9 +51,14 @@ class StorageReconciler:
         self._inspector = Inspector(index, calls, poller, self._servers, self._handle_verdict)
         self._auditor = Auditor(index, calls, self._inspector, self._deleter, config.upload_timeout)
         self.links = LinkController(config, site, state, calls, poller)
-        self._copies = CopyScheduler(config, index, calls, poller, self._servers, self.links, self._handle_copy_end)
+        self._surveyor = surveyor = Surveyor(
+            index, calls, poller, self._servers, config.server_lost_timeout, self._handle_recoverable
+        )
+        self._copies = CopyScheduler(
+            config, index, calls, poller, self._servers, self.links, surveyor, self._handle_copy_end
+        )
         self._surplus = self._inspector.surplus
-        self._restriper = Restriper(index, calls, poller, self._inspector)
+        self._restriper = Restriper(index, calls, poller, self._inspector, surveyor)
         self._changed_ids: dict[int, None] = {}
         self._copy_counts: dict[int, int] = {}
         """By file id, the copies that have ended without making the replica whole."""
@@ -63,12 +72,21 @@ class StorageReconciler:
         for server in state.servers.values():
             self._observe_change(None, server)
         self.handle_config(config)
+        self._unreachable_servers.update(self._poller.servers)
         for columns in state.files.iterate_columns(site):
             unsealed_ids = columns["file_id"][columns["state"] != ReplicaState.SEALED.value]
             self._changed_ids |= dict.fromkeys(sorted(unsealed_ids.tolist()))
         for restripe in state.restripes.values():
             self._observe_change(None, restripe)
         state.observers.append(self._observe_change)
+        self._observers = state.observers[observer_count:]
+
+    def close(self) -> list[StartCall | CancelCall]:
+        """Stop following the state, and return the last commands, which cancel every call in flight."""
+        for observer in self._observers:
+            self._state.observers.remove(observer)
+        self._calls.cancel_all_calls()
+        return self._calls.take_commands()
 
     @property
     def has_pending_work(self) -> bool:
@@ -120,7 +138,9 @@ class StorageReconciler:
         self._mark_reconciled_servers()
         self._deleter.start_deletions(now)
         self._inspector.start_inspections(now)
-        self.links.update_rates(now)
+        self._surveyor.start_surveys(now)
+        if not self._is_deputy:
+            self.links.update_rates(now)
         self._copies.start_copies(now)
         self._restriper.start_calls(now)
         return self._calls.take_commands()
@@ -154,13 +174,19 @@ class StorageReconciler:
             sealed=(*sealed, *self._restriper.sealed),
             damaged=damaged,
             displaced=displaced,
+            unrecoverable=tuple(itertools.islice(self._surveyor.unrecoverable.values(), MAX_FACTS_PER_REPORT)),
             deleted=deleted,
+            disk_errors={name: server.disk_error for name, server in self._poller.servers.items() if server.disk_error},
             link_rates=self.links.observed_rates,
             pending_repair_count=len(self._degraded_ids) + suspect_count,
         )
 
     def _observe_change(self, old: Change | None, new: Change | None) -> None:
-        match record := new or old:
+        if isinstance(record := new or old, Replica):
+            self._surveyor.handle_replica_change(record)
+        elif isinstance(record, Server | Layout):
+            self._surveyor.handle_server_change()
+        match record:
             case Replica(site=self._site):
                 if isinstance(old, Replica):
                     self._retire_replica(old, new)
@@ -249,6 +275,10 @@ class StorageReconciler:
             self._copies.request_copy(replica.file_id)
         else:
             self._inspector.request_inspection(replica.file_id)
+            self._surveyor.invalidate_survey(replica.file_id)
+
+    def _handle_recoverable(self, file_id: int) -> None:
+        self._copies.handle_source_change(file_id)
 
     def _handle_poll(self, now: float, server: SiteServer) -> None:
         name = server.endpoint.name
@@ -264,7 +294,9 @@ class StorageReconciler:
             if name in self._servers.lost:
                 self._auditor.invalidate_audit(name)
             return
-        self._unreachable_servers.discard(name)
+        if name in self._unreachable_servers:
+            self._unreachable_servers.remove(name)
+            self._surveyor.handle_server_change()
         server.is_reconciled &= self._has_known_inventory(server)
         self._auditor.handle_status(now, server)
         self.links.handle_status(now, name, server.status)
@@ -276,7 +308,8 @@ class StorageReconciler:
         """A server counts again once the damage that its audit found is in the same report."""
         if not self._inspector.count_pending():
             for name, server in self._poller.servers.items():
-                if not server.is_reconciled and not self._deleter.has_pending_deletions(name):
+                # A disk that refuses writes may refuse deletions too, and gets no new pieces anyway.
+                if not (server.is_reconciled or (server.is_writable and self._deleter.has_pending_deletions(name))):
                     server.is_reconciled = self._has_known_inventory(server)
 
     def _has_known_inventory(self, server: SiteServer) -> bool:
@@ -296,7 +329,8 @@ class StorageReconciler:
             self._inspector.sealed[ReplicaKey(file_id, replica.generation)] = None
         elif verdict.is_repairable:
             self._copies.request_copy(file_id, verdict.source_layout)
-            if replica.state is ReplicaState.SEALED or verdict.source_layout:
+            is_rebuilding = verdict.source_layout and self._servers.is_usable_without(replica, self._servers.refusing)
+            if replica.state is ReplicaState.SEALED or is_rebuilding:
                 self._degraded_ids.add(file_id)
         elif verdict.is_readable:
             self._copy_counts.pop(file_id, None)
@@ -305,6 +339,7 @@ class StorageReconciler:
         """Inspect the replica even after a success: a disk or the layout may have changed during the copy."""
         count = self._copy_counts.get(replica.file_id, 0)
         self._copy_counts[replica.file_id] = count + 1
+        self._surveyor.handle_replica_change(replica)
         is_first_seal = is_success and (count == 0 or replica.state is not ReplicaState.SEALED)
         delay = 0.0 if is_first_seal else min(MIN_RETRY_DELAY * 2 ** min(count, 16), MAX_RETRY_DELAY)
         due_at = _round_up(now + delay, FILLED_BATCH_INTERVAL) if self._copies.has_waiting_copies else now + delay

@@ -9,6 +9,7 @@ from costage.agent.storage.calls import CallTable
 from costage.agent.storage.inspections import Inspector
 from costage.agent.storage.replica_index import ReplicaIndex, get_piece_key
 from costage.agent.storage.servers import ServerPoller
+from costage.agent.storage.surveys import Surveyor
 from costage.model.errors import CostageError
 from costage.model.records import Replica
 from costage.protocol.block_admin import CopyFile, CopyReplica, CopyResult, DescribePieces, PieceInfo
@@ -34,12 +35,15 @@ class _Task:
 class Restriper:
     """The copy verifies each block. A target is reported only while it has all blocks, since its source is deleted."""
 
-    def __init__(self, index: ReplicaIndex, calls: CallTable, poller: ServerPoller, inspector: Inspector) -> None:
+    def __init__(
+        self, index: ReplicaIndex, calls: CallTable, poller: ServerPoller, inspector: Inspector, surveyor: Surveyor
+    ) -> None:
         self.sealed: dict[ReplicaKey, None] = {}
         self._index = index
         self._calls = calls
         self._poller = poller
         self._inspector = inspector
+        self._surveyor = surveyor
         self._tasks: dict[int, _Task] = {}
         """By the target's generation."""
         self._copy_numbers = itertools.count()
@@ -51,6 +55,7 @@ class Restriper:
         """A copy in flight continues: its blocks are either already stored or refused by the target's tombstones."""
         if task := self._tasks.pop(generation, None):
             self.sealed.pop(task.key, None)
+            self._surveyor.invalidate_survey(task.target.file_id)
 
     def start_calls(self, now: float) -> None:
         tasks = sorted(self._tasks.values(), key=lambda task: task.due_at)
@@ -66,26 +71,27 @@ class Restriper:
                 self._start_copy(now, task)
 
     def _start_copy(self, now: float, task: _Task) -> None:
-        target, layouts = task.target, self._index.state.layouts
-        source, layout = self._index.get_replica(target.file_id), layouts[target.layout_id]
+        target, layout = task.target, self._index.state.layouts[task.target.layout_id]
+        sources, destination = self._surveyor.find_sources(target.file_id), CopyReplica(target.generation, layout)
         coordinator = self._poller.find_reachable(layout.servers[next(self._copy_numbers) % len(layout.servers)])
-        if source is None or coordinator is None:
+        if not sources or coordinator is None:
             return self._finish_step(now, task, is_complete=False)
-        source_key = ReplicaKey(source.file_id, source.generation)
         request = CopyFile(
             target.content_id,
             target.size,
-            [CopyReplica(source.generation, self._inspector.displaced.get(source_key, layouts[source.layout_id]))],
-            CopyReplica(target.generation, layout),
-            [server.endpoint for server in self._poller.servers.values() if server.status],
+            sources,
+            destination,
+            self._surveyor.list_endpoints([destination, *sources]),
             RequestClass.REPAIR,
             has_source_record=True,
+            combines_sources=True,
         )
         self._calls.start_call(coordinator.endpoint, request, functools.partial(self._handle_copy_reply, task))
 
     def _handle_copy_reply(self, task: _Task, now: float, reply: CopyResult | CostageError) -> None:
         if isinstance(reply, CostageError):
             self._inspector.request_inspection(task.target.file_id)
+            self._surveyor.invalidate_survey(task.target.file_id)
             self._finish_step(now, task, is_complete=False)
         elif task.target.generation in self._tasks:
             self._check_target(task)

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 
 from costage.agent.storage.calls import CallTable
 from costage.model.errors import CostageError, UnavailableError
+from costage.protocol.block import DiskError
 from costage.protocol.block_admin import CopyServer, GetStatus, ServerStatus
 from costage.protocol.service_api import REPORT_INTERVAL, ServerHeartbeat
 
@@ -22,6 +23,8 @@ class SiteServer:
     rate: float
     status: ServerStatus | None = None
     """None while the server is unreachable."""
+    disk_error: str = ""
+    """Why the disk cannot read, if that is why there is no `status`."""
     damage_cursor: int = 0
     unanswered_round_count: int = 0
     is_reconciled: bool = False
@@ -66,8 +69,12 @@ class ServerPoller:
 
     def _handle_status(self, server: SiteServer, now: float, status: ServerStatus | CostageError) -> None:
         server.unanswered_round_count = 0
+        server.disk_error = str(status) if isinstance(status, DiskError) else ""
         if isinstance(status, CostageError):
             server.status, server.is_reconciled = None, False
+            if server.disk_error:
+                # The connection stays alive, so a call that waits for a hung disk would never end.
+                self._calls.fail_calls(now, server.endpoint.name, status)
         else:
             server.status, server.damage_cursor = status, status.damage_cursor
         self._handle_poll(now, server)

@@ -13,7 +13,8 @@ from costage.model.errors import QuotaExceededError, UsageError
 from costage.model.identity import Identity
 from costage.model.layout import Layout
 from costage.model.paths import is_output_path
-from costage.model.records import FileInfo, Replica, ReplicaState, Server
+from costage.model.placement import is_scattered
+from costage.model.records import FileInfo, Recall, Replica, ReplicaState, Server
 from costage.model.state import Change
 from costage.model.units import format_duration, format_size
 from costage.protocol.stage_api import StageFiles, StagingEstimate
@@ -36,7 +37,8 @@ class BestEffortStager:
         is_tombstone = (
             isinstance(new, Replica) and new.state is ReplicaState.DELETING and self._index.is_recalling[new.file_id]
         )
-        if is_tombstone or isinstance(new, Server | Layout):
+        is_damaged = isinstance(new, Recall) and self._index.damaged[new.file_id]
+        if is_tombstone or is_damaged or isinstance(new, Server | Layout):
             self._may_lack_destinations = True
 
     def stage_files(self, now: float, identity: Identity, request: StageFiles) -> list[StagingEstimate]:
@@ -50,7 +52,7 @@ class BestEffortStager:
         file_ids = np.array(list(files), np.int64)
         cold_files = [
             files[file_id]
-            for file_id in file_ids[self._index.find_cold_files(file_ids)].tolist()
+            for file_id in file_ids[self._index.find_cold_files(file_ids) & ~self._index.is_deferred[file_ids]].tolist()
             if file_id not in self._context.state.file_failures and not is_output_path(files[file_id].path)
         ]
         for file in files.values():
@@ -79,7 +81,8 @@ class BestEffortStager:
     def _request_replicas(self, now: float, site: str, files: list[FileInfo]) -> bool:
         """Request a replica of each of `files` if `site` has the space for all of them."""
         space, stager, index = self._resources.space, self._resources.stager, self._index
-        if new_files := [file for file in files if not index.incomplete[file.file_id] & index.site_bits[site]]:
+        filling = index.get_filling(np.array([file.file_id for file in files], np.int64))
+        if new_files := list(itertools.compress(files, filling & index.site_bits[site] == 0)):
             demand = space.compute_demand(site, list_contents(new_files)) + stager.compute_pending_demand(site)
             if (victims := space.select_victims(now, site, demand, math.inf)) is None:
                 return False
@@ -145,6 +148,11 @@ class BestEffortStager:
 
     def _estimate_wait(self, now: float, file: FileInfo, tape: TapeEstimate) -> StagingEstimate:
         config = self._context.config
+        if self._index.is_deferred[file.file_id]:
+            text = "the end of its recall window, because its disk copy was evicted for the repair of outputs"
+            return StagingEstimate(text, max(float(self._index.retention_ends[file.file_id]) - now, 0))
+        if is_scattered(self._context.state.files.list_replicas(file.file_id)):
+            return StagingEstimate("a repair from the damaged copies at several sites")
         if self._index.sealed[file.file_id] or is_output_path(file.path):
             timeout = format_duration(config.server_lost_timeout)
             return StagingEstimate(f"unreachable block servers, which count as lost after {timeout}")
@@ -157,12 +165,8 @@ class BestEffortStager:
 
     def copy_replicas(self, now: float, source_site: str, file_ids: list[int]) -> None:
         """Request a replica at another site for the next batch of those files that have no transfer under way."""
-        index = self._index
-        idle_ids = (
-            file_id
-            for file_id in file_ids
-            if not (index.incomplete[file_id] | index.pending[file_id]) & index.get_live_mask()
-        )
+        index, all_ids = self._index, np.array(file_ids, np.int64)
+        idle_ids = all_ids[(index.get_filling(all_ids) | index.pending[all_ids]) & index.get_live_mask() == 0].tolist()
         sites = self._list_sites(now, source_site)
         for file in self._context.namespace.get_files(itertools.islice(idle_ids, _COPY_BATCH_SIZE)).values():
             for site in sites:
@@ -183,9 +187,14 @@ class BestEffortStager:
         for recall in recalls:
             if self._resources.stager.redirect_to_existing_replica(recall) or self._index.pending[recall.file_id]:
                 continue
-            present = self._index.sealed[recall.file_id] | self._index.incomplete[recall.file_id]
+            index, file_id = self._index, recall.file_id
+            present = index.sealed[file_id] | index.incomplete[file_id] ^ index.damaged[file_id]
             for site in self._list_sites(now, recall.site):
-                if not present & self._index.site_bits[site] and self._request_replicas(
-                    now, site, [files[recall.file_id]]
+                bit = index.site_bits[site]
+                # A damaged replica that cannot be replaced yet stays, and is no destination.
+                if (
+                    not present & bit
+                    and self._request_replicas(now, site, [files[file_id]])
+                    and not index.damaged[file_id] & bit
                 ):
                     break

@@ -141,13 +141,17 @@ class CacheSpace:
         kept_file_ids: Integers = _NO_FILES,
         *,
         allows_shortfall: bool = False,
+        is_urgent: bool = False,
     ) -> list[Replica] | None:
         """Return the replicas to evict so that `demand` fits on each server, or None if no eviction achieves that."""
         if not (deficits := self._compute_deficits(site, demand)):
             return []
-        file_ids = self.list_evictable_files(now, site, urgency)
+        if is_urgent:
+            file_ids = self.order.list_urgent_candidates(now, site)
+        else:
+            file_ids = self.list_evictable_files(now, site, urgency)
         # The order may be stale, but whether a replica is protected is always decided on the present state.
-        is_evictable = self.order.classify_replicas(now, file_ids, site) < Tier.PROTECTED
+        is_evictable = self.order.classify_replicas(now, file_ids, site, is_urgent=is_urgent) < Tier.PROTECTED
         state, file_ids = self._context.state, file_ids[is_evictable & ~np.isin(file_ids, kept_file_ids)]
         victims: list[Replica] = []
         footprints = self.compute_footprints(site, self._index.sizes[file_ids])

@@ -121,8 +121,15 @@ class Decider:
                 f"{format_duration(config.server_lost_timeout)}"
             )
             return Reason("data_unreachable", text), now + config.server_lost_timeout
-        if sealed.all():
+        if index.find_stored_files(file_ids).all():
             return None
+        if len(deferred_ids := file_ids[index.is_deferred[file_ids]]):
+            window_end = float(index.retention_ends[deferred_ids].max())
+            text = (
+                f"{len(deferred_ids)} files were evicted for the repair of outputs, and can be recalled when their "
+                f"recall window ends, in {format_duration(max(window_end - now, 0))}"
+            )
+            return Reason("recall_window", text), window_end
         tape, is_cold = resources.tape.build_estimate(now), index.find_cold_files(file_ids)
         prefix = f"needs {format_size(job_input.sizes[sealed == 0].sum())} from tape"
         if tape.next_free_time == math.inf:

@@ -90,23 +90,28 @@ class EvictionOrder:
         bit = self._index.site_bits[site]
         return (self._index.get_reachable(file_ids) & self._index.get_undrained_mask() | bit) > bit
 
-    def classify_replicas(self, now: float, file_ids: Integers, site: str) -> Integers:
-        """Return the tier of each file's replica at `site`; PROTECTED if there is none."""
+    def classify_replicas(self, now: float, file_ids: Integers, site: str, *, is_urgent: bool = False) -> Integers:
+        """Return the tier of each file's replica at `site`; PROTECTED if there is none.
+
+        With `is_urgent`, a last replica is not protected merely because it cannot be recalled now.
+        """
         index, bit = self._index, self._index.site_bits[site]
         sealed, incomplete, pinned = index.sealed[file_ids], index.incomplete[file_ids], index.pinned[file_ids]
         durable = index.durable[file_ids]
         is_surplus = self.find_surplus_replicas(file_ids, site)
         is_queued_here = self._queued_sites[_get_positions(self._page_offsets, file_ids)] & bit * self.has_look_ahead
         # A last replica is also the source of every other replica that is being filled or is about to be.
-        is_required = (index.retention_ends[file_ids] > now) | (
-            pinned | incomplete & index.get_live_mask() | durable | index.pending[file_ids] > 0
-        )
-        is_required |= not self._tape.get_drives(now)
-        is_abandoned = (incomplete & bit > 0) & (sealed | pinned | durable == 0) & ~index.is_recalling[file_ids]
+        is_filling = index.get_filling(file_ids) & index.get_live_mask()
+        is_required = pinned | is_filling | durable | index.pending[file_ids] > 0
+        if not is_urgent:
+            is_required |= (index.retention_ends[file_ids] > now) | (not self._tape.get_drives(now))
+        is_damaged, is_fragment = index.damaged[file_ids] & bit > 0, index.find_needed_fragments(file_ids)
+        is_unused = is_damaged | ((incomplete & bit > 0) & (sealed | pinned | durable == 0))
+        is_abandoned = is_unused & ~is_fragment & ~index.is_recalling[file_ids]
         cases = (
             ((pinned | durable) & bit > 0, Tier.PROTECTED),
             (is_abandoned, Tier.SURPLUS),
-            (sealed & bit == 0, Tier.PROTECTED),
+            ((sealed & bit == 0) & ~is_damaged, Tier.PROTECTED),
             (is_surplus & (is_queued_here > 0), Tier.QUEUED_SURPLUS),
             (is_surplus, Tier.SURPLUS),
             (is_required, Tier.PROTECTED),
@@ -135,6 +140,15 @@ class EvictionOrder:
     def list_candidates(self, now: float, site: str) -> Candidates:
         is_small = len(self._index.sizes) <= SCAN_CHUNK_LENGTH
         return self._sort_candidates(now, self.list_replicas(site) if is_small else self._pools[site], site)
+
+    def list_urgent_candidates(self, now: float, site: str) -> Integers:
+        """Return what the repair of an output may evict, in order: retained files last, by the end of their window."""
+        file_ids = self.list_replicas(site)
+        tiers = self.classify_replicas(now, file_ids, site, is_urgent=True)
+        file_ids, tiers = file_ids[tiers < Tier.PROTECTED], tiers[tiers < Tier.PROTECTED]
+        is_last = np.isin(tiers, (Tier.LAST, Tier.QUEUED_LAST))
+        deferral_times = np.maximum(self._index.retention_ends[file_ids] - now, 0) * is_last
+        return file_ids[np.lexsort((self._index.use_times[file_ids], deferral_times, tiers, deferral_times > 0))]
 
     def fill_pool(self, site: str) -> None:
         """Make every replica a candidate, until the next `scan_chunk`."""

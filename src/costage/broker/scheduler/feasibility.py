@@ -58,7 +58,11 @@ class FeasibilityCheck:
             for name in layout.servers
         }
         for server in context.state.servers.values():
-            if server.state is not ServerState.LOST and not server.is_draining and server.name not in placed_names:
+            if (
+                server.state not in (ServerState.LOST, ServerState.FAILED)
+                and not server.is_draining
+                and server.name not in placed_names
+            ):
                 return f"{server.name} takes no data at present"
         return ""
 

@@ -47,7 +47,7 @@ class Planner:
         index, file_ids = self._index, job_input.file_ids
         writable_mask = index.build_mask(self._resources.list_writable_sites(now))
         held = index.get_reachable(file_ids)
-        held |= (index.incomplete[file_ids] | index.pending[file_ids]) & writable_mask
+        held |= (index.get_filling(file_ids) | index.pending[file_ids]) & writable_mask
         return held
 
     def clear_link_backlogs(self) -> None:
@@ -90,7 +90,7 @@ class Planner:
         booking.is_staged, booking.ready_at = not missing.any(), now
         if booking.is_staged:
             return
-        is_on_tape = missing & (self._index.sealed[job_input.file_ids] == 0)
+        is_on_tape = missing & ~self._index.find_stored_files(job_input.file_ids)
         is_recalling = self._index.is_recalling[job_input.file_ids]
         queued_loads = job_input.sum_by_cartridge(is_on_tape & is_recalling)
         end = max(now, tape.estimate_end(queued_loads, job_input.sum_by_cartridge(is_on_tape & ~is_recalling)))
@@ -192,7 +192,7 @@ class Planner:
     def find_new_files(self, booking: Booking, site: str) -> Booleans:
         """Return which files need space at `site` that they do not have yet."""
         index, file_ids = self._index, booking.job_input.file_ids
-        present = index.sealed[file_ids] | index.incomplete[file_ids] | index.pending[file_ids]
+        present = index.sealed[file_ids] | index.get_filling(file_ids) | index.pending[file_ids]
         return (booking.sources & ~present & index.site_bits[site]).astype(np.bool_)
 
     def select_site_victims(self, now: float, booking: Booking, site: str, urgency: float) -> list[Replica] | None:
@@ -247,5 +247,5 @@ class Planner:
             site=booking.site,
             ready_at=booking.ready_at,
             staged_size=int(job_input.sizes[~self.find_missing_files(booking)].sum()),
-            recall_size=int(job_input.sizes[index.sealed[job_input.file_ids] == 0].sum()),
+            recall_size=int(job_input.sizes[~index.find_stored_files(job_input.file_ids)].sum()),
         )

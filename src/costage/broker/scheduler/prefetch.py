@@ -129,7 +129,8 @@ class Prefetcher:
         return job_ids
 
     def _select_cold_files(self, group: FileGroup) -> FileGroup:
-        return group.select_files(np.flatnonzero(self._index.find_cold_files(group.file_ids)))
+        is_recallable = self._index.find_cold_files(group.file_ids) & ~self._index.is_deferred[group.file_ids]
+        return group.select_files(np.flatnonzero(is_recallable))
 
     def _finish_cartridges(self, now: float, tape: TapeEstimate, claims: SpaceClaims) -> None:
         """Before a drive leaves a cartridge, request the rest of it if that is quicker than mounting it again."""

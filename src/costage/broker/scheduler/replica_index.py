@@ -9,7 +9,7 @@ import numpy.typing as npt
 from costage.broker.context import BrokerContext
 from costage.broker.storage.space import Integers, get_block_sizes
 from costage.model.layout import Layout
-from costage.model.records import Recall, RecallCompletion, Replica, ReplicaState, Server
+from costage.model.records import Recall, RecallCompletion, RecallDeferral, Replica, ReplicaState, Server
 from costage.model.state import Change
 
 SiteMasks = npt.NDArray[np.unsignedinteger[Any]]
@@ -28,7 +28,9 @@ class ReplicaIndex:
         self.mask_type = np.min_scalar_type(sum(self.site_bits.values()))
         self.sealed: SiteMasks = np.zeros(0, self.mask_type)
         self.incomplete: SiteMasks = np.zeros(0, self.mask_type)
-        """FILLING or DAMAGED."""
+        """Filling or damaged."""
+        self.damaged: SiteMasks = np.zeros(0, self.mask_type)
+        self.unrecoverable: SiteMasks = np.zeros(0, self.mask_type)
         self.durable: SiteMasks = np.zeros(0, self.mask_type)
         self.pending: SiteMasks = np.zeros(0, self.mask_type)
         """Space is promised, and the replica is created once the evictions for it are confirmed."""
@@ -36,6 +38,8 @@ class ReplicaIndex:
         self.in_backlog: SiteMasks = np.zeros(0, self.mask_type)
         """The transfer to the site is part of a link's estimated backlog."""
         self.is_recalling: Booleans = np.zeros(0, np.bool_)
+        self.is_deferred: Booleans = np.zeros(0, np.bool_)
+        """The file has a `RecallDeferral`."""
         self.sizes: Integers = np.zeros(0, np.int64)
         self.retention_ends: Floats = np.zeros(0)
         self.use_times: Floats = np.zeros(0)
@@ -43,6 +47,7 @@ class ReplicaIndex:
         """Changes with every change of the control state."""
         self._live_mask: int | None = None
         self._undrained_mask: int | None = None
+        self._refusing_mask: int | None = None
         self._impaired_sites: dict[str, bool] | None = None
         self._bad_row_counts: dict[int, Integers] = {}
         """By layout id, prefix sums over two cycles of the rows that lack more servers than parity replaces."""
@@ -61,6 +66,10 @@ class ReplicaIndex:
             is_sealed, is_deleting = states == ReplicaState.SEALED.value, states == ReplicaState.DELETING.value
             np.add.at(self.sealed, file_ids, bits * is_sealed)
             np.add.at(self.incomplete, file_ids, bits * ~(is_sealed | is_deleting))
+            is_unrecoverable = states == ReplicaState.UNRECOVERABLE.value
+            is_damaged = is_unrecoverable | (states == ReplicaState.DAMAGED.value)
+            np.add.at(self.damaged, file_ids[is_damaged], bits[is_damaged])
+            np.add.at(self.unrecoverable, file_ids[is_unrecoverable], bits[is_unrecoverable])
             np.add.at(self.durable, file_ids, bits * columns["is_durable"])
             self.sizes[file_ids] = columns["size"]
         for first_id, recall_times in state.files.iterate_recall_times():
@@ -70,6 +79,8 @@ class ReplicaIndex:
             self.retention_ends[file_ids] = self.use_times[file_ids] + self._context.config.recall_window
         for recall in state.recalls.values():
             self._observe_change(None, recall)
+        for deferral in state.recall_deferrals.values():
+            self._observe_change(None, deferral)
 
     def extend_columns(self, file_id: int) -> None:
         """Make `file_id` a valid index."""
@@ -91,6 +102,9 @@ class ReplicaIndex:
             case Recall(file_id=file_id):
                 self.extend_columns(file_id)
                 self.is_recalling[file_id] = new is not None
+            case RecallDeferral(file_id=file_id):
+                self.extend_columns(file_id)
+                self.is_deferred[file_id] = new is not None
             case RecallCompletion(file_id=file_id, completed_at=completed_at):
                 self.extend_columns(file_id)
                 self.retention_ends[file_id] = completed_at + self._context.config.recall_window
@@ -99,7 +113,7 @@ class ReplicaIndex:
                 if len(self._completed_ids) > _MAX_COMPLETED_COUNT:
                     self.list_retained_files(completed_at)
             case Server() | Layout():
-                self._impaired_sites = self._live_mask = self._undrained_mask = None
+                self._impaired_sites = self._live_mask = self._undrained_mask = self._refusing_mask = None
                 self._bad_row_counts.clear()
 
     def _toggle_replica(self, replica: Replica) -> None:
@@ -109,6 +123,9 @@ class ReplicaIndex:
             self.sealed[file_id] ^= bit
         elif replica.state is not ReplicaState.DELETING:
             self.incomplete[file_id] ^= bit
+        if replica.is_damaged:
+            self.damaged[file_id] ^= bit
+            self.unrecoverable[file_id] ^= bit * (replica.state is ReplicaState.UNRECOVERABLE)
         if replica.is_durable:
             self.durable[file_id] ^= bit
 
@@ -135,10 +152,11 @@ class ReplicaIndex:
         return self._live_mask
 
     def get_undrained_mask(self) -> int:
-        """Return the sites where stopping the draining servers would make no replica unreadable."""
+        """Return the sites where stopping the draining and failed servers would make no replica unreadable."""
         if self._undrained_mask is None:
             servers = self._context.servers
-            running, stopped = servers.draining - servers.unavailable, servers.draining | servers.unavailable
+            leaving = servers.draining | servers.retired
+            running, stopped = leaving - servers.unavailable, leaving | servers.unavailable
             sites = {
                 layout.site
                 for layout in self._context.state.layouts.values()
@@ -196,6 +214,37 @@ class ReplicaIndex:
                 is_unreadable[position] = replica is None or not servers.is_replica_reachable(replica)
         return is_unreadable
 
+    def get_filling(self, file_ids: Integers) -> SiteMasks:
+        """Return `incomplete` without the damaged replicas whose servers may refuse a repair in place."""
+        if self._refusing_mask is None:
+            refusing, layouts = self._context.servers.refusing, self._context.state.layouts.values()
+            sites = {each.site for each in layouts if len(refusing.intersection(each.servers)) > each.parity_count}
+            self._refusing_mask = self.build_mask(sites & self.site_bits.keys())
+        masks = self.incomplete[file_ids]
+        if self._refusing_mask:
+            masks ^= self.damaged[file_ids] & self._refusing_mask
+        return masks
+
+    def find_scattered_files(self, file_ids: Integers) -> Booleans:
+        """`is_scattered` for many files."""
+        damaged = self.damaged[file_ids]
+        is_scattered: Booleans = damaged & (damaged - 1) > 0
+        if is_scattered.any():
+            is_scattered &= (damaged != self.unrecoverable[file_ids]) & (self.sealed[file_ids] == 0)
+        return is_scattered
+
+    def find_stored_files(self, file_ids: Integers) -> Booleans:
+        """Return which files need no recall, because the disks have all their blocks."""
+        return (self.sealed[file_ids] > 0) | self.find_scattered_files(file_ids)
+
+    def find_needed_fragments(self, file_ids: Integers) -> Booleans:
+        """Return which files have damaged replicas whose blocks a repair may need."""
+        is_needed: Booleans = self.damaged[file_ids] > 0
+        if len(damaged_ids := file_ids[is_needed]):
+            is_repairable = self.find_stored_files(damaged_ids) | (self.durable[damaged_ids] > 0)
+            is_needed[is_needed] = is_repairable & (self.get_reachable(damaged_ids) == 0)
+        return is_needed
+
     def find_cold_files(self, file_ids: Integers) -> Booleans:
-        """Return which files have no sealed replica, and no recall under way or about to start."""
-        return np.logical_not(self.sealed[file_ids] | self.pending[file_ids] | self.is_recalling[file_ids])
+        """Return which files are not stored, and have no recall under way or about to start."""
+        return np.logical_not(self.find_stored_files(file_ids) | self.pending[file_ids] | self.is_recalling[file_ids])

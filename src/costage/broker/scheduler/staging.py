@@ -8,15 +8,18 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from costage.broker.context import BrokerContext
+from costage.broker.context import BrokerContext, SpaceRequest
 from costage.broker.scheduler.cache_space import CacheSpace, Contents
 from costage.broker.scheduler.replica_index import ReplicaIndex
 from costage.broker.storage.space import Integers
 from costage.model.layout import Layout
 from costage.model.paths import is_output_path
-from costage.model.records import FileInfo, Recall, RecallCause, Replica, ReplicaState
+from costage.model.placement import is_scattered
+from costage.model.records import FileInfo, Recall, RecallCause, RecallDeferral, Replica, ReplicaState
 
 _REBUILD_CHECK_INTERVAL = 2.0
+_URGENT_EVICTION_INTERVAL = 1.0
+"""Each such eviction sorts all replicas of its site."""
 
 _MAX_REPLICAS_PER_TICK = 256
 _CREATION_COST = 0.1
@@ -46,7 +49,7 @@ class Stager:
         self._demands: dict[str, tuple[list[Layout], Counter[str]]] = {}
         self._remaining_count = _MAX_REPLICAS_PER_TICK
         self._pending: dict[str, dict[int, PendingReplica]] = {site: {} for site in index.site_bits}
-        self._next_rebuild_check_time = 0.0
+        self._next_rebuild_check_time = self._next_urgent_eviction_time = 0.0
 
     def _list_pending_files(self, site: str, has_parity: bool) -> list[FileInfo]:
         return [pending.file for pending in self._pending[site].values() if pending.has_parity == has_parity]
@@ -67,8 +70,10 @@ class Stager:
     def request_replicas(self, now: float, site: str, files: Iterable[FileInfo], has_parity: bool = True) -> None:
         """Make each of `files` become sealed at `site`. The caller has made space, or `handle_tick` will."""
         for file in files:
+            if self._index.is_deferred[file.file_id]:
+                continue
             replica = self._context.state.files.get_replica(file.file_id, site)
-            if replica is None or replica.state is ReplicaState.DELETING:
+            if replica is None or replica.state is ReplicaState.DELETING or self._discard_unrepairable(now, replica):
                 self._pending_sizes[site] += file.size * (file.file_id not in self._pending[site])
                 self._demands.pop(site, None)
                 self._pending[site].setdefault(file.file_id, PendingReplica(file, has_parity, now))
@@ -76,6 +81,20 @@ class Stager:
             elif replica.state is not ReplicaState.SEALED:
                 self._provide_source(now, file, site, now)
         self._create_replicas(now, site)
+
+    def _discard_unrepairable(self, now: float, replica: Replica) -> bool:
+        """Tombstone a damaged replica that keeps its site from holding the file, and return whether it did."""
+        context = self._context
+        is_unrepairable = (
+            replica.is_damaged
+            and not replica.is_durable
+            and not context.servers.is_usable_without(replica, context.servers.refusing)
+            and context.can_replace_replicas(now, replica.site)
+            and not self._index.find_needed_fragments(np.array([replica.file_id]))[0]
+        )
+        if is_unrepairable:
+            context.set_replica_state(replica, ReplicaState.DELETING)
+        return is_unrepairable
 
     def _remove_pending(self, file_id: int, site: str) -> PendingReplica:
         self._index.pending[file_id] ^= self._index.site_bits[site]
@@ -118,7 +137,7 @@ class Stager:
 
     def has_usable_destination(self, recall: Recall) -> bool:
         replica = self.get_destination(recall)
-        return replica is not None and self._context.servers.is_replica_reachable(replica)
+        return replica is not None and self._context.servers.is_replica_writable(replica)
 
     def redirect_to_existing_replica(self, recall: Recall) -> bool:
         """Make any usable replica of the file the recall's destination, and return whether there is one."""
@@ -134,8 +153,10 @@ class Stager:
         if recall := state.recalls.get(file.file_id):
             if not self.has_usable_destination(recall):
                 self.redirect_to_existing_replica(recall)
+        elif self._index.damaged[file.file_id] and is_scattered(state.files.list_replicas(file.file_id)):
+            return
         elif not (self._index.sealed[file.file_id] or file.file_id in state.file_failures or is_output_path(file.path)):
-            # Eviction spares a last replica until its window ends, so only a loss can have removed it earlier.
+            # An eviction within the window defers the recall, so only a loss can have removed the last replica.
             # The index has no retention time for a file whose replicas were removed before this broker's term.
             recall_time = state.files.get_recall_time(file.file_id)
             is_repeat = recall_time is not None and now < recall_time + self._context.config.recall_window
@@ -171,11 +192,46 @@ class Stager:
         self._space.evict_replicas(victims or [])
 
     def _evict_for_outputs(self, now: float) -> None:
-        while self._context.space_requests:
-            layout_id, outputs = self._context.space_requests.popitem()
-            if layout := self._context.state.layouts.get(layout_id):
-                demand = self._context.space.compute_demand(layout, outputs)
-                self._evict_for_demand(now, layout.site, demand)
+        """Make space for each request in one of its layouts. Retained files go only where no layout has other data."""
+        context, served_ids = self._context, set[int]()
+        all_requests, context.space_requests = context.space_requests, {}
+        for is_urgent in (False, True) if now >= self._next_urgent_eviction_time else (False,):
+            for layout_id, requests in all_requests.items():
+                requests = [each for each in requests if each.file.content_id not in served_ids]
+                requests = [each for each in requests if each.is_urgent or not is_urgent]
+                if requests and (layout := context.state.layouts.get(layout_id)):
+                    served_ids.update(self._evict_for_requests(now, layout, requests, is_urgent))
+                    if is_urgent:
+                        self._next_urgent_eviction_time = now + _URGENT_EVICTION_INTERVAL
+
+    def _evict_for_requests(
+        self, now: float, layout: Layout, requests: list[SpaceRequest], is_urgent: bool
+    ) -> list[int]:
+        """Return the content ids that have space now. If not all fit, the smallest go first."""
+        files = sorted((request.file for request in requests), key=lambda file: file.size)
+        while files:
+            demand = self._context.space.compute_demand(layout, files)
+            victims = self._space.select_victims(now, layout.site, demand, math.inf, is_urgent=is_urgent)
+            if victims is not None:
+                self.evict_and_defer(now, victims)
+                break
+            self.full_sites.add(layout.site)
+            del files[len(files) // 2 :]
+        return [file.content_id for file in files]
+
+    def evict_and_defer(self, now: float, victims: list[Replica]) -> None:
+        """Evict `victims`, and defer the next recall of each retained file that thereby leaves the disks."""
+        index, file_ids = self._index, np.array([replica.file_id for replica in victims], np.int64)
+        file_ids = file_ids[(index.retention_ends[file_ids] > now) & index.find_stored_files(file_ids)]
+        self._space.evict_replicas(victims)
+        for file_id in file_ids[index.sealed[file_ids] == 0].tolist():
+            self._context.apply(RecallDeferral(file_id))
+
+    def _end_deferrals(self, now: float) -> None:
+        """A deferral also ends when a lost server returns with the file."""
+        index, file_ids = self._index, np.array(list(self._context.state.recall_deferrals), np.int64)
+        for file_id in file_ids[(index.retention_ends[file_ids] <= now) | (index.sealed[file_ids] > 0)].tolist():
+            self._context.remove_record(RecallDeferral, file_id)
 
     def _evict_for_rebuilds(self, now: float) -> None:
         """A server that took over another's cells may lack the space to rebuild their blocks."""
@@ -201,6 +257,7 @@ class Stager:
         if now >= self._next_rebuild_check_time:
             self._next_rebuild_check_time = now + _REBUILD_CHECK_INTERVAL
             self._evict_for_rebuilds(now)
+            self._end_deferrals(now)
         for site, pending in self._pending.items():
             if not pending:
                 continue

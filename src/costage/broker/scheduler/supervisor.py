@@ -105,7 +105,7 @@ class Supervisor:
         # A new leader has not heard the agents yet.
         if is_blocked.any() and now > self._context.started_at + SILENCE_TIMEOUT and self._replan_job(now, booking):
             return None
-        is_filling = (index.incomplete[file_ids] & booking.sources > 0) & ~index.find_cold_files(file_ids)
+        is_filling = (index.get_filling(file_ids) & booking.sources > 0) & ~index.find_cold_files(file_ids)
         is_stalled = missing & ~is_blocked & ~is_filling & (index.pending[file_ids] & booking.sources == 0)
         return self._restart_staging(now, booking, is_stalled) if is_stalled.any() else None
 

@@ -13,6 +13,7 @@ from costage.broker.storage.restriping import RestripeManager
 from costage.model.errors import ConflictError, UsageError
 from costage.model.file_table import ReplicaColumns
 from costage.model.identity import Identity
+from costage.model.placement import is_scattered
 from costage.model.records import Replica, ReplicaState
 from costage.model.state import Change
 from costage.protocol.admin_api import ContinueDrain, SetDraining
@@ -112,7 +113,8 @@ class DrainMonitor:
                     prefix = "at least "
                     break
                 replicas[kind].append(replica)
-        self._restripes.start_restripes(site, itertools.chain(*replicas.values()))
+        sealed = (replica for replica in itertools.chain(*replicas.values()) if replica.state is ReplicaState.SEALED)
+        self._restripes.start_restripes(site, sealed)
         if not self._restripes.restripes[site]:
             self._copy_replicas(now, site, [replica.file_id for replica in replicas.get(_LAST_COPIES, ())])
         suffix = f"have blocks on the draining servers of {site}"
@@ -152,6 +154,8 @@ class DrainMonitor:
         context = self._context
         if replica.is_durable:
             return "outputs"
+        if replica.is_damaged and not context.servers.is_usable_without(replica, context.servers.refusing):
+            return _LAST_COPIES if is_scattered(context.state.files.list_replicas(replica.file_id)) else ""
         if replica.file_id in input_file_ids:
             return "inputs of admitted jobs"
         recall_time = context.state.files.get_recall_time(replica.file_id)

@@ -9,12 +9,17 @@ from costage.model.records import Server, ServerState
 from costage.model.state import Change
 
 
+def _is_leaving(server: Server) -> bool:
+    """A failed disk may still be readable, so its cells move as in a drain."""
+    return server.is_draining or server.state is ServerState.FAILED
+
+
 class LayoutManager:
     def __init__(self, context: BrokerContext) -> None:
         self._context = context
         self._changed_sites = {server.site for server in context.state.servers.values()}
         self.draining_sites: set[str] = set()
-        """The sites where a draining server may have cells left to move."""
+        """The sites where a draining or failed server may have cells left to move."""
         self._moved_sequences = {site.name: context.state.sequence for site in context.config.sites}
         """By site, the latest delta that may have moved cells."""
         self.moved_generations = dict.fromkeys(self._moved_sequences, context.state.next_generation)
@@ -30,17 +35,17 @@ class LayoutManager:
     def handle_tick(self, now: float) -> None:
         context = self._context
         for site in sorted(self._changed_sites):
-            # Without its agent nothing can be written or rebuilt at a site, and its servers may all return.
-            if context.is_site_reachable(now, site):
+            # Nothing can be rebuilt at a site that no agent reaches, and its servers may all return.
+            if context.is_storage_managed(now, site):
                 self._changed_sites.remove(site)
                 for server in self._list_servers(site):
                     if server.state is ServerState.LOST:
                         self._move_cells(server)
-                    elif server.is_draining:
+                    elif _is_leaving(server):
                         self.draining_sites.add(site)
                 self._create_layouts(site)
         for site in sorted(self.draining_sites):
-            if context.is_site_reachable(now, site):
+            if context.is_storage_managed(now, site):
                 self._continue_drain(site)
         for layout in list(context.state.layouts.values()):
             if not context.space.count_replicas(layout.layout_id) and not self._is_needed(layout):
@@ -76,7 +81,7 @@ class LayoutManager:
         report = self._context.agent_reports[site]
         if report.pending_repair_count or report.sequence < self._moved_sequences[site]:
             return
-        if not any(self._move_cells(server) for server in self._list_servers(site) if server.is_draining):
+        if not any(self._move_cells(server) for server in self._list_servers(site) if _is_leaving(server)):
             self.draining_sites.remove(site)
         self._create_layouts(site)
 

@@ -1,7 +1,9 @@
-"""Replica transitions that follow from agents' reports and from lost servers."""
+"""Replica transitions that follow from agents' reports and from lost servers.
+
+A damaged replica is not deleted here: its blocks may complete those of another site, and its servers may return.
+"""
 
 import itertools
-import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 
@@ -24,21 +26,49 @@ class ReplicaTracker:
         self._scans: dict[str, Iterator[Replica]] = {}
         """By site, the replicas not yet compared with the lost servers."""
         self._unsealable: defaultdict[str, dict[int, None]] = defaultdict(dict)
-        """By site, the file ids of replicas whose rows may name too many lost servers for a repair in place."""
-        self._postponed: defaultdict[str, dict[int, None]] = defaultdict(dict)
-        self._return_times: dict[str, float] = {}
-        """By site, when a lost server last returned. After an outage of the site, the others are likely to follow."""
+        """By site, the file ids of the replicas that were being written when a server stopped accepting them."""
+        self._selections: dict[tuple[str, ReplicaState], Iterator[list[int]]] = {}
+        """The file ids to examine again, in batches, by their replica's site and state."""
         for server in context.state.servers.values():
             self._observe_change(None, server)
         context.state.observers.append(self._observe_change)
 
     def _observe_change(self, old: Change | None, new: Change | None) -> None:
-        if isinstance(new, Server) and new.state is ServerState.LOST:
+        if not isinstance(new, Server):
+            return
+        if new.state is ServerState.LOST:
             self._scans[new.site] = self._context.state.files.iterate_replicas(new.site)
         elif isinstance(old, Server) and old.state is ServerState.LOST:
-            self._return_times[old.site] = self._context.agent_report_times.get(old.site, self._context.started_at)
-        elif isinstance(new, Replica) and new.state is ReplicaState.DAMAGED:
-            self._unsealable[new.site][new.file_id] = None
+            self._select_replicas(new.site, ReplicaState.UNRECOVERABLE)
+        if new.state is ServerState.LOST or new.write_error:
+            self._select_replicas(new.site, ReplicaState.FILLING)
+
+    def _select_replicas(self, site: str, state: ReplicaState) -> None:
+        pages = self._context.state.files.iterate_columns(site)
+        self._selections[site, state] = (
+            file_ids[start : start + _SCAN_BATCH_SIZE]
+            for file_ids in (sorted(page["file_id"][page["state"] == state.value].tolist()) for page in pages)
+            for start in range(0, len(file_ids) + 1, _SCAN_BATCH_SIZE)
+        )
+
+    def _continue_selection(self, site: str, state: ReplicaState) -> None:
+        if (file_ids := next(self._selections[site, state], None)) is None:
+            del self._selections[site, state]
+        elif state is ReplicaState.FILLING:
+            self._unsealable[site].update(dict.fromkeys(file_ids))
+        else:
+            # The returned server's blocks may complete the file, so the agents count them again.
+            for file_id in file_ids:
+                if (replica := self._context.state.files.get_replica(file_id, site)) and replica.state is state:
+                    self._context.set_replica_state(replica, ReplicaState.DAMAGED)
+
+    def mark_unrecoverable(self, file_id: int) -> None:
+        """Record that no combination of the file's blocks gives it whole, which permits its recall."""
+        replicas = self._context.state.files.list_replicas(file_id)
+        if all(replica.state is not ReplicaState.SEALED for replica in replicas):
+            for replica in replicas:
+                if replica.is_damaged:
+                    self._context.set_replica_state(replica, ReplicaState.UNRECOVERABLE)
 
     def _find_replicas(self, site: str, keys: Iterable[ReplicaKey], *states: ReplicaState) -> Iterator[Replica]:
         for key in keys:
@@ -51,11 +81,14 @@ class ReplicaTracker:
 
     def handle_agent_report(self, report: AgentReport) -> None:
         context = self._context
-        for replica in self._find_replicas(report.site, report.sealed, ReplicaState.FILLING, ReplicaState.DAMAGED):
+        unsealed_states = ReplicaState.FILLING, ReplicaState.DAMAGED, ReplicaState.UNRECOVERABLE
+        for replica in self._find_replicas(report.site, report.sealed, *unsealed_states):
             if self._is_sealable(replica):
                 context.set_replica_state(replica, ReplicaState.SEALED)
         for replica in self._find_replicas(report.site, report.damaged, ReplicaState.SEALED):
             context.set_replica_state(replica, ReplicaState.DAMAGED)
+        for replica in self._find_replicas(report.site, report.unrecoverable, *unsealed_states):
+            self.mark_unrecoverable(replica.file_id)
         for replica in self._find_replicas(report.site, report.deleted, ReplicaState.DELETING):
             context.apply(ReplicaRemoval(replica.file_id, replica.site))
 
@@ -65,22 +98,14 @@ class ReplicaTracker:
             if site in self._context.agent_reports or now - self._context.started_at >= SILENCE_TIMEOUT:
                 self._continue_scan(now, site)
         self._continue_recoveries(now)
+        for site, state in list(self._selections):
+            self._continue_selection(site, state)
         for site, file_ids in self._unsealable.items():
-            # The replicas of an unreachable site stay, since they are whole again if the site was only cut off.
-            if self._context.is_site_reachable(now, site):
-                if site in self._postponed and self.can_replace_replicas(now, site):
-                    file_ids.update(self._postponed.pop(site))
+            # The replicas of an unreachable site stay, since they can be completed if the site was only cut off.
+            if self._context.is_storage_managed(now, site):
                 for file_id in list(itertools.islice(file_ids, _SCAN_BATCH_SIZE)):
                     del file_ids[file_id]
-                    self._discard_unsealable(now, file_id, site)
-
-    def can_replace_replicas(self, now: float, site: str) -> bool:
-        """Return whether `site` can take new replicas, and has stopped getting its lost servers back."""
-        context = self._context
-        is_settled = now - self._return_times.get(site, -math.inf) >= context.config.server_lost_timeout
-        layouts = context.servers.list_active_layouts(site)
-        has_up_layout = any(context.servers.unavailable.isdisjoint(layout.servers) for layout in layouts)
-        return is_settled and has_up_layout and context.is_site_reachable(now, site)
+                    self._discard_unsealable(file_id, site)
 
     def _continue_scan(self, now: float, site: str) -> None:
         context = self._context
@@ -94,11 +119,9 @@ class ReplicaTracker:
             del self._scans[site]
         displaced = set(context.agent_reports[site].displaced if site in context.agent_reports else ())
         for replica in replicas:
-            if replica.state is ReplicaState.DELETING or self._is_sealable(replica):
+            if replica.state is not ReplicaState.SEALED or self._is_sealable(replica):
                 continue
-            if replica.state is not ReplicaState.SEALED:
-                self._unsealable[site][replica.file_id] = None
-            elif ReplicaKey(replica.file_id, replica.generation) in displaced:
+            if ReplicaKey(replica.file_id, replica.generation) in displaced:
                 self._recovering.setdefault((replica.file_id, site), now)
             elif (replica.file_id, site) not in self._recovering:
                 context.set_replica_state(replica, ReplicaState.DAMAGED)
@@ -119,28 +142,13 @@ class ReplicaTracker:
         for site in replicas:
             self._restripes.start_restripes(site, replicas[site])
 
-    def _discard_unsealable(self, now: float, file_id: int, site: str) -> None:
-        """Tombstone the replica, so that the site can hold the file again in a layout without the lost servers."""
+    def _discard_unsealable(self, file_id: int, site: str) -> None:
+        """Tombstone a replica that its servers refuse. Whatever requested it then places it in another layout."""
         context = self._context
         replica = context.state.files.get_replica(file_id, site)
         if (
-            replica is None
-            or replica.state in (ReplicaState.SEALED, ReplicaState.DELETING)
-            or self._is_sealable(replica)
+            replica is not None
+            and replica.state is ReplicaState.FILLING
+            and not context.servers.is_usable_without(replica, context.servers.refusing)
         ):
-            return
-        if replica.state is ReplicaState.DAMAGED and replica.is_durable:
-            return  # `OutputRepairer` decides, and a replica that it releases is examined again.
-        if replica.state is ReplicaState.DAMAGED and not self.can_replace_replicas(now, site):
-            self._postponed[site][file_id] = None
-        elif replica.state is ReplicaState.DAMAGED and self._is_irreplaceable(file_id):
-            self._unsealable[site][file_id] = None
-        else:
             context.set_replica_state(replica, ReplicaState.DELETING)
-
-    def _is_irreplaceable(self, file_id: int) -> bool:
-        replicas = self._context.state.files.list_replicas(file_id)
-        return any(replica.is_durable for replica in replicas) and not any(
-            replica.state is ReplicaState.SEALED and self._context.servers.is_replica_reachable(replica)
-            for replica in replicas
-        )

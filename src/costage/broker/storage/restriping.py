@@ -1,4 +1,4 @@
-"""Moves sealed replicas into an active layout of their site, when their own rows have no server to take a cell."""
+"""Moves replicas into an active layout of their site, when their own rows have no server to take a cell."""
 
 import itertools
 from collections import defaultdict
@@ -7,12 +7,17 @@ from collections.abc import Iterable, Iterator
 from msgspec.structs import replace
 
 from costage.broker.context import BrokerContext
-from costage.model.placement import accepts_replicas
+from costage.model.placement import accepts_replicas, is_scattered
 from costage.model.records import Replica, ReplicaState, Restripe
 from costage.model.state import Change
 from costage.protocol.service_api import AgentReport, ReplicaKey
 
 MAX_RESTRIPES_PER_SITE = 256
+
+
+def has_source(replicas: Iterable[Replica]) -> bool:
+    """Return whether a file's replicas may give every block."""
+    return any(replica.state in (ReplicaState.SEALED, ReplicaState.DAMAGED) for replica in replicas)
 
 
 class RestripeManager:
@@ -22,6 +27,8 @@ class RestripeManager:
         """By site and file id."""
         self.completion_times: dict[str, float] = {}
         """By site, when a target last replaced its source."""
+        self._idle_times: dict[str, float] = {}
+        """By site, when it last had no restripe."""
         for restripe in context.state.restripes.values():
             self._observe_change(None, restripe)
         context.state.observers.append(self._observe_change)
@@ -32,15 +39,20 @@ class RestripeManager:
         elif isinstance(old, Restripe):
             del self.restripes[old.replica.site][old.replica.file_id]
 
-    def start_restripes(self, site: str, replicas: Iterable[Replica]) -> None:
-        """Start to restripe the next batch of the sealed `replicas`. Request evictions for those that do not fit."""
+    def is_advancing(self, now: float, site: str) -> bool:
+        """Return whether `site` has restripes, and has begun or completed one within `server_lost_timeout`."""
+        times = self._idle_times.get(site, self._context.started_at), self.completion_times.get(site, 0.0)
+        return bool(self.restripes[site]) and now - max(times) < self._context.config.server_lost_timeout
+
+    def start_restripes(self, site: str, replicas: Iterable[Replica], *, is_urgent: bool = False) -> None:
+        """Start to restripe the next batch of `replicas`. Request evictions for those that do not fit."""
         context, restripes = self._context, self.restripes[site]
         layouts = [
             layout
             for layout in context.servers.list_active_layouts(site)
             if context.servers.unavailable.isdisjoint(layout.servers)
         ]
-        idle = (item for item in replicas if item.state is ReplicaState.SEALED and item.file_id not in restripes)
+        idle = (item for item in replicas if item.is_readable and item.file_id not in restripes)
         for replica in itertools.islice(idle, MAX_RESTRIPES_PER_SITE - len(restripes) if layouts else 0):
             layout = layouts[replica.content_id % len(layouts)]
             if context.space.has_space(layout, [replica], for_output=True):
@@ -54,7 +66,7 @@ class RestripeManager:
                 )
                 context.apply(Restripe(generation, target))
             else:
-                context.request_space(layout, replica)
+                context.request_space(layout, replica, is_urgent=is_urgent)
 
     def handle_agent_report(self, now: float, report: AgentReport) -> None:
         context = self._context
@@ -62,7 +74,7 @@ class RestripeManager:
             target = restripe.replica
             is_up = context.servers.unavailable.isdisjoint(context.state.layouts[target.layout_id].servers)
             if is_up and (source := self._get_source(target)):
-                context.apply(replace(source, generation=target.generation, layout_id=target.layout_id))
+                context.apply(replace(target, state=ReplicaState.SEALED, is_durable=source.is_durable))
                 self._delete_replica(restripe, source)
                 self.completion_times[report.site] = now
         for restripe in self._find_restripes(report.site, report.deleted, ReplicaState.DELETING):
@@ -70,9 +82,10 @@ class RestripeManager:
 
     def handle_tick(self, now: float) -> None:
         context = self._context
+        self._idle_times |= {site.name: now for site in context.config.sites if not self.restripes[site.name]}
         for restripe in list(context.state.restripes.values()):
             target = restripe.replica
-            silence = now - context.agent_report_times.get(target.site, context.started_at)
+            silence = now - context.storage_report_times.get(target.site, context.started_at)
             if target.state is ReplicaState.FILLING and (
                 silence >= context.config.server_lost_timeout or not self._get_source(target)
             ):
@@ -88,9 +101,12 @@ class RestripeManager:
         """Return the replica that `target` is to replace, or None if the restripe must be aborted."""
         state, servers = self._context.state, self._context.servers
         source = state.files.get_replica(target.file_id, target.site)
-        if source is None or source.state is not ReplicaState.SEALED or source.content_id != target.content_id:
+        if source is None or not source.is_readable or source.content_id != target.content_id:
             return None
-        is_needed = servers.uses_draining_server(source) or not servers.is_usable_without(source, servers.lost)
+        replicas = state.files.list_replicas(target.file_id)
+        if source.is_damaged and not (has_source(replicas) if source.is_durable else is_scattered(replicas)):
+            return None
+        is_needed = servers.uses_draining_server(source) or not servers.is_usable_without(source, servers.retired)
         is_writable = all(accepts_replicas(state.servers[name]) for name in state.layouts[target.layout_id].servers)
         return source if is_needed and is_writable else None
 

@@ -11,7 +11,10 @@ _PROBE_DELAY = 2 * REPORT_INTERVAL
 
 
 class ServerMonitor:
-    """A server is lost once every reachable agent has failed to reach it for `server_lost_timeout`."""
+    """A server is lost once every reachable agent has failed to reach it for `server_lost_timeout`.
+
+    It is failed once its disk has refused writes for as long.
+    """
 
     def __init__(self, context: BrokerContext) -> None:
         self._context = context
@@ -22,6 +25,7 @@ class ServerMonitor:
         self._failing_sites: dict[str, set[str]] = {}
         """The sites that have failed to reach each server since its latest contact."""
         self._failing_since: dict[str, float] = {}
+        self._refusing_since: dict[str, float] = {}
         for server in context.config.servers:
             if server.name not in context.state.servers:
                 context.apply(
@@ -36,10 +40,15 @@ class ServerMonitor:
                     )
                 )
 
-    def handle_agent_report(self, now: float, report: AgentReport) -> list[str]:
-        """Return the servers that the agent should probe."""
+    def record_heartbeats(self, now: float, report: AgentReport) -> None:
         for heartbeat in report.servers:
             self._record_heartbeat(now, report.site, heartbeat)
+        for name, error in report.disk_errors.items():
+            if (server := self._context.state.servers.get(name)) and not server.write_error:
+                self._context.apply(replace(server, write_error=error))
+
+    def record_probes(self, now: float, report: AgentReport) -> list[str]:
+        """Return the servers that the agent should probe."""
         probe_servers = []
         # After a stall of the broker every heartbeat is old, which is no reason for all agents to probe all servers.
         due_at = min(now, self._report_times.get(report.site, self._context.started_at) + REPORT_INTERVAL)
@@ -67,7 +76,10 @@ class ServerMonitor:
         self._record_contact(now, name)
         old = self._context.state.servers.get(name)
         # A restarted agent reconciles every server again, which is no reason to stop reading from them.
-        stayed_up = old is not None and old.state is ServerState.UP and old.disk_id == heartbeat.disk_id
+        stayed_up = old is not None and old.is_reachable and old.disk_id == heartbeat.disk_id
+        if old is not None and old.state is ServerState.LOST:
+            self._context.server_return_times[site] = now
+        state = ServerState.FAILED if self._has_disk_failed(now, old, heartbeat) else ServerState.UP
         new = Server(
             name,
             site,
@@ -75,13 +87,22 @@ class ServerMonitor:
             heartbeat.capacity,
             heartbeat.rate,
             heartbeat.disk_id,
-            ServerState.UP if heartbeat.is_reconciled or stayed_up else ServerState.UNREACHABLE,
+            state if heartbeat.is_reconciled or stayed_up else ServerState.UNREACHABLE,
             is_draining=old is not None and old.is_draining,
-            write_error=heartbeat.write_error,
+            # The first error is kept, since each failed write has another text.
+            write_error=heartbeat.write_error and ((old and old.write_error) or heartbeat.write_error),
             inventory_id=heartbeat.inventory_id if heartbeat.is_reconciled else old.inventory_id if old else "",
         )
         if new != old:
             self._context.apply(new)
+
+    def _has_disk_failed(self, now: float, old: Server | None, heartbeat: ServerHeartbeat) -> bool:
+        if not heartbeat.write_error:
+            self._refusing_since.pop(heartbeat.name, None)
+            return False
+        duration = now - self._refusing_since.setdefault(heartbeat.name, now)
+        was_failed = old is not None and old.state is ServerState.FAILED
+        return was_failed or duration >= self._context.config.server_lost_timeout
 
     def handle_tick(self, now: float) -> None:
         context = self._context
@@ -95,7 +116,7 @@ class ServerMonitor:
             failing_time = now - self._failing_since.setdefault(name, now)
             if now - self._contact_times.get(name, context.started_at) < SILENCE_TIMEOUT:
                 continue
-            if server.state is ServerState.UP:
+            if server.is_reachable:
                 context.apply(replace(server, state=ServerState.UNREACHABLE))
             elif server.state is ServerState.UNREACHABLE and failing_time >= context.config.server_lost_timeout:
                 context.apply(replace(server, state=ServerState.LOST, inventory_id=""))

@@ -17,6 +17,7 @@ from costage.protocol.admin_api import ClusterStatus, GetClusterStatus
 def _find_warnings(config: ClusterConfig, status: ClusterStatus) -> Iterator[str]:
     yield from (f"the agent of {site.name} is unreachable" for site in status.sites if not site.is_reachable)
     yield from (f"{server.name} is {server.state}" for server in status.servers if server.state is not ServerState.UP)
+    yield from (f"the disk of {server.name}: {server.write_error}" for server in status.servers if server.write_error)
     yield from (f"{server.name} is draining" for server in status.servers if server.is_draining)
     known_names = {server.name for server in status.servers}
     for name in sorted(known_names - {server.name for server in config.servers}):
@@ -25,6 +26,12 @@ def _find_warnings(config: ClusterConfig, status: ClusterStatus) -> Iterator[str
     yield from (f"{mover.name} is unavailable" for mover in config.movers if mover.name not in status.reachable_movers)
     if status.under_replicated_output_count:
         yield f"{format_count(status.under_replicated_output_count, 'output')} at fewer than two sites"
+    for output in status.endangered_outputs:
+        health = "has a block that no available disk holds"
+        if output.failure_margin >= 0:
+            sites = ", ".join(output.sites) or "no single site"
+            health = f"is whole at {sites} and survives {format_count(output.failure_margin, 'more disk failure')}"
+        yield f"{output.path} {health}; {output.repair_status}"
 
 
 @click.command("status")
@@ -44,12 +51,11 @@ def command(config_path: Path, as_json: bool) -> None:
         return
     rows: list[tuple[object, ...]] = [("SITE", "AGENT", "SERVERS UP", "CAPACITY", "USED", "OUTPUTS", "REPAIRS")]
     for site in status.sites:
-        states = [server.state for server in status.servers if server.site == site.name]
+        servers = [server for server in status.servers if server.site == site.name]
+        up_count = sum(server.state is ServerState.UP and not server.write_error for server in servers)
         sizes = map(format_size, (site.capacity, site.used_size, site.output_size))
         agent_state = "up" if site.is_reachable else "unreachable"
-        rows.append(
-            (site.name, agent_state, f"{states.count(ServerState.UP)}/{len(states)}", *sizes, site.pending_repair_count)
-        )
+        rows.append((site.name, agent_state, f"{up_count}/{len(servers)}", *sizes, site.pending_repair_count))
     print_table(rows)
     click.echo()
     print_fields(

@@ -10,6 +10,8 @@ from costage.protocol.block import PieceKey
 from tests.simulation.simulator.brokers import SERVICE
 from tests.simulation.simulator.invariants import InvariantError
 
+_STATES_BY_DISK_FAILURE = {None: ServerState.UP, "ENOSPC": ServerState.FAILED, "EIO": ServerState.LOST}
+
 
 def find_divergence(cluster):
     """Return the error for the first condition that does not hold yet, or None."""
@@ -25,9 +27,8 @@ def _iterate_unfinished_work(cluster):
         yield "no leader", cluster.etcd.epoch
     for name, server in cluster.servers.items():
         record = state.servers.get(name)
-        if (record.state if record else ServerState.LOST) is not (
-            ServerState.LOST if server.is_removed else ServerState.UP
-        ):
+        expected_state = ServerState.LOST if server.is_removed else _STATES_BY_DISK_FAILURE[server.disk_failure]
+        if (record.state if record else ServerState.LOST) is not expected_state:
             yield "wrong server state", record or name
     yield from (("unfinished recall", recall) for recall in state.recalls.values())
     yield from (
@@ -46,7 +47,7 @@ def _iterate_unfinished_work(cluster):
 def _iterate_replica_problems(cluster):
     state = cluster.state
     for output in state.outputs.values():
-        if len(cluster.durability.list_sealed_sites(output)) != OUTPUT_SITE_COUNT:
+        if len(cluster.durability.list_sealed_sites(output, lambda server: not server.is_retired)) != OUTPUT_SITE_COUNT:
             yield "unrepaired output", (output.path, state.files.list_replicas(output.file_id))
     output_ids = {output.file_id for output in state.outputs.values()}
     for replica in state.files.iterate_replicas():
@@ -57,9 +58,21 @@ def _iterate_replica_problems(cluster):
             yield "leaked replica", replica
         elif replica.state is ReplicaState.SEALED:
             yield from _iterate_missing_blocks(cluster, replica)
-        elif any(other.state is ReplicaState.SEALED for other in state.files.list_replicas(replica.file_id)):
-            # Without a sealed sibling, it stays until a reader needs the file or an eviction needs the space.
+        elif all(other.state is not ReplicaState.SEALED for other in state.files.list_replicas(replica.file_id)):
+            # If blocks are lost, it stays until a reader needs the file or an eviction needs the space.
+            if cluster.copies.is_scattered(replica.file_id):
+                yield "uncombined blocks", state.files.list_replicas(replica.file_id)
+        elif not (replica.is_damaged and _is_stranded(cluster, replica)):
             yield "unfinished fill", replica
+
+
+def _is_stranded(cluster, replica):
+    """Return whether too many of the replica's servers are gone for a repair in place."""
+    layout = cluster.state.layouts[replica.layout_id]
+    names = {name for name in layout.servers if cluster.servers[name].is_retired}
+    if not replica.size:
+        return names.issuperset(layout.get_row(replica.content_id, 0))
+    return not layout.is_readable(replica.content_id, replica.size, names)
 
 
 def _iterate_missing_blocks(cluster, replica):
@@ -70,7 +83,7 @@ def _iterate_missing_blocks(cluster, replica):
         server = cluster.servers[name]
         piece = server.disk.pieces.get(key)
         is_incomplete = piece is None or any(number not in piece or piece[number].corruption for number in numbers)
-        if is_incomplete and not server.is_removed:
+        if is_incomplete and not server.is_retired:
             yield "unrepaired piece", (name, key, replica)
 
 
@@ -83,7 +96,7 @@ def _iterate_leaks(cluster):
             assigned_pieces.add((name, key))
             used_sizes[replica.site] += sum(get_stored_size(layout.get_block_length(replica.size, n)) for n in numbers)
         # The pieces on a replica's former servers stay until it is whole.
-        is_whole = replica.state is ReplicaState.SEALED and not any(cluster.servers[name].is_removed for name in pieces)
+        is_whole = replica.state is ReplicaState.SEALED and not any(cluster.servers[name].is_retired for name in pieces)
         if not (is_whole and replica.size):
             assigned_pieces.update((server.name, key) for server in cluster.list_servers(replica.site))
         for name, numbers in pieces.items() if is_whole else ():

@@ -32,7 +32,8 @@ class CopyChecker:
         agents = [agent for agent in cluster.agents if leader and network.can_call(agent, leader) and agent.state]
         for process in [*cluster.servers.values(), *cluster.movers]:
             if process.name in cluster.servers:
-                peers = (agent for agent in agents if process.name in agent.state.servers)
+                is_readable = process.disk_failure != "EIO"
+                peers = (agent for agent in agents if is_readable and process.name in agent.state.servers)
             else:
                 peers = [leader] if leader else []
             if not any(network.can_call(peer, process) for peer in peers):
@@ -50,6 +51,13 @@ class CopyChecker:
 
     def is_stored(self, site, key, is_usable=lambda server: True):
         return is_recoverable(self.sizes[key.content_id], self.list_pieces(site, key, is_usable))
+
+    def is_scattered(self, file_id):
+        """Return whether the file has damaged replicas at several sites, which together give every block."""
+        replicas = [replica for replica in self._cluster.state.files.list_replicas(file_id) if replica.is_damaged]
+        copies = [(replica.site, PieceKey(replica.content_id, replica.generation)) for replica in replicas]
+        pieces = [piece for copy in copies for piece in self.list_pieces(*copy)]
+        return len(replicas) > 1 and is_recoverable(replicas[0].size, pieces)
 
     def check_deletion(self, server, key, piece):
         """Only a committed tombstone may cost a replica a block, or an empty output its manifest."""
@@ -104,6 +112,8 @@ class CopyChecker:
             self._cluster.event_counts[f"{new.state.name.lower()} replica"] += 1
             if new.state is ReplicaState.SEALED and not (self.is_stored(*copy) or self.detect_loss(*copy)):
                 raise InvariantError("false seal", f"the disks have never held all blocks of {new}")
+            if old and old.is_damaged:
+                return
             if new.state is ReplicaState.DAMAGED and not new.size:
                 row = self._cluster.state.layouts[new.layout_id].get_row(new.content_id, 0)
                 if self.list_pieces(*copy, lambda server: server.name in row and self.is_counted(server)) and (

@@ -33,14 +33,15 @@ class DurabilityChecker:
     def has_double_failure(self, output):
         return len(self._failed_sites[output.content_id]) > 1
 
-    def list_sealed_sites(self, output):
+    def list_sealed_sites(self, output, is_usable=None):
         copies = self._cluster.copies
+        is_usable = is_usable or copies.is_counted
         return [
             replica.site
             for replica in self._cluster.state.files.list_replicas(output.file_id)
             if replica.state is ReplicaState.SEALED
             and replica.is_durable
-            and copies.is_stored(replica.site, PieceKey(replica.content_id, replica.generation), copies.is_counted)
+            and copies.is_stored(replica.site, PieceKey(replica.content_id, replica.generation), is_usable)
         ]
 
     def _forget_repaired_failures(self):
