@@ -2,12 +2,34 @@
 
 import msgspec
 
-from costage.model.paths import normalize_path
+from costage.model.errors import ConflictError
+from costage.model.paths import is_within, normalize_path
 from costage.model.records import Capability, ClusterMap, Dataset, FileLocation
 from costage.protocol.rpc_base import BrokerRequest, ChangeRequest, Request
 
 MAX_LOCATE_PATH_COUNT = 4096
 MAX_LISTING_ENTRY_COUNT = 10_000
+
+
+_OPTION_HINT = "use --allow-incomplete, or allow_incomplete in Python and HTTP"
+
+
+def build_incomplete_error(path: str) -> ConflictError:
+    return ConflictError(f"{path} is incomplete: its writer has not closed it; to read it anyway, {_OPTION_HINT}")
+
+
+class PartialResult(msgspec.Struct, frozen=True):
+    """Marks an entry that makes a selection of files wrong, if the selection searches `directory` or a parent."""
+
+    directory: str
+    reason: str
+    job_id: int = 0
+    """The job that is still writing `directory`. It may select its own files."""
+
+    def check_selection(self, root: str, caller_job_id: int | None) -> None:
+        """Raise if the entry was found by a search of `root`."""
+        if is_within(self.directory, root) and self.job_id != caller_job_id:
+            raise ConflictError(f"{root} is incomplete: {self.reason}; to use its files anyway, {_OPTION_HINT}")
 
 
 class Entry(msgspec.Struct, frozen=True):
@@ -23,6 +45,7 @@ class Entry(msgspec.Struct, frozen=True):
     saved_at: float | None = None
     content_id: int | None = None
     """Identifies the version of an output."""
+    partial_result: PartialResult | None = None
     failure_margin: int | None = None
     """How many more disk failures the disk copies survive; -1 if they lack a block. None in listings."""
 
@@ -53,6 +76,7 @@ class LocatedFile(msgspec.Struct, frozen=True):
     estimated_wait: float | None = None
     failure: str = ""
     """Why the file cannot be recalled; the client raises it as an IntegrityError."""
+    is_complete: bool = True
     is_reserved: bool = False
     """The file is in the dataset of the token's job."""
     reader_count: int = 0
