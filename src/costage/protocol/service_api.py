@@ -46,6 +46,8 @@ class JobReport(msgspec.Struct, frozen=True):
     reason: str = ""
     notices: tuple[Notice, ...] = ()
     failed_worker_indexes: tuple[int, ...] = ()
+    finished_tasks: bytes | None = None
+    """A bitmap of the tasks that have succeeded in this attempt; None if the agent has lost its records."""
 
 
 class AgentReply(msgspec.Struct, frozen=True):
