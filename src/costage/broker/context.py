@@ -50,6 +50,10 @@ class BrokerContext:
         self.mover_report_times: dict[str, float] = {}
         self.space_requests: dict[int, list[SpaceRequest]] = {}
         """By layout id, the outputs that found no space. The scheduler evicts for them and removes the entry."""
+        self.save_wait_times: dict[int, float] = {}
+        """By job id, when the job last waited for a save. The scheduler removes the entries of ended jobs."""
+        self.output_scan_cursors: dict[int, str] = {}
+        """By the id of a requeued job, the last path that was searched for the files of earlier attempts."""
         self.changes: list[Change] = []
         self.is_read_only = False
 
