@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 import errno
 import os
+import shutil
+import time
 from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
@@ -13,7 +15,7 @@ import pytest
 from costage.model.config import ProcessConfig
 from costage.model.errors import UnavailableError
 from costage.protocol.store_api import Position
-from costage.store import service, voting
+from costage.store import disk_marker, service, voting
 from costage.store.codec import encode_value
 from costage.store.voting import MemberStatus, explain_unsafe_vote, read_disk_position
 
@@ -50,14 +52,15 @@ async def test_unwritable_disk_keeps_the_data_and_the_membership(launcher, other
     others.call.assert_not_called()
 
 
-async def test_damaged_data_on_a_writable_disk_is_replaced(launcher, others, tmp_path):
+async def test_damaged_data_on_a_writable_disk_is_moved_aside(launcher, others, tmp_path):
     await launcher.prepare_disk()
-    assert list(tmp_path.iterdir()) == []
+    (directory,) = tmp_path.iterdir()
+    assert directory.name.startswith("replaced-") and (directory / "wal/0.wal").read_bytes() == b"entries"
     assert [call.args[0].rpartition("/")[2] for call in others.call.call_args_list] == ["list", "remove", "add"]
 
 
 def build_status(name, sequence, **flags):
-    return MemberStatus(name, sequence and Position(1, sequence), **flags)
+    return MemberStatus(name, sequence and Position(1, sequence), **{"is_confirmed": True} | flags)
 
 
 SERVING = {"is_voting": True, "is_serving": True}
@@ -78,6 +81,8 @@ SERVING = {"is_voting": True, "is_serving": True}
         (3, 5, [build_status("a", 9), build_status("z", 7, is_voting=True)], [], "2 members that lack delta 9"),
         (5, 5, [build_status("a", 9), build_status("b", 7)], [9, 9], ""),
         (5, 5, [build_status("a", 9), build_status("b", 7), build_status("c", 7)], [9, 9], "3 members that lack"),
+        (3, 9, [build_status("a", 9, is_confirmed=False)], [9, 9], ""),
+        (3, 9, [build_status("a", 9, is_confirmed=False, is_voting=True)], [9, 9], "a has rebooted or was restored"),
     ],
 )
 def test_vote_without_a_quorum(member_count, own_sequence, others, agent_sequences, expected_reason):
@@ -86,6 +91,45 @@ def test_vote_without_a_quorum(member_count, own_sequence, others, agent_sequenc
     positions = {agent: Position(1, sequence) for agent, sequence in zip(agents, agent_sequences, strict=False)}
     reason = explain_unsafe_vote(config, build_status("m", own_sequence), others, positions)
     assert expected_reason in reason and bool(reason) == bool(expected_reason)
+
+
+@pytest.mark.parametrize(("member_count", "other_count"), [(3, 1), (3, 2), (5, 2), (5, 3), (5, 4)])
+def test_unconfirmed_disk_votes_only_if_every_member_answers(member_count, other_count):
+    agents = [ProcessConfig(f"agent{index}", f"site{index}", "", "") for index in range(3)]
+    config = SimpleNamespace(etcd=range(member_count), agents=agents, brokers=[])
+    own, others = build_status("m", 9, is_confirmed=False), [build_status(name, 9) for name in "abcd"[:other_count]]
+    reason = explain_unsafe_vote(config, own, others, dict.fromkeys(agents, Position(1, 9)))
+    assert bool(reason) == (other_count < member_count - 1)
+
+
+@pytest.mark.parametrize("event", ["restart", "reboot", "copy", "copy in place", "copy of changed files"])
+def test_marker_survives_only_a_restart(tmp_path, monkeypatch, event):
+    monkeypatch.setattr(disk_marker, "_MAX_RENAME_DELAY", 0.02)
+    directory, snapshot = tmp_path / "member", tmp_path / "snapshot"
+    disk_marker.write_marker(directory)
+    (directory / "log").write_text("old")
+    shutil.copytree(directory, snapshot)
+    time.sleep(0.05)
+    (directory / "log").write_text("new")
+    if event == "reboot":
+        (tmp_path / "boot_id").write_text("another")
+        monkeypatch.setattr(disk_marker, "_BOOT_ID_PATH", tmp_path / "boot_id")
+    elif event == "copy":
+        shutil.rmtree(directory)
+        snapshot.rename(directory)
+    elif event == "copy in place":
+        shutil.copytree(snapshot, directory, copy_function=shutil.copyfile, dirs_exist_ok=True)
+    elif event == "copy of changed files":
+        shutil.copy2(snapshot / "log", directory)
+    disk_marker.remove_marker_if_restored(directory)
+    assert disk_marker.has_marker(directory) == (event == "restart")
+
+
+@pytest.mark.parametrize(("version", "prefix"), [((3, 5, 30), "experimental-"), ((3, 6, 0), ""), ((3, 7, 5), "")])
+def test_command_has_the_option_names_of_the_version(launcher, monkeypatch, version, prefix):
+    monkeypatch.setattr(service, "read_version", Mock(return_value=version))
+    launcher._config.security_directory = "/security"
+    assert f"--{prefix}peer-skip-client-san-verification=true" in launcher.build_command("127.0.0.1:2379")
 
 
 def encode_head_put(epoch, sequence):

@@ -21,7 +21,8 @@ def install_stub(tmp_path, monkeypatch):
 
 
 @pytest.mark.parametrize(
-    ("version", "is_supported"), [("3.3.25", False), ("3.4.23", True), ("3.5.16", True), ("3.7.0", False)]
+    ("version", "is_supported"),
+    [("3.3.25", False), ("3.4.23", True), ("3.5.16", True), ("3.7.0", True), ("3.10.1", True)],
 )
 def test_etcd_on_path_is_used_only_if_its_version_is_supported(
     install_stub, tmp_path, monkeypatch, version, is_supported

@@ -1,6 +1,7 @@
 """Answers `stat`, listings and file locations from the agent's own copy of the state."""
 
 import asyncio
+import contextlib
 import time
 from collections import Counter
 from collections.abc import Callable
@@ -91,14 +92,19 @@ class LookupService:
         elif isinstance(old, Layout):
             self._layout_digests.pop(old.layout_id, None)
 
-    async def _look_up(self, read: Callable[[], _Result], is_final: Callable[[_Result], bool]) -> _Result:
-        """Return `read()`. Archive files never change; any other answer counts only once the state is known current."""
-        try:
-            if is_final(result := read()):
-                return result
-        except (OSError, UnavailableError):
-            pass
+    async def _synchronize_state(self, has_outputs: bool) -> None:
+        if not has_outputs:
+            return await self._follower.synchronize_archive_catalog(PEER_TIMEOUT)
         await self._follower.synchronize(PEER_TIMEOUT)
+
+    async def _look_up(
+        self, paths: list[str], read: Callable[[], _Result], is_final: Callable[[_Result], bool]
+    ) -> _Result:
+        """Return `read()` once the state is current. A final result needs that only if the disk may be old."""
+        with contextlib.suppress(OSError, UnavailableError):
+            if not self._follower.may_be_old and is_final(result := read()):
+                return result
+        await self._synchronize_state(any(map(is_output_path, paths)))
         return read()
 
     async def stat_path(self, identity: Identity, request: StatPath) -> Entry:
@@ -106,16 +112,15 @@ class LookupService:
         identity.require_stat(path)
         if path in (OUTPUT_ROOT, f"{OUTPUT_ROOT}/{identity.user}"):
             return Entry(path, is_directory=True)
-        return await self._look_up(lambda: self._namespace.stat_path(path), lambda _: not is_output_path(path))
+        return await self._look_up([path], lambda: self._namespace.stat_path(path), lambda _: not is_output_path(path))
 
     async def list_directory(self, identity: Identity, request: ListDirectory) -> Listing:
         path = normalize_path(request.path)
         identity.require_stat(path)
-        if is_output_path(path) or (path == "/" and request.is_recursive):
-            await self._follower.synchronize(PEER_TIMEOUT)
+        await self._synchronize_state(is_output_path(path) or (path == "/" and request.is_recursive))
         if path == f"{OUTPUT_ROOT}/{identity.user}" and not self._namespace.is_directory(path):
             return Listing([], has_more=False)
-        listing = await self._look_up(lambda: self._namespace.list_directory(request), lambda _: True)
+        listing = self._namespace.list_directory(request)
         # The client continues after the last entry of a page, so only the final page may be empty.
         while (
             not (entries := [entry for entry in listing.entries if identity.can_stat(entry.path)]) and listing.has_more
@@ -207,6 +212,7 @@ class LookupService:
         # A job's inputs need no confirmation, so it keeps reading earlier outputs while etcd is down.
         dataset = self._reservations.get_dataset(identity)
         return await self._look_up(
+            paths,
             lambda: list(map(self._namespace.get_file, paths)),
             lambda files: all(file.file_id in dataset or not is_output_path(file.path) for file in files),
         )

@@ -102,7 +102,7 @@ class Election:
         if self._follower.state.jobs:
             # A move can drop a proposal, which would delay the first admissions after a failover.
             await asyncio.sleep(_ETCD_LEADER_CHECK_INTERVAL)
-        while members[0].site == self._broker.site:
+        while members[0].site == self._broker.site and not members[0].is_external:
             for member in members[1:]:
                 with contextlib.suppress(UnavailableError):
                     await self._move_etcd_leader(member.address, members[0].address)

@@ -44,7 +44,13 @@ class ProcessConfig(Section, frozen=True):
 
 
 class EtcdConfig(ProcessConfig, frozen=True):
-    peer_address: Address
+    data_directory: str = ""
+    peer_address: Address = ""
+
+    @property
+    def is_external(self) -> bool:
+        """Whether the operator runs the member, instead of `costage serve etcd`."""
+        return not (self.data_directory or self.peer_address)
 
 
 class ServerConfig(ProcessConfig, frozen=True):
@@ -112,6 +118,8 @@ class ClusterConfig(Section, frozen=True, kw_only=True):
     sites: tuple[SiteConfig, ...]
     links: tuple[LinkConfig, ...] = ()
     etcd: tuple[EtcdConfig, ...]
+    etcd_security_directory: AbsolutePath | None = None
+    """The CA, client certificate and key for an external etcd cluster; by default those of `security_directory`."""
     brokers: tuple[ProcessConfig, ...]
     agents: tuple[ProcessConfig, ...]
     servers: tuple[ServerConfig, ...]
@@ -136,7 +144,8 @@ class ClusterConfig(Section, frozen=True, kw_only=True):
     """Like `output_quota`, the limit of each user for whom `costage admin quota` has set none."""
 
     def list_processes(self) -> list[ProcessConfig]:
-        return [*self.etcd, *self.brokers, *self.agents, *self.servers, *self.movers, *self.gateways]
+        members = [member for member in self.etcd if not member.is_external]
+        return [*members, *self.brokers, *self.agents, *self.servers, *self.movers, *self.gateways]
 
     def get_site(self, name: str) -> SiteConfig:
         for site in self.sites:
@@ -212,8 +221,10 @@ def format_toml(section: Section) -> str:
 def validate_config(config: ClusterConfig) -> None:
     if config.version != CONFIG_VERSION:
         raise UsageError(f"unsupported configuration version {config.version}: expected {CONFIG_VERSION}")
-    processes = config.list_processes()
-    addresses = [process.address for process in processes] + [member.peer_address for member in config.etcd]
+    _validate_etcd(config)
+    processes = [*config.list_processes(), *(member for member in config.etcd if member.is_external)]
+    addresses = [process.address for process in processes]
+    addresses += [member.peer_address for member in config.etcd if not member.is_external]
     for address in addresses:
         if not 0 < split_address(address)[1] < 2**16:
             raise UsageError(f"invalid address {address!r}: expected a port from 1 to 65535")
@@ -239,6 +250,19 @@ def validate_config(config: ClusterConfig) -> None:
         if link.sites[0] == link.sites[1]:
             raise UsageError(f"a link joins site {link.sites[0]!r} to itself")
     _validate_redundancy(config)
+
+
+def _validate_etcd(config: ClusterConfig) -> None:
+    if all(member.is_external for member in config.etcd):
+        return
+    for member in config.etcd:
+        if not (member.data_directory and member.peer_address):
+            raise UsageError(
+                f"etcd member {member.name!r} needs data_directory and peer_address;"
+                " for an external cluster, omit both from every member"
+            )
+    if config.etcd_security_directory:
+        raise UsageError("etcd_security_directory applies only to an external etcd cluster")
 
 
 def _validate_redundancy(config: ClusterConfig) -> None:

@@ -6,7 +6,7 @@ from costage.model.config import ClusterConfig
 def get_roles(config: ClusterConfig) -> dict[str, str]:
     """Return the role of each process name."""
     groups = {
-        "etcd": config.etcd,
+        "etcd": tuple(member for member in config.etcd if not member.is_external),
         "broker": config.brokers,
         "agent": config.agents,
         "blockserver": config.servers,

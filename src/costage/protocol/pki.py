@@ -23,7 +23,7 @@ _SERVICE_NAME = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, "costage-serv
 
 def list_hosts(config: ClusterConfig) -> list[str]:
     addresses = [process.address for process in config.list_processes()]
-    addresses += [member.peer_address for member in config.etcd]
+    addresses += [member.peer_address or member.address for member in config.etcd]
     return sorted({split_address(address)[0] for address in addresses})
 
 

@@ -76,6 +76,10 @@ class DiskLog:
         logged.finish_checkpoint(checkpoint)
         self._executor.submit(self._run_transaction, lambda: self._write_pages(checkpoint, snapshot, is_full), is_full)
 
+    def run_after_writes(self, action: Callable[[], None]) -> None:
+        """Run `action` once the pending writes have succeeded."""
+        self._executor.submit(lambda: action() if self._failed_at is None else None)
+
     def _write_pages(self, checkpoint: Checkpoint, snapshot: Snapshot, is_full: bool) -> None:
         connection = self._open_database()
         connection.execute("DELETE FROM entries")

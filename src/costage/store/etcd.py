@@ -1,4 +1,4 @@
-"""A client for the JSON gateway of etcd 3.4."""
+"""A client for the JSON gateway of etcd 3.4 and later."""
 
 import contextlib
 from collections.abc import AsyncGenerator, AsyncIterator, Iterable, Sequence
@@ -22,6 +22,7 @@ _FRAGMENT_SIZE = 3 * 2**20
 """The gateway of etcd 3.4.16 accepts a larger value, but refuses every reply above 4 MiB."""
 MAX_FRAGMENT_COUNT = MAX_REQUEST_SIZE // _FRAGMENT_SIZE + 1
 _MAX_SCAN_COUNT = 256
+_ABSENT_KEY = b"/costage/absent"
 
 Reply = TypeVar("Reply")
 Operation = dict[str, Any]
@@ -200,13 +201,19 @@ class EtcdClient:
 
         return await self._failover.call(f"etcd {method}", call_member, timeout, hedge_delay)
 
-    async def get(self, key: bytes, timeout: float = DEFAULT_TIMEOUT) -> RangeReply:
-        return await self.call("kv/range", {"key": key}, RangeReply, timeout)
+    async def read_keys(self, keys: Sequence[bytes], timeout: float = DEFAULT_TIMEOUT) -> TransactionReply:
+        """Read the latest values of `keys`.
+
+        In older releases, a member that was paused can answer a linearizable read with stale values. Deleting a key
+        that never exists changes no revision, but orders the transaction in the Raft log.
+        """
+        return await self.transact([], [build_delete(_ABSENT_KEY), *map(build_get, keys)], timeout=timeout)
 
     async def scan(self, start: bytes, end: bytes, revision: int = 0, *, keys_only: bool = False) -> list[KeyValue]:
         """Return the entries from `start` up to `end` as of `revision`, by default the latest, in key order."""
         fragments: list[KeyValue] = []
         limit = _MAX_SCAN_COUNT
+        revision = revision or (await self.read_keys([])).header.revision
         while True:
             request = {"key": start, "range_end": end, "revision": revision, "limit": limit, "keys_only": keys_only}
             try:
@@ -283,4 +290,6 @@ async def _read_lines(stream: aiohttp.StreamReader) -> AsyncIterator[bytes]:
 def connect_etcd(config: ClusterConfig, site: str) -> EtcdClient:
     """Return a client that prefers the members nearest to `site`."""
     members = sorted(config.etcd, key=lambda member: config.get_distance(site, member.site))
-    return EtcdClient([member.address for member in members], config.security_directory)
+    return EtcdClient(
+        [member.address for member in members], config.etcd_security_directory or config.security_directory
+    )

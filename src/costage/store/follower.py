@@ -14,12 +14,14 @@ from aiohttp import web
 
 from costage.model.config import ClusterConfig, ProcessConfig
 from costage.model.durable import create_directory
-from costage.model.errors import UnavailableError
+from costage.model.errors import CostageError, UnavailableError
 from costage.model.identity import Identity
+from costage.model.segments import SegmentKind
 from costage.protocol import store_api
+from costage.protocol.catalog_api import CatalogVersion, GetCatalogVersion
 from costage.protocol.rpc_server import RequestHandler
 from costage.protocol.store_api import PeerStatus, Position, SnapshotPart
-from costage.store import log
+from costage.store import disk_marker, log
 from costage.store.catalog import open_catalog
 from costage.store.codec import decode_value, encode_value
 from costage.store.disk_log import DiskLog
@@ -27,13 +29,15 @@ from costage.store.etcd import CompactedError, KeyValue, connect_etcd
 from costage.store.log import LogGapError, LoggedState, LogStatus
 from costage.store.namespace import Namespace
 from costage.store.pages import Snapshot
-from costage.store.peers import PeerClient, connect_peers
+from costage.store.peers import STATUS_TIMEOUT, PeerClient, connect_peers
 from costage.store.segment_store import SegmentStore
 
 STALENESS_TIMEOUT = 3.0
 _WATCH_IDLE_TIMEOUT = 3 * log.HEARTBEAT_INTERVAL
 _ETCD_TIMEOUT = 2.0
 _POLL_INTERVAL = 0.1
+_HEAD_READ_INTERVAL = 0.005
+"""Each read is an entry in etcd's log, so concurrent callers share one."""
 _COLLECTION_THRESHOLD = 20_000
 
 _logger = logging.getLogger(__name__)
@@ -52,6 +56,7 @@ class StateFollower:
         """Called after each batch of deltas, and when the catalog has caught up with the state."""
         self.handlers: dict[type, RequestHandler] = {
             store_api.GetPeerStatus: self._get_status,
+            GetCatalogVersion: self._get_catalog_version,
             store_api.ReadSnapshot: self._read_snapshot,
             store_api.ReadSegment: self._read_segment,
             store_api.WriteSegment: self._write_segment,
@@ -65,22 +70,30 @@ class StateFollower:
         self._confirmed_at = -math.inf
         self._is_changed = asyncio.Event()
         self._next_head_read: asyncio.Task[Position | None] | None = None
+        self._head_read_at = -math.inf
+        self._read_head_revision = 0
+        self.may_be_old = True
+        """Whether the state may lack deltas that this process had before its start."""
+        self._directory = Path(process.data_directory, "store")
         self._served_snapshot: tuple[bytes, Snapshot] | None = None
         self._disk: DiskLog | None = None
 
     async def __aenter__(self) -> Self:
-        config, process, directory = self._config, self.process, Path(self.process.data_directory, "store")
+        config, process, directory = self._config, self.process, self._directory
         async with contextlib.AsyncExitStack() as stack:
             self.peers = await stack.enter_async_context(connect_peers(config, process))
             create_directory(directory)
             # The state includes each job's environment.
             directory.chmod(0o700)
+            disk_marker.remove_marker_if_restored(directory)
             self.segments = SegmentStore(directory / "segments", process.site, self.peers)
             self.catalog = open_catalog(directory)
             self._etcd = await stack.enter_async_context(connect_etcd(config, process.site))
             if process in config.agents:
                 self._disk = stack.enter_context(contextlib.closing(DiskLog(directory / "state-v1.sqlite")))
             self.logged = await self._disk.load() if self._disk else LoggedState()
+            if self.logged.position.sequence and disk_marker.has_marker(directory):
+                self._confirm_state()
             await self._load_initial_state()
             # With the default threshold, a burst of new records triggers full collections that each scan the state.
             gc.set_threshold(_COLLECTION_THRESHOLD)
@@ -135,13 +148,51 @@ class StateFollower:
                     return
         raise UnavailableError(f"{self.process.name} cannot confirm within {timeout:g} s that its state is current")
 
+    async def synchronize_archive_catalog(self, timeout: float) -> None:
+        """Like `synchronize`, but only for archive files, which the peers can confirm while etcd is down.
+
+        That takes every agent: any that does not answer may be the only one with a registration.
+        """
+        if self.is_etcd_reachable:
+            return await self.synchronize(timeout)
+        versions = await asyncio.gather(*map(self._fetch_catalog_version, self.peers.peers))
+        own = self._build_catalog_version()
+        for peer, version in zip(self.peers.peers, versions, strict=True):
+            prefix = f"{self.process.name} cannot confirm without etcd that its catalog is current: {peer.name}"
+            if version is None and peer in self._config.agents:
+                raise UnavailableError(f"{prefix} does not answer")
+            if version and version.segment_id != own.segment_id and not version.position.precedes(own.position):
+                raise UnavailableError(f"{prefix} has a later one")
+        self.namespace.require_segments(SegmentKind.FILES)
+
+    async def _fetch_catalog_version(self, peer: ProcessConfig) -> CatalogVersion | None:
+        with contextlib.suppress(CostageError):
+            return await self.peers.client.call(peer.address, GetCatalogVersion(), timeout=STATUS_TIMEOUT)
+        return None
+
+    def _build_catalog_version(self) -> CatalogVersion:
+        segments = (segment for segment in self.state.segments.values() if segment.kind is SegmentKind.FILES)
+        _, segment_id = max(((segment.index, segment.segment_id) for segment in segments), default=(0, ""))
+        return CatalogVersion(self.logged.position, segment_id)
+
+    async def _get_catalog_version(self, identity: Identity, request: GetCatalogVersion) -> CatalogVersion:
+        identity.require_admin()
+        return self._build_catalog_version()
+
+    def _confirm_state(self) -> None:
+        if self.may_be_old and self._disk:
+            self._disk.run_after_writes(lambda: disk_marker.write_marker(self._directory))
+        self.may_be_old = False
+
     async def _read_head(self) -> Position | None:
-        self._next_head_read = None
+        await asyncio.sleep(max(0.0, self._head_read_at + _HEAD_READ_INTERVAL - time.monotonic()))
+        self._next_head_read, self._head_read_at = None, time.monotonic()
         try:
-            reply = await self._etcd.get(log.HEAD_KEY, 2 * _ETCD_TIMEOUT)
+            entries = (await self._etcd.read_keys([log.HEAD_KEY], 2 * _ETCD_TIMEOUT)).list_entries()
         except UnavailableError:
             return None
-        head: Position = decode_value(reply.kvs[0].value, Position) if reply.kvs else Position()
+        head: Position = decode_value(entries[0].value, Position) if entries else Position()
+        self._read_head_revision = entries[0].mod_revision if entries else 0
         return head
 
     async def wait_until(self, condition: Callable[[], bool]) -> None:
@@ -213,6 +264,7 @@ class StateFollower:
         self.segments.retain_page_segments(status.checkpoint.page_segments.values())
         if not self.is_etcd_behind:
             self.has_caught_up.set()
+            self._confirm_state()
 
     async def _follow_log(self) -> None:
         while True:
@@ -235,6 +287,9 @@ class StateFollower:
                     self._apply_put(put)
                 if self.status.head != self.logged.position:
                     raise LogGapError(f"the state was rewritten at delta {self.status.head.sequence}")
+                if self.status.head_revision < self._read_head_revision <= self.status.revision:
+                    self._read_head_revision = 0
+                    raise LogGapError(f"the watch has lost the successor of delta {self.status.head.sequence}")
                 self._confirmed_at = time.monotonic()
                 if self.logged.position != position:
                     self.handle_commit()
@@ -256,7 +311,8 @@ class StateFollower:
     async def _get_status(self, identity: Identity, request: store_api.GetPeerStatus) -> PeerStatus:
         identity.require_admin()
         missing_count = len(self.state.segments.keys() - self.catalog.segments.keys())
-        return PeerStatus(self.logged.position, self.is_etcd_reachable or self._follow_task.done(), missing_count)
+        is_following = self.is_etcd_reachable or self._follow_task.done()
+        return PeerStatus(self.logged.position, is_following, missing_count)
 
     async def _read_snapshot(self, identity: Identity, request: store_api.ReadSnapshot) -> SnapshotPart:
         identity.require_admin()

@@ -13,7 +13,7 @@ from costage.model.segments import Segment
 from costage.model.state import COUNTER_NAMES, ClusterState, Delta
 from costage.protocol.store_api import Position
 from costage.store.codec import decode_value
-from costage.store.etcd import EtcdClient, KeyValue, build_get, get_prefix_end
+from costage.store.etcd import EtcdClient, KeyValue, get_prefix_end
 from costage.store.pages import PageKey, Snapshot, find_changed_pages, load_page
 
 LOG_PREFIX = b"/costage/log/"
@@ -186,8 +186,7 @@ def load_image(image: Image, previous_files: FileTable | None = None) -> LoggedS
 
 
 async def read_log_status(etcd: EtcdClient, timeout: float) -> LogStatus:
-    reads = [build_get(key) for key in (LEADER_KEY, HEARTBEAT_KEY, HEAD_KEY, CHECKPOINT_KEY)]
-    reply = await etcd.transact([], reads, timeout=timeout)
+    reply = await etcd.read_keys([LEADER_KEY, HEARTBEAT_KEY, HEAD_KEY, CHECKPOINT_KEY], timeout)
     status = LogStatus(reply.header.revision)
     for put in reply.list_entries():
         status.apply_put(put)

@@ -5,7 +5,6 @@ import contextlib
 import ctypes
 import logging
 import os
-import shutil
 import signal
 import socket
 import tempfile
@@ -23,8 +22,9 @@ from costage.model.errors import UnavailableError, UsageError
 from costage.protocol import tls
 from costage.protocol.store_api import POSITION_PATH, Position
 from costage.store.codec import decode_value
-from costage.store.etcd import MAX_REQUEST_SIZE, EtcdClient, RangeReply, build_put
-from costage.store.etcd_install import find_etcd
+from costage.store.disk_marker import has_marker, remove_marker_if_restored, write_marker
+from costage.store.etcd import MAX_REQUEST_SIZE, EtcdClient, RangeReply, TransactionReply, build_put
+from costage.store.etcd_install import find_etcd, read_version
 from costage.store.log import HEAD_KEY
 from costage.store.voting import MemberStatus, explain_unsafe_vote, read_disk_position
 
@@ -64,6 +64,7 @@ class MemberLauncher:
         self._other_members = [other for other in config.etcd if other != member]
         self._executable = executable
         self._directory = Path(member.data_directory)
+        self._member_directory = self._directory / "member"
         self._peer_url = f"https://{member.peer_address}"
         self._initial_cluster = {other.name: f"https://{other.peer_address}" for other in config.etcd}
         self._cluster_state = "existing"
@@ -73,6 +74,7 @@ class MemberLauncher:
 
     def build_command(self, client_address: str) -> list[str]:
         security_directory = Path(self._config.security_directory)
+        experimental_prefix = "experimental-" if read_version(self._executable) < (3, 6) else ""
         options: dict[str, object] = {
             "name": self._member.name,
             "data-dir": self._directory,
@@ -94,7 +96,7 @@ class MemberLauncher:
             "logger": "zap",
             "log-level": "warn",
             # Behind NAT, a peer's source address is not one that its certificate names.
-            "experimental-peer-skip-client-san-verification": "true",
+            f"{experimental_prefix}peer-skip-client-san-verification": "true",
         }
         for prefix in ("", "peer-"):
             options |= {
@@ -112,20 +114,32 @@ class MemberLauncher:
         _bind_address(self._member.address)
         _bind_address(self._member.peer_address)
         if any(self._directory.glob("member/wal/*.wal")):
+            remove_marker_if_restored(self._member_directory)
             async with self._serve_status():
                 if await self._restore_quorum() or await self._catch_up():
                     return
-            # etcd also exits on a full or read-only disk, whose data is intact and must not be deleted.
+            # etcd also exits on a full or read-only disk, whose data is intact and must stay in use.
             self._require_free_space()
             _logger.warning("the data in %s is old or damaged", self._directory)
+            await self._replace_member()
         elif await self._is_cluster_new():
             self._cluster_state = "new"
-            return
+        else:
+            # The others need not wait for a member that has nothing.
+            status = MemberStatus(self._member.name, None)
+            async with self._serve_document(self._member.address, _STATUS_PATH, lambda: status):
+                await self._replace_member()
+
+    async def _replace_member(self) -> None:
+        retry_delay = 0.25
         while True:
+            # Each failed attempt leaves a directory.
+            self._require_free_space()
             try:
                 await self._rejoin_as_learner()
                 if await self._catch_up():
                     return
+                await asyncio.sleep(retry_delay := 2 * retry_delay)
             except UnavailableError as error:
                 _logger.warning("cannot rejoin yet: %s", error)
             await asyncio.sleep(0.5)
@@ -168,7 +182,7 @@ class MemberLauncher:
         )
         if reply:
             position = decode_value(reply.kvs[0].value, Position) if reply.kvs else Position()
-            return MemberStatus(member.name, position, is_voting=True, is_serving=True)
+            return MemberStatus(member.name, position, is_voting=True, is_serving=True, is_confirmed=True)
         if view is not None and not any(each.client_urls for each in view):
             return MemberStatus(member.name, None)
         return cast(MemberStatus | None, status)
@@ -181,7 +195,8 @@ class MemberLauncher:
         return {follower: position for follower, position in zip(followers, positions, strict=True) if position}
 
     def _get_status(self) -> MemberStatus:
-        return MemberStatus(self._member.name, self._disk_position, self._is_voting)
+        is_confirmed = has_marker(self._member_directory)
+        return MemberStatus(self._member.name, self._disk_position, self._is_voting, is_confirmed=is_confirmed)
 
     @contextlib.asynccontextmanager
     async def _serve_status(self) -> AsyncIterator[None]:
@@ -285,7 +300,9 @@ class MemberLauncher:
             if self._peer_url in member.peer_urls or member.name == self._member.name:
                 await self._others.call("cluster/member/remove", {"ID": member.member_id}, _MemberList)
         # The removal committed, so a majority of the others has everything that is on this disk.
-        shutil.rmtree(self._directory / "member", ignore_errors=True)
+        if self._member_directory.exists():
+            path = self._member_directory.rename(self._directory / f"replaced-{time.time_ns()}")
+            _logger.warning("the former data is in %s, which can be deleted once the member has rejoined", path)
         request = {"peerURLs": [self._peer_url], "isLearner": True}
         reply = await self._others.call("cluster/member/add", request, _MemberList)
         self._initial_cluster = {
@@ -308,9 +325,9 @@ class MemberLauncher:
         try:
             while process.returncode is None:
                 with contextlib.suppress(UnavailableError):
-                    # A learner refuses this linearizable read.
-                    read = {"key": _BARRIER_KEY}
-                    await self._others.call_endpoint(client_address, "kv/range", read, RangeReply, timeout=1)
+                    # A learner refuses this write, and a voter answers once it has applied every earlier entry.
+                    request = {"success": [build_put(_BARRIER_KEY, b"")]}
+                    await self._others.call_endpoint(client_address, "kv/txn", request, TransactionReply, timeout=1)
                     return True
                 with contextlib.suppress(UnavailableError):
                     await self._promote_learner()
@@ -347,8 +364,8 @@ def _bind_address(address: str) -> int:
 async def run_service(config_path: Path, name: str) -> None:
     config = load_config(config_path)
     member = next((member for member in config.etcd if member.name == name), None)
-    if member is None:
-        raise UsageError(f"{config_path} has no etcd member named {name!r}")
+    if member is None or member.is_external:
+        raise UsageError(f"{config_path} has no etcd member named {name!r} that costage runs")
     executable = await asyncio.to_thread(find_etcd)
     # One writer and a dozen watchers need no parallelism, and Go's idle threads spin: see journal/control-plane-cpu.md.
     os.environ.setdefault("GOMAXPROCS", "1")
@@ -356,4 +373,5 @@ async def run_service(config_path: Path, name: str) -> None:
     async with EtcdClient(endpoints, config.security_directory) as others:
         launcher = MemberLauncher(config, member, others, executable)
         await launcher.prepare_disk()
+    write_marker(Path(member.data_directory, "member"))
     os.execv(executable, launcher.build_command(member.address))

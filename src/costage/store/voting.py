@@ -32,6 +32,8 @@ class MemberStatus(msgspec.Struct, frozen=True):
     is_voting: bool = False
     is_serving: bool = False
     """A serving member tells only what it has applied. Its log may also hold the next delta."""
+    is_confirmed: bool = False
+    """The member has run on this disk since its host booted, and nothing has restored the disk since."""
 
 
 def _read_positions(path: Path) -> list[Position]:
@@ -79,6 +81,13 @@ def explain_unsafe_vote(
         for process, position in follower_positions.items():
             if latest.precedes(position) and position.sequence not in unapplied_sequences:
                 return f"{prefix}, the rest end at delta {latest.sequence}, and {process.name} has {position.sequence}"
+        # Agents and brokers can only object. Those of one site are rolled back together, and the others may be behind.
+        for member in positions:
+            if not member.is_confirmed and (member == own or member.is_voting):
+                return (
+                    f"{prefix}, and {member.name} has rebooted or was restored, so its disk may be old. If they never"
+                    f" return, run `costage admin confirm-disk {member.name}` on its host"
+                )
     # A member with the latest delta refuses every candidate without it, so it must be part of each quorum.
     outdated = {member for member, position in positions.items() if position.precedes(latest)}
     voter_count = 1 + sum(member.is_voting or member.name < own.name for member in outdated - {own})

@@ -1,0 +1,16 @@
+"""The request with which agents and brokers compare their catalogs while etcd is down."""
+
+import msgspec
+
+from costage.protocol.rpc_base import Request
+from costage.protocol.store_api import Position
+
+
+class CatalogVersion(msgspec.Struct, frozen=True):
+    position: Position
+    segment_id: str
+    """The latest segment of archive files at `position`."""
+
+
+class GetCatalogVersion(Request[CatalogVersion], frozen=True):
+    pass

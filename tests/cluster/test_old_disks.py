@@ -1,0 +1,120 @@
+"""No agent answers, and no etcd member votes, from a disk that may be old."""
+
+import time
+
+import psutil
+import pytest
+
+import costage
+from costage.model.errors import UnavailableError
+from costage.protocol.rpc_sync import RpcClient
+from costage.protocol.token_discovery import discover_token
+from costage.protocol.user_api import ListDirectory, StatPath
+from costage.testbed import ArchiveFile, Server, Site, Tape, Topology, wait_until
+from costage.testbed.tape_content import generate_content
+from tests.output_load import check_outputs, save_outputs, wait_for_etcd_member
+
+SITES = ("archive", "east", "west")
+FILE_SIZE = 1000
+
+
+@pytest.fixture(scope="module")
+def topology():
+    sites = tuple(Site(name, servers=(Server(count=1),)) for name in SITES)
+    return Topology(sites=sites, tape=Tape(drives=1, mount_time=0.1, seek_time=0.01))
+
+
+@pytest.fixture(autouse=True)
+def undo_faults(testbed):
+    yield
+    testbed.faults.heal_network()
+    for site in SITES:
+        testbed.faults.restore_site(site)
+    for site in SITES:
+        wait_for_etcd_member(testbed, site)
+    testbed.wait_until_ready()
+
+
+def call_east_agent(config, request):
+    """Return the reply, or None if the agent refuses to answer. Waits until the agent listens."""
+    address = next(agent.address for agent in config.agents if agent.site == "east")
+
+    def send_request():
+        try:
+            return [RpcClient(config.security_directory).call(address, request, token=discover_token(), timeout=20)]
+        except UnavailableError as error:
+            return [None] if "cannot confirm" in str(error) else []
+
+    return wait_until(send_request, timeout=60)[0]
+
+
+def read_archive_file(path):
+    with costage.open(path, timeout=60) as file:
+        assert file.read() == generate_content(path, 0, FILE_SIZE)
+
+
+def test_agent_that_is_cut_off_lists_nothing_and_answers_nothing_from_a_restored_disk(testbed):
+    faults, paths = testbed.faults, [f"/data/grown/{number}" for number in range(8)]
+    testbed.archive_files(ArchiveFile(path, FILE_SIZE) for path in paths[:4])
+    testbed.run_function("east", read_archive_file, paths[0])
+    faults.snapshot_disk("agent-east")
+    testbed.archive_files(ArchiveFile(path, FILE_SIZE) for path in paths[4:])
+    faults.partition_network("east")
+
+    faults.kill_process("agent-east")
+    faults.restart_process("agent-east")
+    testbed.run_function("east", read_archive_file, paths[0])
+    listing_after_restart = testbed.run_function("east", call_east_agent, testbed.config, ListDirectory("/data/grown"))
+
+    faults.roll_back_disk("agent-east")
+    faults.restart_process("agent-east")
+    for request in (ListDirectory("/data/grown"), StatPath(paths[0])):
+        assert testbed.run_function("east", call_east_agent, testbed.config, request) is None
+    assert listing_after_restart is None
+
+
+def test_agents_confirm_each_others_catalog_while_etcd_is_down(testbed):
+    faults, path = testbed.faults, "/data/outage/a"
+    testbed.archive_files([ArchiveFile(path, FILE_SIZE)])
+    testbed.run_function("east", read_archive_file, path)
+    for site in SITES:
+        faults.kill_process(f"etcd-{site}")
+    for action in (faults.snapshot_disk, faults.roll_back_disk, faults.restart_process):
+        action("agent-east")
+    listing = testbed.run_function("east", call_east_agent, testbed.config, ListDirectory("/data/outage"))
+    assert [entry.path for entry in listing.entries] == [path]
+    testbed.run_function("east", read_archive_file, path)
+
+
+def test_site_that_is_rolled_back_as_a_whole_does_not_vote(testbed):
+    faults, paths = testbed.faults, [f"/outputs/demo/rollback/{number}" for number in range(3)]
+    names = [f"{role}-east" for role in ("etcd", "agent", "broker")]
+    for name in names:
+        faults.snapshot_disk(name)
+    faults.partition_network("west")
+    testbed.run_function("east", save_outputs, paths, timeout=90)
+    for role in ("etcd", "agent", "broker"):
+        faults.kill_process(f"{role}-archive")
+    for action in (faults.roll_back_disk, faults.restart_process):
+        for name in names:
+            action(name)
+    faults.heal_network()
+
+    testbed.run_function("east", call_east_agent, testbed.config, StatPath("/outputs"))
+    time.sleep(8)
+    assert psutil.Process(testbed.get_process("etcd-east").pid).name() != "etcd"
+    assert testbed.run_function("east", call_east_agent, testbed.config, StatPath(paths[0])) is None
+    faults.restore_site("archive")
+    wait_for_etcd_member(testbed, "east")
+    testbed.run_function("west", check_outputs, paths)
+
+
+def test_operator_confirms_a_disk_when_a_member_never_returns(testbed):
+    faults = testbed.faults
+    for name in ("etcd-archive", "etcd-east"):
+        faults.kill_process(name)
+    for action in (faults.snapshot_disk, faults.roll_back_disk, faults.restart_process):
+        action("etcd-east")
+    result = testbed.run_command("east", ["costage", "admin", "confirm-disk", "etcd-east"])
+    assert result.returncode == 0, result.stderr
+    wait_for_etcd_member(testbed, "east")
