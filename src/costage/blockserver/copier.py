@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import ssl
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Sequence
 
 from costage.model.config import ServerConfig
 from costage.model.errors import UnavailableError
@@ -63,10 +63,18 @@ class _BlockSource:
 
 
 class Copier:
-    def __init__(self, server: ServerConfig, authority: CapabilityAuthority, tls_context: ssl.SSLContext) -> None:
+    def __init__(
+        self,
+        server: ServerConfig,
+        authority: CapabilityAuthority,
+        tls_context: ssl.SSLContext,
+        forwarders: Sequence[ServerConfig],
+    ) -> None:
         self._readers = {
             request_class: BlockReader(
-                ConnectionPool(server.site, authority.issue_service_capability(server.name, request_class), tls_context)
+                ConnectionPool(
+                    server.site, authority.issue_service_capability(server.name, request_class), tls_context, forwarders
+                )
             )
             for request_class in RequestClass
         }

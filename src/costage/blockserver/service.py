@@ -8,7 +8,7 @@ import math
 import os
 import resource
 import socket
-from collections.abc import Awaitable, Callable, Iterator, Mapping
+from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 
 from costage.blockserver.copier import Copier
@@ -20,6 +20,7 @@ from costage.blockserver.scrubber import MAX_SCRUB_RATE, SCRUB_FRACTION, run_scr
 from costage.blockserver.session import ServerContext, Session
 from costage.blockserver.store import PieceStore
 from costage.blockserver.substitute import Substitute
+from costage.blockserver.tunnel import Forwarder
 from costage.model.config import ClusterConfig, ServerConfig, load_config, split_address
 from costage.model.durable import create_directory
 from costage.model.errors import UsageError
@@ -50,7 +51,8 @@ async def run_service(config_path: Path, name: str) -> None:
         raise UsageError(f"block server {name} cannot listen on {server.address}: {error.strerror}") from None
     site_names = frozenset(site.name for site in config.sites)
     peers = {other.name: other for other in config.servers if other.site == server.site}
-    await run_server(listener, server, config.security_directory, site_names, compute_site_share(config, server), peers)
+    site_share = compute_site_share(config, server)
+    await run_server(listener, server, config.security_directory, site_names, site_share, peers, config.servers)
 
 
 def compute_site_share(config: ClusterConfig, server: ServerConfig) -> float:
@@ -67,6 +69,7 @@ async def run_server(
     site_names: frozenset[str],
     site_share: float,
     peers: Mapping[str, ServerConfig],
+    all_servers: Sequence[ServerConfig] = (),
 ) -> None:
     """Serve the connections of `listener` until cancellation, then close it."""
     with listener, _lock_directory(Path(server.data_directory)):
@@ -74,7 +77,7 @@ async def run_server(
         disk = Disk(PieceStore(Path(server.data_directory), server.capacity))
         dispatcher = Dispatcher(server.site, server.rate, site_share)
         client_context = tls.create_client_context(security_directory)
-        copier = Copier(server, authority, client_context)
+        copier = Copier(server, authority, client_context, all_servers)
         # A relayed block replaces many reads of it, so it precedes them.
         claims = Claims(server.name, math.inf, RequestClass.RESERVED_READ, rate=server.rate, is_service=True)
         relay = Relay(ConnectionPool(server.site, authority.issue_capability(claims), client_context), peers)
@@ -93,6 +96,7 @@ async def run_server(
             dispatcher,
             relay,
             substitute,
+            Forwarder(server.site, all_servers, client_context),
             manager.handle_request,
         )
         logger.info("serving %d pieces of disk %s", len(disk.store.inventory), disk.store.disk_id)

@@ -21,6 +21,7 @@ from costage.blockserver.relay import Relay
 from costage.blockserver.reply import ReadReply
 from costage.blockserver.store import PendingWrite
 from costage.blockserver.substitute import Substitute
+from costage.blockserver.tunnel import Forwarder
 from costage.model.errors import AccessDeniedError, AuthenticationError, CostageError, ProtocolError
 from costage.model.layout import BLOCK_SIZE
 from costage.model.tags import TAGS_SIZE, TaggedBlock
@@ -69,6 +70,7 @@ class ServerContext:
     dispatcher: Dispatcher
     relay: Relay
     substitute: Substitute
+    forwarder: Forwarder
     handle_management: Callable[[memoryview], Awaitable[bytes]]
 
 
@@ -110,6 +112,8 @@ class Session:
             while True:
                 await self._channel.feed_consumer(self._consume_reads)
                 request = _parse_header(await self._channel.receive(REQUEST_HEADER.size))
+                if request.operation == Operation.FORWARD:
+                    return await self._forward_connection(await self._channel.receive(request.body_length))
                 self._is_in_request = True
                 await self._receive_request(request)
                 self._is_in_request = False
@@ -155,6 +159,12 @@ class Session:
         if request.operation != Operation.AUTHENTICATE:
             raise AuthenticationError(f"operation {Operation(request.operation).name} before AUTHENTICATE")
         self._authenticate_client(await self._channel.receive(request.body_length))
+
+    async def _forward_connection(self, target_name: memoryview) -> None:
+        self._check_expiry()
+        if not self._channel.is_encrypted or self._tasks or self._outbox.has_reads:
+            raise ProtocolError("FORWARD needs a TLS connection without pending requests")
+        await self._server.forwarder.forward_connection(self._channel, bytes(target_name).decode(errors="replace"))
 
     def _authenticate_client(self, body: memoryview) -> None:
         proof, encoded_claims = bytes(body[:PROOF_SIZE]), bytes(body[PROOF_SIZE:])

@@ -226,7 +226,12 @@ class Uploader:
         """Return this process's pool for outputs, renewed with the ticket's capability. Runs on the I/O loop."""
         key = (os.getpid(), self._session.key)
         if key not in _pools:
-            pool = ConnectionPool(self._session.site or "", ticket.capability, self._session.get_ssl_context())
+            pool = ConnectionPool(
+                self._session.site or "",
+                ticket.capability,
+                self._session.get_ssl_context(),
+                self._session.config.servers,
+            )
             _pools[key] = pool, StragglerSet()
         _pools[key][0].set_capability(ticket.capability)
         return _pools[key]

@@ -255,7 +255,7 @@ async def run_service(config_path: Path, name: str) -> None:
     if mover is None:
         raise UsageError(f"{config_path} has no mover named {name!r}")
     capability = load_authority(config.security_directory).issue_service_capability(name)
-    pool = ConnectionPool(mover.site, capability, create_client_context(config.security_directory))
+    pool = ConnectionPool(mover.site, capability, create_client_context(config.security_directory), config.servers)
     issuer = TokenIssuer(config.security_directory)
     client = AsyncRpcClient(config.security_directory, lambda: issuer.get_service_token(name))
     broker = BrokerClient(client, [broker.address for broker in config.brokers])

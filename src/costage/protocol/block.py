@@ -67,6 +67,7 @@ class Operation(enum.IntEnum):
     RELAY = 10
     WRITE_PIECE = 11
     SUBSTITUTE = 12
+    FORWARD = 13
 
 
 WRITE_PREFIX = struct.Struct("<Q")
@@ -90,6 +91,7 @@ BODY_LENGTHS: dict[int, range] = {
     Operation.ABORT_WRITE: range(WRITE_PREFIX.size, WRITE_PREFIX.size + 1),
     Operation.RELAY: range(RELAY_BODY.size, RELAY_BODY.size + 1),
     Operation.SUBSTITUTE: range(SUBSTITUTE_PREFIX.size, 1024),
+    Operation.FORWARD: range(1, 65),
     Operation.MANAGE: range(1, MAX_MESSAGE_SIZE + 1),
 }
 

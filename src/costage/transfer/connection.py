@@ -8,7 +8,7 @@ import ssl
 import struct
 import time
 from collections.abc import Callable, Sequence
-from typing import Any, Protocol, cast
+from typing import Any, cast
 
 from costage.model.config import split_address
 from costage.model.errors import CostageError, IntegrityError
@@ -38,6 +38,8 @@ from costage.protocol.block import (
 )
 from costage.protocol.capabilities import encode_authentication, select_write_grant
 from costage.transfer.buffers import allocate_bytes
+from costage.transfer.detour import PROBE_DELAY, choose_forwarder, is_host_reachable, wait_until_reachable
+from costage.transfer.detour import ServerEndpoint as ServerEndpoint
 from costage.transfer.pacing import RequestPacer
 
 SILENCE_TIMEOUT = 6.0
@@ -51,15 +53,6 @@ _LOW_WATER_MARGIN = 1 << 15
 # Receives the data of cancelled requests. Nothing reads it, so all connections share it.
 _DISCARD_BUFFER = memoryview(bytearray(1 << 18))
 _NO_DATA = b"", memoryview(b"")
-
-
-class ServerEndpoint(Protocol):
-    @property
-    def name(self) -> str: ...
-    @property
-    def site(self) -> str: ...
-    @property
-    def address(self) -> str: ...
 
 
 class PendingRequest:
@@ -101,6 +94,7 @@ class BlockConnection(asyncio.BufferedProtocol):
         capability: Capability,
         tls_context: ssl.SSLContext | None,
         pacer: RequestPacer | None = None,
+        forwarders: Sequence[ServerEndpoint] = (),
     ) -> None:
         self.server = server
         self.error: CostageError | None = None
@@ -108,6 +102,10 @@ class BlockConnection(asyncio.BufferedProtocol):
         """From the latest reply: the server's estimate of how long a new request of this client would queue."""
         self.service_rate = 0.0
         """From the latest reply: the server's send rate over all clients while it is busy."""
+        self.is_superseded = False
+        """Set when a forwarded connection's direct link works again. It closes once it is idle."""
+        self._forwarders = forwarders
+        self._forwarder: ServerEndpoint | None = None
         self._loop = asyncio.get_running_loop()
         self._client_site = client_site
         self._capability = capability
@@ -252,6 +250,10 @@ class BlockConnection(asyncio.BufferedProtocol):
         self._transport.write(HELLO.pack(MAGIC, VERSION, self._client_site.encode()))
         if self._tls_context is not None:
             configure_wide_area_socket(transport.get_extra_info("socket"))
+            if self._forwarder is not None:
+                name = self.server.name.encode()
+                self._transport.write(encode_authentication(self._capability, self._forwarder.name, b""))
+                self._transport.write(encode_request_header(Operation.FORWARD, len(name), CONNECTION_REQUEST_ID) + name)
             # TLS hides the proof from everyone but the server, so it needs no challenge. That saves a round trip.
             self._answer_challenge(b"")
 
@@ -392,10 +394,41 @@ class BlockConnection(asyncio.BufferedProtocol):
             self._pacer.add_request(*self._held_reads.pop())
 
     async def _open_socket(self) -> None:
+        attempt = self._loop.create_task(self._connect_server(self.server))
         try:
-            await self._loop.create_connection(lambda: self, *split_address(self.server.address), ssl=self._tls_context)
+            await asyncio.wait([attempt], timeout=PROBE_DELAY)
+            if (
+                self._transport is None
+                and (forwarder := choose_forwarder(self._forwarders, self._client_site, self.server.site))
+                and not (attempt.done() and isinstance(attempt.result(), ConnectionError))
+                and not await is_host_reachable(self.server)
+                and self._transport is None
+            ):
+                attempt.cancel()
+                await asyncio.wait([attempt])
+                await self._use_forwarder(forwarder)
+            elif error := await attempt:
+                self.abort(f"cannot connect: {error}")
+        finally:
+            attempt.cancel()
+
+    async def _connect_server(self, server: ServerEndpoint) -> OSError | None:
+        try:
+            await self._loop.create_connection(lambda: self, *split_address(server.address), ssl=self._tls_context)
         except OSError as error:
-            self.abort(f"cannot connect: {error}")
+            return error
+        return None
+
+    async def _use_forwarder(self, forwarder: ServerEndpoint) -> None:
+        self._forwarder = forwarder
+        if error := await self._connect_server(forwarder):
+            return self.abort(f"cannot connect, directly or through {forwarder.name}: {error}")
+        await wait_until_reachable(self.server)
+        self.is_superseded = True
+        await asyncio.sleep(SILENCE_TIMEOUT)
+        while self._pending:
+            await asyncio.sleep(SILENCE_TIMEOUT)
+        return self.abort("replaced by a direct connection")
 
     def _check_silence(self) -> None:
         # Counting timer runs instead of reading the clock keeps a pause of this process from causing a timeout.

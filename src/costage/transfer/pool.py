@@ -2,6 +2,7 @@
 
 import ssl
 from collections import defaultdict
+from collections.abc import Sequence
 
 from costage.model.records import Capability
 from costage.transfer.connection import BlockConnection, ServerEndpoint
@@ -9,14 +10,20 @@ from costage.transfer.pacing import RequestPacer
 
 
 class ConnectionPool:
-    """Use it from one event loop. Connections to servers outside `site` use `tls_context`."""
+    """Use it from one event loop. Connections to servers outside `site` use `tls_context`.
 
-    def __init__(self, site: str, capability: Capability, tls_context: ssl.SSLContext) -> None:
+    If the link to a server's site is cut, one of `forwarders` at a third site carries the connection.
+    """
+
+    def __init__(
+        self, site: str, capability: Capability, tls_context: ssl.SSLContext, forwarders: Sequence[ServerEndpoint] = ()
+    ) -> None:
         self.site = site
         self.capability = capability
         self.pacers = defaultdict[str, RequestPacer](RequestPacer)
         """By the site of the servers."""
         self._tls_context = tls_context
+        self._forwarders = forwarders
         self._connections: dict[tuple[str, int], BlockConnection] = {}
 
     def get_connection(self, server: ServerEndpoint, stream_index: int = 0) -> BlockConnection:
@@ -27,9 +34,11 @@ class ConnectionPool:
         connection = self._connections.get((server.name, stream_index))
         if connection is not None and connection.server.address != server.address:
             connection.abort(f"the server moved to {server.address}")
-        if connection is None or connection.error is not None:
+        if connection is None or connection.error is not None or connection.is_superseded:
             tls_context = None if server.site == self.site else self._tls_context
-            connection = BlockConnection(server, self.site, self.capability, tls_context, self.pacers[server.site])
+            connection = BlockConnection(
+                server, self.site, self.capability, tls_context, self.pacers[server.site], self._forwarders
+            )
             self._connections[server.name, stream_index] = connection
         return connection
 
