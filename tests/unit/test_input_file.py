@@ -39,7 +39,7 @@ LAYOUT = build_layout(1, "east", {f"server{index}": 1 for index in range(4)})
 class MockSession:
     site = "east"
     job_id = None
-    config = types.SimpleNamespace(links=())
+    config = types.SimpleNamespace(links=(), servers=())
 
     def __init__(self, servers, loop):
         self.key = object()

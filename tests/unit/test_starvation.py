@@ -1,37 +1,53 @@
+import os
 import queue
+import shutil
+import time
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 
 from costage.client import reservation_monitor
-from costage.client.starvation import LagMeter, RateMeter
+from costage.client.counters import Counters
+from costage.client.lag import LagMeter
+from costage.client.starvation import Cause, RateMeter, add_increments
 from costage.client.transfers import map_in_threads
+from costage.client.wait_recorder import Wait, WaitRecorder
 from costage.model.errors import JobNotFoundError, ReservationRevokedError
-from costage.model.jobs import NoticeKind
-from costage.protocol.incidents import INCIDENT_FILE_VARIABLE, has_revocation
-from costage.protocol.worker_api import ReportNotice
+from costage.model.jobs import NoticeKind, RevokePolicy
+from costage.protocol.incidents import INCIDENT_FILE_VARIABLE, read_first_incident
+from costage.protocol.worker_api import ReportNotice, Reservation
 from costage.testbed import wait_until
 
 RATE = 50e6
 STEP = 0.1
 
 
-def find_first_notice(phases):
-    """Play `(duration, fraction of RATE received, fraction of time waited)` phases; return the time and the notice."""
-    meter, now = RateMeter(0.0), 0.0
+def iterate_notices(phases, cause=Cause.DATA):
+    """Play `(duration, fraction of RATE received, fraction of time waited)` phases; yield each time and notice."""
+    meter, totals, now, rate = RateMeter(), Counters().totals, 0.0, RATE
     for duration, rate_fraction, wait_fraction in phases:
         for _ in range(round(duration / STEP)):
             now += STEP
-            meter.record_wait(now - wait_fraction * STEP, now)
-            meter.record_bytes(now, int(rate_fraction * RATE * STEP))
-            if notice := meter.find_violation(RATE):
-                return now, notice
-    return None, None
+            totals[0] += rate_fraction * RATE * STEP
+            totals[cause] += wait_fraction * STEP
+            if notice := meter.find_violation(now, totals, rate):
+                rate = notice.rate
+                yield now, notice
+
+
+def find_first_notice(phases, cause=Cause.DATA):
+    return next(iterate_notices(phases, cause), (None, None))
 
 
 @pytest.mark.parametrize(
     ("phases", "starved_at"),
-    [([(30, 1, 0), (30, 0, 1)], 35), ([(30, 0, 1)], 10), ([(30, 0, 0), (30, 0, 1)], 35), ([(30, 0.4, 0.6)], 10)],
+    [
+        ([(30, 1, 0), (30, 0, 1)], 35),
+        ([(30, 0, 1)], 10),
+        ([(1, 1, 0), (29, 0, 0), (30, 0, 1)], 35),
+        ([(30, 0.4, 0.6)], 10),
+    ],
 )
 def test_starvation_is_detected_within_half_a_second(phases, starved_at):
     noticed_at, notice = find_first_notice(phases)
@@ -54,36 +70,46 @@ def test_lasting_shortfall_lowers_the_rate_to_the_sustainable_one():
     assert notice.rate == pytest.approx(0.7 * RATE, rel=0.01)
 
 
+def test_first_window_starts_at_the_first_read():
+    assert find_first_notice([(8, 0, 0), (40, 0.95, 1)]) == (None, None)
+
+
+def test_round_trips_replace_the_rate_by_the_received_one():
+    [(noticed_at, notice)] = iterate_notices([(200, 0.04, 0.96)], Cause.ROUND_TRIP)
+    assert (notice.kind, notice.reason_code) == (NoticeKind.RATE_REDUCED, "round_trips")
+    assert noticed_at < 10.5 and notice.rate == pytest.approx(2e6, rel=0.02)
+
+
+def test_warnings_about_unreserved_reads_keep_the_rate_and_become_rarer():
+    notices = [notice for _, notice in iterate_notices([(500, 0, 1)], Cause.UNRESERVED)]
+    assert [(notice.kind, notice.rate) for notice in notices] == [(NoticeKind.WARNING, RATE)] * 4
+
+
 def test_overlapping_waits_of_threads_count_once():
-    meter = RateMeter(0.0)
-    for index in range(200):
-        for _ in range(8):
-            meter.record_wait(index * STEP, (index + 0.3) * STEP)
-        assert meter.find_violation(RATE) is None
+    recorder = WaitRecorder(Counters())
+    waits = [Wait(Cause.DATA, 1.0, 0.1, str) for _ in range(8)]
+    for wait in waits:
+        recorder.begin_wait(1.0, wait)
+    for wait in waits:
+        recorder.end_wait(1.3, wait)
+    totals = recorder.counters.totals
+    assert (totals[Cause.ROUND_TRIP], totals[Cause.DATA]) == pytest.approx((0.1, 0.2))
 
 
-def test_window_that_ended_between_two_reads_is_checked():
-    meter = RateMeter(0.0)
-    for index in range(90):
-        meter.record_wait(index * STEP, (index + 1) * STEP)
-        assert meter.find_violation(RATE) is None
-    meter.record_bytes(27.0, 1)
-    assert meter.find_violation(RATE).kind is NoticeKind.REVOKED
+@pytest.mark.parametrize(("wait_times", "expected"), [([1, 1, 1], 1), ([0.4, 0], 0.4), ([0.5, 0.5], 0.75)])
+def test_bytes_of_processes_add_up_and_their_waits_overlap(wait_times, expected):
+    totals = add_increments([0, 0], [[10, wait_time] for wait_time in wait_times], duration=1.0)
+    assert totals == pytest.approx([10 * len(wait_times), expected])
 
 
 def test_the_same_waits_reduce_the_rate_once():
-    meter, rate, notices = RateMeter(0.0), RATE, []
-    for index in range(1, 2000):
-        meter.record_wait((index - 0.3 * (index < 600)) * STEP, index * STEP)
-        if notice := meter.find_violation(rate):
-            notices.append(notice.kind)
-            rate = notice.rate
+    notices = [notice.kind for _, notice in iterate_notices([(60, 0.7, 0.3), (140, 0.01, 0)])]
     assert notices == [NoticeKind.RATE_REDUCED]
 
 
 @pytest.fixture
 def clock(monkeypatch):
-    clock = SimpleNamespace(now=0.0, monotonic=lambda: clock.now)
+    clock = SimpleNamespace(now=0.0, monotonic=lambda: clock.now, sleep=time.sleep)
     monkeypatch.setattr(reservation_monitor, "time", clock)
     return clock
 
@@ -102,23 +128,39 @@ def monitor(request, clock, notices, tmp_path, monkeypatch):
 
     monkeypatch.setenv(INCIDENT_FILE_VARIABLE, str(tmp_path / "incidents"))
     monkeypatch.setenv("COSTAGE_WORKER_THREADS", request.param)
-    monitor = reservation_monitor.ReservationMonitor(SimpleNamespace(job_id=1, call=call_agent))
-    monitor.rate = RATE
+    monkeypatch.setenv("COSTAGE_JOB_ID", "1")
+    reservation = Reservation(0, RATE, 2, 0.0, RevokePolicy.STOP, ())
+    monkeypatch.setenv("COSTAGE_RESERVATION", msgspec.json.encode(reservation).decode())
+    session = SimpleNamespace(job_id=1, call=call_agent, token=os.urandom(8).hex())
+    monitor = reservation_monitor.ReservationMonitor(session)
     yield monitor
-    monitor.close()
+    shutil.rmtree(monitor._directory.path)
+
+
+def wait_for_data(monitor, clock, step_count):
+    for _ in range(step_count):
+        with monitor.measure_wait(Wait(Cause.DATA, clock.now, 0.0, str)):
+            clock.now += STEP
 
 
 def test_worker_that_computes_after_a_stall_is_notified_without_another_read(monitor, clock, notices, tmp_path):
-    for index in range(90):
-        clock.now = (index + 1) * STEP
-        monitor.record_wait(clock.now - STEP, clock.now)
+    wait_for_data(monitor, clock, 90)
     monitor.record_bytes(int(4.4 * RATE))
     monitor.check_revocation()
     clock.now = 10.3
     assert notices.get(timeout=30).reason_code == "starved"
-    wait_until(lambda: has_revocation(tmp_path / "incidents"))
+    wait_until(lambda: getattr(read_first_incident(tmp_path / "incidents"), "kind", "") == "revoked")
     with pytest.raises(ReservationRevokedError):
         monitor.check_revocation()
+
+
+def test_window_that_ended_between_two_samples_is_checked():
+    meter, totals = RateMeter(), Counters().totals
+    for index in range(1, 91):
+        totals[Cause.DATA] += STEP
+        assert meter.find_violation(index * STEP, totals, RATE) is None
+    totals[0] += 1
+    assert meter.find_violation(27.0, totals, RATE).kind is NoticeKind.REVOKED
 
 
 def test_lag_counts_only_waits_that_processing_does_not_hide_and_decays():
@@ -135,14 +177,9 @@ def test_lag_counts_only_waits_that_processing_does_not_hide_and_decays():
 
 
 def test_waits_of_parallel_transfers_count_for_the_calling_worker_thread(monitor, clock):
-    def wait_for_data(step_count):
-        for _ in range(step_count):
-            clock.now += STEP
-            monitor.record_wait(clock.now - STEP, clock.now)
-
     while clock.now < 12:
-        wait_for_data(3)
-        map_in_threads(wait_for_data, [3, 0])
+        wait_for_data(monitor, clock, 3)
+        map_in_threads(lambda step_count: wait_for_data(monitor, clock, step_count), [3, 0])
         clock.now += 4 * STEP
     with pytest.raises(ReservationRevokedError):
         monitor.check_revocation()

@@ -115,7 +115,7 @@ def _check_collisions(moves: _Pairs) -> None:
 class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
     """`config`, `site` and `token` are the arguments of `costage.Client`.
 
-    `wait_timeout` limits each wait for data, in seconds. `timeout` is accepted and ignored: coffea passes 60 s, which
+    `wait_timeout` limits each wait, in seconds. `timeout` is accepted and ignored: coffea passes 60 s, which
     is shorter than a tape recall. There is no `close`, because uproot would call it when it closes any one file.
     """
 
@@ -133,7 +133,7 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
         **options: Any,
     ) -> None:
         super().__init__(**options)
-        self._client = Client(config, site, token)
+        self._client = Client(config, site, token, timeout=wait_timeout)
         self._wait_timeout = wait_timeout
         self._content_ids: OrderedDict[str, int] = OrderedDict()
         """The version of each output that this instance has read a range of."""

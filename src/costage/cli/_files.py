@@ -11,16 +11,24 @@ from costage.client.client import Client
 from costage.client.session import Session
 from costage.model.errors import CostageError, PathNotFoundError, UsageError
 from costage.model.paths import normalize_path
+from costage.model.units import parse_duration
 from costage.protocol.user_api import Entry, ListDirectory
 
 COMPLETION_TIMEOUT = 2.0
+
+timeout_option = click.option(
+    "--timeout",
+    metavar="DURATION",
+    callback=lambda context, parameter, text: None if text is None else parse_duration(text),
+    help="Fail if the cluster or the data is unavailable for this long. Default: wait.",
+)
 
 
 def _match_glob(client: Client, pattern: str) -> list[Entry]:
     from costage.access.filesystem import CostageFileSystem  # Deferred: it imports the data path.
 
     try:
-        paths = set(CostageFileSystem().glob(pattern))
+        paths = set(CostageFileSystem(wait_timeout=client.timeout).glob(pattern))
     except ValueError as error:
         raise UsageError(f"{pattern}: {error}") from None
     # In a shell `[^1]` excludes 1, but in fsspec it matches 1.

@@ -7,33 +7,32 @@ from collections.abc import Iterable
 
 import click
 
-from costage.cli._files import complete_path, expand_paths
+from costage.cli._files import complete_path, expand_paths, timeout_option
 from costage.cli._output import print_message
 from costage.client.client import Client
 from costage.client.copying import COPY_BUFFER_SIZE, describe_incomplete_output, request_recalls
 from costage.model.paths import is_output_path, normalize_path
-from costage.model.units import parse_duration
 from costage.protocol.user_api import Entry
 
 
 def _list_entries(client: Client, path: str) -> Iterable[Entry]:
     if glob.has_magic(path) or is_output_path(path):
         return expand_paths(client, [path])
-    # Unlike a `stat`, the open outlasts any outage.
+    # An archive file is always complete, so it needs no `stat`.
     return [Entry(path, is_on_tape=True)]
 
 
 @click.command("cat")
 @click.argument("paths", metavar="PATH...", nargs=-1, required=True, shell_complete=complete_path)
-@click.option("--timeout", metavar="DURATION", help="Fail if data is unavailable for this long. Default: wait.")
-def command(paths: tuple[str, ...], timeout: str | None) -> None:
+@timeout_option
+def command(paths: tuple[str, ...], timeout: float | None) -> None:
     """Write files to standard output. Recalls those that are only on tape. PATH may be a quoted glob."""
-    client, timeout_seconds = Client(), None if timeout is None else parse_duration(timeout)
+    client = Client(timeout=timeout)
     entries = [entry for path in map(normalize_path, paths) for entry in _list_entries(client, path)]
     request_recalls(client, entries)
     for entry in entries:
         if not entry.is_complete:
             print_message(describe_incomplete_output(entry.path))
-        with client.open(entry.path, timeout=timeout_seconds) as file:
+        with client.open(entry.path) as file:
             shutil.copyfileobj(file, sys.stdout.buffer, COPY_BUFFER_SIZE)
     sys.stdout.buffer.flush()

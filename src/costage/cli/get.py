@@ -3,13 +3,12 @@
 import click
 
 from costage.cli._copies import run_copies
-from costage.cli._files import complete_any_path, expand_paths
+from costage.cli._files import complete_any_path, expand_paths, timeout_option
 from costage.cli._output import print_message
 from costage.client.client import Client
 from costage.client.copying import describe_incomplete_output, download_file, plan_download, request_recalls
 from costage.model.errors import ConflictError
 from costage.model.paths import normalize_path
-from costage.model.units import parse_duration
 
 
 @click.command("get")
@@ -17,17 +16,16 @@ from costage.model.units import parse_duration
 @click.option("-r", "-R", "--recursive", is_flag=True, help="Copy all files below a directory.")
 @click.option("-n", "--no-clobber", is_flag=True, help="Skip existing local files; resumes an interrupted copy.")
 @click.option("--allow-incomplete", is_flag=True, help="Copy incomplete outputs of a directory or glob too.")
-@click.option("--timeout", metavar="DURATION", help="Fail if data is unavailable for this long. Default: wait.")
+@timeout_option
 def command(
-    arguments: tuple[str, ...], recursive: bool, no_clobber: bool, allow_incomplete: bool, timeout: str | None
+    arguments: tuple[str, ...], recursive: bool, no_clobber: bool, allow_incomplete: bool, timeout: float | None
 ) -> None:
     """Copy files to the local disk, as cp does. PATH may be a quoted glob. After a single PATH, LOCAL is optional.
 
     A local file appears, or is replaced, only when all of it has been verified. The copy of an incomplete output has
     the sticky bit, and put keeps it incomplete.
     """
-    timeout_seconds = None if timeout is None else parse_duration(timeout)
-    client = Client()
+    client = Client(timeout=timeout)
     *paths, local = arguments if len(arguments) > 1 else (*arguments, ".")
     copies = plan_download(client, list(expand_paths(client, paths)), local, recursive=recursive)
     copies = [copy for copy in copies if not (no_clobber and copy.local_path.exists())]
@@ -39,7 +37,5 @@ def command(
     request_recalls(client, [copy.entry for copy in copies])
     run_copies(
         copies,
-        lambda copy, on_progress: download_file(
-            client, copy, on_progress, allow_incomplete=not copy.entry.is_complete, timeout=timeout_seconds
-        ),
+        lambda copy, on_progress: download_file(client, copy, on_progress, allow_incomplete=not copy.entry.is_complete),
     )

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 import click
 
 from costage.cli._file_list import quote_path
-from costage.cli._files import complete_path, expand_paths, format_locations, format_path
+from costage.cli._files import complete_path, expand_paths, format_locations, format_path, timeout_option
 from costage.cli._output import escape_controls, json_option, print_json
 from costage.client.client import Client
 from costage.model.paths import normalize_path
@@ -29,12 +29,13 @@ def _list_entries(client: Client, path: str, recursive: bool) -> Iterator[Entry]
 @click.option("-1/-l", "--paths-only/--long", help="Print only the paths, as --files-from reads them. Default: --long.")
 @click.option("-h", "-a", is_flag=True, hidden=True, expose_value=False)  # The defaults, as in `ls -lha`.
 @json_option
-def command(paths: tuple[str, ...], recursive: bool, paths_only: bool, as_json: bool) -> None:
+@timeout_option
+def command(paths: tuple[str, ...], recursive: bool, paths_only: bool, as_json: bool, timeout: float | None) -> None:
     """List files, with their sizes and where they are cached. Never recalls.
 
     PATH is a directory, a file or a quoted glob.
     """
-    client = Client()
+    client = Client(timeout=timeout)
     entries = (entry for path in paths or ["/"] for entry in _list_entries(client, path, recursive))
     if as_json:
         print_json(list(entries))

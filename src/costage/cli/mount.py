@@ -14,6 +14,7 @@ from costage.client.client import Client
 @click.argument("directory", type=click.Path(exists=True, file_okay=False, resolve_path=True))
 @click.option("--direct-io", is_flag=True, help="Bypass the page cache: faster for large reads, slower for small ones.")
 @click.option("--output-directory", "output_directories", multiple=True, hidden=True)
+@click.option("--share", "shares", type=(int, int, int), multiple=True, hidden=True)
 def command(directory: str, **options: Any) -> None:
     """Show the cluster's files under DIRECTORY, until Ctrl-C or `fusermount3 -u DIRECTORY`."""
     # Deferred, because `costage --help` imports every command.

@@ -2,7 +2,7 @@
 
 import click
 
-from costage.cli._files import complete_path
+from costage.cli._files import complete_path, timeout_option
 from costage.cli._output import format_count, format_time, json_option, print_fields, print_json
 from costage.client.client import Client
 from costage.model.units import format_size
@@ -18,9 +18,10 @@ def _describe_margin(entry: Entry) -> str | None:
 @click.command("stat")
 @click.argument("path", shell_complete=complete_path)
 @json_option
-def command(path: str, as_json: bool) -> None:
+@timeout_option
+def command(path: str, as_json: bool, timeout: float | None) -> None:
     """Show a file's size, checksum and copies. Never recalls."""
-    entry = Client().stat(path)
+    entry = Client(timeout=timeout).stat(path)
     if as_json:
         print_json(entry)
     elif entry.is_directory:

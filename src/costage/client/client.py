@@ -15,6 +15,7 @@ from costage.client.job_spec import (
     normalize_dataset,
 )
 from costage.client.jobs import Job, Reservation
+from costage.client.queries import run_query
 from costage.client.session import Session
 from costage.model.errors import UsageError
 from costage.model.identity import Identity
@@ -37,11 +38,19 @@ class Client:
     """Files and jobs of one cluster, as one user. Thread-safe, fork-safe and picklable.
 
     `config` defaults to $COSTAGE_CONFIG, `site` (where this process runs) to $COSTAGE_SITE, and `token` to WLCG
-    bearer token discovery.
+    bearer token discovery. `timeout` limits each wait of a lookup, and is the default of `open`; None waits forever.
     """
 
-    def __init__(self, config: str | Path | None = None, site: str | None = None, token: str | None = None) -> None:
+    def __init__(
+        self,
+        config: str | Path | None = None,
+        site: str | None = None,
+        token: str | None = None,
+        *,
+        timeout: float | None = None,
+    ) -> None:
         self.session = Session(config, site, token)
+        self.timeout = timeout
 
     def get_identity(self) -> Identity:
         return self.session.call(GetIdentity())
@@ -54,6 +63,7 @@ class Client:
 
     def open(self, path: PathArgument, mode: str = "rb", *, timeout: float | None = None) -> Any:
         """Open a seekable binary file. `timeout` limits each wait, in seconds; the default is to wait for the data."""
+        timeout = self.timeout if timeout is None else timeout
         if mode == "rb":
             from costage.client.reading import open_input
 
@@ -65,13 +75,14 @@ class Client:
         return open_output(self.session, _normalize_argument(path), mode, timeout=timeout)
 
     def stat(self, path: PathArgument) -> Entry:
-        return self.session.call(user_api.StatPath(_normalize_argument(path)))
+        path = _normalize_argument(path)
+        return run_query(self.session, user_api.StatPath(path), path, self.timeout)
 
     def list_directory(self, path: PathArgument, *, recursive: bool = False) -> Iterator[Entry]:
         """Yield a directory's entries in path order; `recursive` yields all files below it, and no directories."""
-        start_after = ""
+        path, start_after = _normalize_argument(path), ""
         while True:
-            listing = self.session.call(user_api.ListDirectory(_normalize_argument(path), recursive, start_after))
+            listing = run_query(self.session, user_api.ListDirectory(path, recursive, start_after), path, self.timeout)
             yield from listing.entries
             if not listing.has_more:
                 return
@@ -140,6 +151,6 @@ class Client:
         return self.session.call(job_api.SubmitJob(spec, self.session.site, dry_run))
 
 
-def open(path: PathArgument, mode: str = "rb", *, timeout: float | None = None, **storage_options: str) -> Any:
+def open(path: PathArgument, mode: str = "rb", *, timeout: float | None = None, **storage_options: Any) -> Any:
     """Open a seekable binary file. `storage_options` are the arguments of `Client`."""
     return Client(**storage_options).open(path, mode, timeout=timeout)

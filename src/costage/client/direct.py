@@ -14,7 +14,8 @@ from functools import cached_property
 from typing import TypeVar, TypeVarTuple
 
 from costage.client.fragments import Fragment, plan_parts
-from costage.client.reservation_monitor import ReservationMonitor, get_worker_thread_count
+from costage.client.reservation_monitor import ReservationMonitor
+from costage.client.worker_share import get_worker_thread_count
 from costage.model.errors import IntegrityError
 from costage.model.layout import count_blocks, get_block_extent
 from costage.model.tags import TAG_SIZE, TAGS_SIZE, PageBuffer, TaggedBlock, compute_page_seeds, verify_block

@@ -1,12 +1,13 @@
 """Handles of submitted jobs and of reservations."""
 
+import contextlib
 import math
 import time
 from collections.abc import Generator, Iterator
 from types import TracebackType
 from typing import Self
 
-from costage.client.session import BROKER_ATTEMPT_TIMEOUT, DEFAULT_CALL_TIMEOUT, Session
+from costage.client.session import DEFAULT_CALL_TIMEOUT, Session
 from costage.model.errors import CostageTimeoutError, JobRefusedError, ReservationRevokedError, UnavailableError
 from costage.model.jobs import ANY_SITE, JobState
 from costage.protocol.job_api import CancelJob, GetJob, JobView, LogChunk, ReadLogs, ReleaseReservation, RetryJob
@@ -14,6 +15,7 @@ from costage.protocol.worker_api import IssueJobToken
 
 STATUS_POLL_TIMEOUT = 5.0
 LOG_POLL_TIMEOUT = 2.0
+_REVOKED_RELEASE_TIMEOUT = 0.5
 
 
 def describe_job(status: JobView) -> str:
@@ -133,12 +135,15 @@ class Reservation(Job):
         self.storage_options = {"config": str(session.config_path), "site": status.site, "token": token}
 
     def release(self) -> JobView:
-        request = ReleaseReservation(str(self.id))
+        """End the reservation. Waits for the agent of its site, until that counts as lost."""
         try:
-            # The workers' agent knows of a revocation before the broker does.
-            return self._update_status(request, BROKER_ATTEMPT_TIMEOUT, self.storage_options["site"])
+            return self._release_at_site(self._session.config.server_lost_timeout)
         except UnavailableError:
-            return self._update_status(request)
+            return self._update_status(ReleaseReservation(str(self.id)))
+
+    def _release_at_site(self, timeout: float) -> JobView:
+        # The workers' agent knows of a revocation or a failed read before the broker does.
+        return self._update_status(ReleaseReservation(str(self.id)), timeout, self.storage_options["site"])
 
     def __enter__(self) -> Self:
         return self
@@ -146,6 +151,11 @@ class Reservation(Job):
     def __exit__(
         self, error_type: type[BaseException] | None, error: BaseException | None, traceback: TracebackType | None
     ) -> None:
+        if isinstance(error, ReservationRevokedError) and f"job {self.id} " in str(error):
+            # The revocation ends the reservation anyway, and a cut-off site must not delay or replace its error.
+            with contextlib.suppress(UnavailableError):
+                self._release_at_site(_REVOKED_RELEASE_TIMEOUT)
+            return
         status = self.release()
         # The workers' framework may have skipped the files that it could not read.
         if error is None and status.state != JobState.COMPLETED:

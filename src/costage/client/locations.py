@@ -1,6 +1,7 @@
 """The cache of file locations. Its threads make the lookups, so that no read or I/O callback waits for an agent."""
 
 import asyncio
+import contextlib
 import functools
 import logging
 import math
@@ -14,8 +15,9 @@ from pathlib import Path
 
 import msgspec
 
-from costage.client.reservation_monitor import ReservationMonitor, get_worker_thread_count
+from costage.client.reservation_monitor import ReservationMonitor
 from costage.client.session import Session
+from costage.client.worker_share import get_worker_thread_count
 from costage.model.errors import ConflictError, CostageError, IntegrityError, PathNotFoundError, UnavailableError
 from costage.model.layout import BLOCK_SIZE, MAX_DATA_COUNT, Layout
 from costage.model.paths import is_output_path
@@ -68,12 +70,17 @@ class RemoteFile:
     looked_up_at: float = -math.inf
     refresh_delay: float = _MIN_REFRESH_DELAY
 
+    def describe_wait(self) -> str:
+        if not self.wait_reason:
+            return self.path
+        estimate = "" if self.estimated_wait is None else f" (about {format_duration(self.estimated_wait)})"
+        return f"{self.path} is not available yet: {self.wait_reason}{estimate}"
+
     def announce_wait(self) -> None:
         """Say once on standard error what the file waits for."""
         if self.wait_reason and not self.has_announced_wait:
             self.has_announced_wait = True
-            estimate = "" if self.estimated_wait is None else f" (about {format_duration(self.estimated_wait)})"
-            _logger.warning("costage: %s is not available yet: %s%s", self.path, self.wait_reason, estimate)
+            _logger.warning("costage: %s", self.describe_wait())
 
 
 class Locator:
@@ -88,6 +95,9 @@ class Locator:
         self._reader = reader
         self._lock = threading.Lock()
         self._cache: OrderedDict[str, RemoteFile] = OrderedDict()
+        self._unopened_files: OrderedDict[str, RemoteFile] = OrderedDict()
+        """Located ahead of their opens, with room for each worker's batches, so that no worker evicts another's."""
+        self._max_unopened_count = max(_MAX_CACHED_FILE_COUNT, 2 * LOOKUP_BATCH_SIZE * get_worker_thread_count())
         self._queues: dict[Hashable, list[RemoteFile]] = {}
         """Each has a thread. Separate queues keep a lookup that waits for etcd or the broker from delaying others."""
         self._layouts: dict[int, tuple[int, Layout]] = {}
@@ -97,18 +107,18 @@ class Locator:
             self._cache_layouts(locations)
             self._publish_locations(locations)
             for located in locations.files:
-                file = self._get_file(located.path)
+                file = self._get_file(located.path, is_opened=False)
                 file.reservation_version = monitor.version
                 _finish_lookup(file, self._update_file(file, located, locations))
 
     def get_cached_file(self, path: str) -> RemoteFile | None:
-        file = self._cache.get(path)
+        file = self._cache.get(path) or self._unopened_files.get(path)
         return file if file is not None and file.is_located else None
 
     def start_lookup(self, paths: Sequence[str], deadline: float) -> RemoteFile:
         """Start locating those of `paths` that are not cached, and return the first path's file."""
         with self._lock:
-            files = [self._get_file(path) for path in paths]
+            files = [self._get_file(path, is_opened=path == paths[0]) for path in dict.fromkeys(paths)]
             files[0].lookup_deadline = max(files[0].lookup_deadline, deadline)
             for file in files:
                 if not file.is_located:
@@ -124,16 +134,17 @@ class Locator:
             with self._lock:
                 self._enqueue_file(file, queue_key=(is_output_path(file.path), file.requires_current_state))
 
-    def _get_file(self, path: str) -> RemoteFile:
+    def _get_file(self, path: str, *, is_opened: bool) -> RemoteFile:
         if is_output_path(path):
             # An output can be replaced at any time, so each open looks it up.
             return RemoteFile(path)
-        file = self._cache.pop(path, None)
+        cache = self._cache if is_opened or path in self._cache else self._unopened_files
+        file = self._cache.pop(path, None) or self._unopened_files.pop(path, None)
         if file is None or file.error is not None:
             file = RemoteFile(path)
-        self._cache[path] = file
-        if len(self._cache) > _MAX_CACHED_FILE_COUNT:
-            self._cache.popitem(last=False)
+        cache[path] = file
+        if len(cache) > (_MAX_CACHED_FILE_COUNT if cache is self._cache else self._max_unopened_count):
+            cache.popitem(last=False)
         return file
 
     def _enqueue_file(self, file: RemoteFile, queue_key: Hashable) -> None:
@@ -269,9 +280,10 @@ def _read_launch_locations(session: Session) -> Locations | None:
     if "COSTAGE_LOCATION_FILE" not in os.environ or os.environ.get("COSTAGE_JOB_ID") != str(session.job_id):
         return None
     path = Path(os.environ["COSTAGE_LOCATION_FILE"])
-    if time.time() - path.stat().st_mtime > _MAX_LOCATION_AGE:
-        return None
-    return msgspec.msgpack.decode(path.read_bytes(), type=Locations)
+    with contextlib.suppress(OSError):
+        if time.time() - path.stat().st_mtime <= _MAX_LOCATION_AGE:
+            return msgspec.msgpack.decode(path.read_bytes(), type=Locations)
+    return None
 
 
 def _finish_lookup(file: RemoteFile, error: CostageError | None) -> None:

@@ -50,7 +50,7 @@ def fetch_ranges(call: ReadCall, ranges: Sequence[Range], size: int) -> list[byt
     pieces: list[list[bytes]] = [[] for _ in ranges]
     deadline = _compute_deadline(call, size)
     for fragments in iterate_batches(ranges, call.file.source.block_size):
-        chunks = _fetch_fragments(call, fragments, deadline)
+        chunks = _fetch_fragments(call, fragments, size, deadline)
         for (_, _, index), chunk in zip(fragments, chunks, strict=True):
             pieces[index].append(chunk)
     return list(map(b"".join, pieces))
@@ -60,7 +60,7 @@ def fetch_pages(call: ReadCall, ranges: Sequence[Range], request_size: int, stor
     """Add the pages of `ranges` to `store`, for a request of `request_size` bytes, and return their total length."""
     source, deadline = call.file.source, _compute_deadline(call, request_size)
     return sum(
-        _fetch_parts(call, plan_parts(fragments, source.size)[0], deadline, lambda *_: None, store)
+        _fetch_parts(call, plan_parts(fragments, source.size)[0], request_size, deadline, lambda *_: None, store)
         for fragments in iterate_batches(ranges, source.block_size)
     )
 
@@ -72,27 +72,29 @@ def _compute_deadline(call: ReadCall, request_size: int) -> _Deadline:
     return _Deadline(rate and time.monotonic() + slack, call.context.monitor.compute_slack(request_size) - slack)
 
 
-def _fetch_fragments(call: ReadCall, fragments: list[Fragment], deadline: _Deadline) -> list[bytes]:
-    monitor, started_at = call.context.monitor, time.monotonic()
-    if (direct_chunks := call.context.direct_reader.read_fragments(call.file.source, fragments)) is not None:
-        monitor.record_bytes(sum(map(len, direct_chunks)))
-        if call.file.is_reserved and (now := time.monotonic()) > started_at + monitor.round_trip:
-            monitor.record_wait(started_at + monitor.round_trip, now)
-        return direct_chunks
-    keys, slices = plan_parts(fragments, call.file.source.size)
+def _fetch_fragments(call: ReadCall, fragments: list[Fragment], size: int, deadline: _Deadline) -> list[bytes]:
+    direct_reader, source = call.context.direct_reader, call.file.source
+    if direct_reader.select_replica(None, source):
+        with call.measure_wait(size):
+            direct_chunks = direct_reader.read_fragments(source, fragments)
+        if direct_chunks is not None:
+            call.context.monitor.record_bytes(sum(map(len, direct_chunks)))
+            return direct_chunks
+    keys, slices = plan_parts(fragments, source.size)
     chunks: dict[int, list[bytes]] = {}
 
     def cut_chunks(block_number: int, data: Buffer) -> None:
         # The receiving thread copies them while they are in its core's cache.
         chunks[block_number] = list(map(bytes, map(data.__getitem__, slices[block_number])))
 
-    _fetch_parts(call, keys, deadline, cut_chunks)
+    _fetch_parts(call, keys, size, deadline, cut_chunks)
     return [chunk for number in slices for chunk in chunks[number]]
 
 
 def _fetch_parts(
     call: ReadCall,
     keys: list[PartKey],
+    request_size: int,
     deadline: _Deadline,
     on_data: Callable[[int, Buffer], None],
     store: PageStore | None = None,
@@ -124,7 +126,7 @@ def _fetch_parts(
     read = Read(call.file.source, store_part, deadline_shift=deadline.shift, page_store=store)
     try:
         loop.call_soon_threadsafe(reader.request_scattered_parts, read, keys, deadline.needed_at)
-        call.wait_until(poll_parts)
+        call.wait_until(poll_parts, request_size)
     except BaseException:
         loop.call_soon_threadsafe(reader.close_read, read)
         raise

@@ -14,7 +14,7 @@ from costage.client.access_pattern import AccessPattern
 from costage.client.budget import BlockBudget
 from costage.client.locations import RemoteFile
 from costage.client.read_context import ReadCall, ReadContext
-from costage.client.reservation_monitor import get_worker_thread_count
+from costage.client.worker_share import get_worker_thread_count
 from costage.model.errors import UsageError
 from costage.model.layout import BLOCK_SIZE, count_blocks
 from costage.model.paths import is_output_path
@@ -140,9 +140,9 @@ class Stream:
         chunk = None
         if offset not in self._requested and (is_direct or direct_reader.has_block(self, number)):
             window = self._count_direct_blocks()
-            chunk = _cut_chunk(
-                direct_reader.read_block(self, source, number, window, length == self._block_size), start, length
-            )
+            with call.measure_wait():
+                block = direct_reader.read_block(self, source, number, window, length == self._block_size)
+            chunk = _cut_chunk(block, start, length)
         elif not offset and not self._requested:
             self._insert_head()
         return chunk or self._get_buffered_chunk(call, offset, end_offset, is_draining=is_direct)
@@ -181,7 +181,8 @@ class Stream:
                     self._send_requests([(key, 0.0)])
         if is_awaited:
             try:
-                call.wait_until(functools.partial(self._poll_part, key, offset))
+                unpredicted_size = 0 if was_requested else end_offset - offset
+                call.wait_until(functools.partial(self._poll_part, key, offset), unpredicted_size)
             finally:
                 with self._read_ahead.lock:
                     self._awaited_offsets.remove(offset)

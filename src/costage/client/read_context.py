@@ -7,21 +7,27 @@ import threading
 import time
 import weakref
 from collections.abc import Callable
+from contextlib import AbstractContextManager
 from typing import NoReturn
 
 from costage.client.direct import DirectReader
 from costage.client.io_thread import get_io_loop, run_coroutine
 from costage.client.locations import Locator, RemoteFile
-from costage.client.reservation_monitor import ReservationMonitor, get_worker_thread_count
+from costage.client.queries import build_lookup_wait
+from costage.client.reservation_monitor import get_monitor
 from costage.client.session import Session
+from costage.client.starvation import Cause
+from costage.client.wait_recorder import Wait
+from costage.client.worker_share import get_worker_thread_count
 from costage.model.errors import CostageError, CostageTimeoutError
 from costage.model.records import Capability
 from costage.transfer.pool import ConnectionPool
 from costage.transfer.reader import BlockReader
 
 _POLL_INTERVAL = 0.1
-_MAX_POLL_DURATION = 1.0
-"""A poll that took longer was suspended with its process, which is not a wait for data."""
+_SEEK_TIME = 0.015
+_MAX_SMALL_READ_LATENCY = 0.1
+"""Of healthy but busy servers and clients, beyond the network's round trip."""
 _MAX_STREAM_READER_COUNT = 8
 _ANNOUNCEMENT_DELAY = 1.0
 _SWITCH_INTERVAL = 0.0002
@@ -36,11 +42,10 @@ class ReadContext:
             sys.setswitchinterval(min(sys.getswitchinterval(), _SWITCH_INTERVAL))
         self.loop = get_io_loop()
         self.reader = run_coroutine(_create_reader(session))
-        self.monitor = ReservationMonitor(session)
+        self.monitor = get_monitor(session)
         self.locator = Locator(session, self.monitor, self.loop, self.reader)
         self.direct_reader = DirectReader(self.reader, self.monitor)
         weakref.finalize(self, self.direct_reader.close_connections).atexit = False
-        weakref.finalize(self, self.monitor.close).atexit = False
         weakref.finalize(self, self.loop.call_soon_threadsafe, self.reader.pool.close).atexit = False
         self._stream_readers: dict[DirectReader, weakref.ref[io.IOBase]] = {}
         self._stream_lock = threading.Lock()
@@ -67,44 +72,51 @@ async def _create_reader(session: Session) -> BlockReader:
         if site != session.site
     }
     # The first lookup supplies the capability, before any connection is opened.
-    pool = ConnectionPool(session.site or "", Capability(b"", b"", 0.0), session.get_ssl_context())
+    pool = ConnectionPool(
+        session.site or "", Capability(b"", b"", 0.0), session.get_ssl_context(), session.config.servers
+    )
     return BlockReader(pool, round_trips)
 
 
 class ReadCall:
     """One call by the user, which may wait several times."""
 
-    __slots__ = ("_uncounted_time", "context", "file", "timeout")
+    __slots__ = ("context", "file", "timeout")
 
     def __init__(self, context: ReadContext, file: RemoteFile, timeout: float | None) -> None:
         context.monitor.check_revocation()
         self.context = context
         self.file = file
         self.timeout = math.inf if timeout is None else timeout
-        self._uncounted_time = context.monitor.round_trip
 
-    def wait_until(self, poll: Callable[[float], bool]) -> None:
+    def measure_wait(self, unpredicted_size: int = 0) -> AbstractContextManager[None]:
+        """Count a block as the worker's wait. `unpredicted_size` is that of a request which only this call has made."""
+        monitor, file = self.context.monitor, self.file
+        if not file.is_located:
+            return monitor.measure_wait(build_lookup_wait(file.path, file.describe_wait))
+        latency = 0.0
+        if unpredicted_size and file.is_reserved:
+            latency = monitor.round_trip + _SEEK_TIME
+            # No server is fast enough to give the reserved rate to requests as small as this one.
+            if unpredicted_size < monitor.rate * latency:
+                latency += _MAX_SMALL_READ_LATENCY
+        cause = Cause.DATA if file.is_reserved else Cause.UNRESERVED
+        return monitor.measure_wait(Wait(cause, time.monotonic(), latency, file.describe_wait, monitor.round_trip))
+
+    def wait_until(self, poll: Callable[[float], bool], unpredicted_size: int = 0) -> None:
         """Call `poll(timeout)` until it returns True. Raises on a revocation, a permanent failure or the timeout."""
-        monitor = self.context.monitor
         started_at = now = time.monotonic()
-        while True:
-            is_done = poll(max(0.0, min(_POLL_INTERVAL, started_at + self.timeout - now)))
-            previous, now = now, time.monotonic()
-            wait_time = min(now - previous, _MAX_POLL_DURATION) - self._uncounted_time
-            self._uncounted_time = max(0.0, -wait_time)
-            if wait_time > 0 and self.file.is_reserved:
-                monitor.record_wait(now - wait_time, now)
-            if is_done:
-                return
-            monitor.check_revocation()
-            self._check_progress(now, now - started_at)
+        with self.measure_wait(unpredicted_size):
+            while not poll(max(0.0, min(_POLL_INTERVAL, started_at + self.timeout - now))):
+                self.context.monitor.check_revocation()
+                now = time.monotonic()
+                self._check_progress(now, now - started_at)
 
     def raise_failure(self, error: CostageError) -> NoReturn:
         """Raise a copy of `error`, which other threads may share, that names the path."""
         path = self.file.path
         error = type(error)(str(error) if path in str(error) else f"{path}: {error}")
-        if self.file.is_located or isinstance(error, CostageTimeoutError):
-            self.context.monitor.record_read_failure(error)
+        self.context.monitor.record_read_failure(path, error)
         raise error
 
     def _check_progress(self, now: float, wait_time: float) -> None:

@@ -1,48 +1,60 @@
-"""Follows a job's reservation from inside a worker, and detects starvation without the help of any other process."""
+"""One process's part in a reservation: it counts bytes and waits, and receives the notices.
 
+A job's supervisor adds up the counters of each worker's processes and decides on the notices. Without a supervisor, as
+under `reserve()`, a process runs the same meter on its own counters, which continue those of an earlier process.
+"""
+
+import contextlib
+import copy
+import hashlib
 import logging
 import os
 import threading
 import time
-from contextvars import ContextVar
+import weakref
+from collections import deque
+from collections.abc import Callable, Hashable, Iterator
+from pathlib import Path
 
 import msgspec
 
+from costage.client.counters import (
+    COUNTER_DIRECTORY_VARIABLE,
+    MOUNT_NAME,
+    CounterDirectory,
+    Counters,
+    create_counter_directory,
+)
 from costage.client.session import Session
 from costage.client.starvation import RateMeter
+from costage.client.wait_recorder import Wait, WaitRecorder
+from costage.client.worker_share import WorkerId, get_worker_id, get_worker_thread_count, is_share_path
+from costage.model import errors
 from costage.model.errors import CostageError, ReservationRevokedError, UnavailableError
-from costage.model.jobs import Notice, NoticeKind, RevokePolicy
-from costage.protocol.incidents import INCIDENT_FILE_VARIABLE, record_incident
+from costage.model.jobs import Notice, RevokePolicy, find_stop_notice, format_notice
+from costage.protocol.incidents import record_incident
 from costage.protocol.rpc_base import Request
 from costage.protocol.worker_api import ReportNotice, ReportReadFailure, Reservation, WatchReservation
 
 MIN_ROUND_TRIP = 0.005
 """The plan's round trip inside a site. It covers the request handling in the client and the server."""
 MAX_REQUEST_SLACK = 2.0
+UPDATE_INTERVAL = 0.1
 _REPORT_TIMEOUT = 0.5
-_METER_INTERVAL = 0.25
+_FAILURE_REPORT_TIMEOUT = 10.0
+"""Covers a failover to the agent of another site."""
 _WATCH_TIME = 10.0
 _FIRST_WATCH_DELAY = 0.7
 _WATCH_RETRY_DELAY = 1.0
 _MAX_WATCH_RETRY_DELAY = 60.0
-
-current_worker: ContextVar[int | None] = ContextVar("worker", default=None)
-"""The worker on whose behalf a thread of a mount or of a parallel transfer reads."""
+_MAX_CALLER_COUNT = 4096
+_MAX_UNUSED_MONITOR_COUNT = 64
 
 _logger = logging.getLogger(__name__)
 
 
-def get_worker_id() -> int:
-    return threading.get_ident() if (worker_id := current_worker.get()) is None else worker_id
-
-
-def get_worker_thread_count() -> int:
-    """Return the number of workers that this process stands for."""
-    return int(os.environ.get("COSTAGE_WORKER_THREADS", "1"))
-
-
 class ReservationMonitor:
-    """Thread-safe. Without a job it has no rate, and never raises."""
+    """Thread-safe. Outside a job it has no rate, counts nothing, and never raises."""
 
     def __init__(self, session: Session) -> None:
         self.rate = 0.0
@@ -52,137 +64,216 @@ class ReservationMonitor:
         """Changes whenever locations may have changed."""
         self._session = session
         self._policy = RevokePolicy.STOP
-        self._revocation: Notice | None = None
+        self._notices: list[Notice] = []
+        self._error: CostageError | None = None
+        """Raised by every read, once the job is revoked or has ended."""
         self._has_reported_failure = False
         self._last_report: tuple[threading.Thread, float] | None = None
+        self._watch_retry_delay = 0.0
         self._lock = threading.RLock()
-        self._is_closed = threading.Event()
-        self._started_at = time.monotonic()
-        self._process_meter = RateMeter(self._started_at) if get_worker_thread_count() == 1 else None
         self._reader_id = int.from_bytes(os.urandom(7))
         self._read_size = 0
-        self._worker_meters: dict[int, RateMeter] = {}
-        self._timed_meters: set[RateMeter] = set()
-        if session.job_id is None:
-            return
-        initial_reservation = os.environ.get("COSTAGE_RESERVATION")
-        if initial_reservation and os.environ.get("COSTAGE_JOB_ID") == str(session.job_id):
-            self._apply_reservation(msgspec.json.decode(initial_reservation, type=Reservation))
-        threading.Thread(target=self._watch_reservation, name="costage-reservation", daemon=True).start()
+        self._recorders: dict[str, WaitRecorder] = {}
+        """By worker name."""
+        self._caller_recorders: dict[WorkerId | int, WaitRecorder] = {}
+        self._meters: list[tuple[RateMeter, Counters]] = []
+        """For the counters that no supervisor reads."""
+        self._heartbeat: Counters | None = None
+        self._directory: CounterDirectory | None = None
+        self._is_supervised = False
+        if session.job_id is not None:
+            self._join_job()
 
-    def close(self) -> None:
-        self._is_closed.set()
+    def _join_job(self) -> None:
+        reservation = None
+        if os.environ.get("COSTAGE_JOB_ID") == str(self._session.job_id):
+            # A container may have a private /dev/shm.
+            with contextlib.suppress(KeyError, OSError):
+                reservation = msgspec.json.decode(os.environ["COSTAGE_RESERVATION"], type=Reservation)
+                self._directory = CounterDirectory(Path(os.environ[COUNTER_DIRECTORY_VARIABLE]))
+                self._is_supervised = True
+        if not self._is_supervised:
+            with contextlib.suppress(OSError):
+                self._directory = create_counter_directory(hashlib.sha256(self._session.token.encode()).hexdigest())
+                reservation = self._directory.load_reservation() or reservation
+        if reservation:
+            # An earlier process has logged and reported these.
+            self._notices += [*reservation.notices, *(self._directory.read_new_notices() if self._directory else ())]
+            self._apply_reservation(reservation)
+        _start_repeating(self._update_counters, "costage-counters", UPDATE_INTERVAL)
+        # A launched worker knows its reservation, so its first read need not compete with this call.
+        _start_repeating(self._watch_reservation, "costage-reservation", _FIRST_WATCH_DELAY * self._is_supervised)
+
+    def start_mount_heartbeat(self) -> None:
+        """Let the supervisor see when this process, the job's mount, stops running."""
+        if self._directory and self._is_supervised:
+            self._heartbeat = self._directory.acquire_counters(MOUNT_NAME)
+            self._heartbeat.record_heartbeat(time.monotonic())
 
     def check_revocation(self) -> None:
-        if self._revocation is not None and self._policy is not RevokePolicy.CONTINUE:
-            record_incident("revoked", self._revocation.reason)
-            self._wait_for_report()
-            raise ReservationRevokedError(f"job {self._session.job_id} is revoked: {self._revocation.reason}")
+        if (error := self._error) is not None:
+            if isinstance(error, ReservationRevokedError):
+                notice = find_stop_notice(self._notices, self._policy)
+                if not record_incident("revoked", notice.reason if notice else str(error)):
+                    self._wait_for_report()
+            raise copy.copy(error)
 
     def record_bytes(self, byte_count: int) -> None:
         if self._session.job_id is not None:
             with self._lock:
-                meter = self._get_meter()
                 self._read_size += byte_count
-                meter.record_bytes(now := time.monotonic(), byte_count)
-                if self.rate:
-                    meter.lag_meter.record_bytes(now, byte_count / self.rate)
-                self._check_meter(meter)
+                self._get_recorder().record_bytes(time.monotonic(), byte_count, self.rate)
+
+    @contextlib.contextmanager
+    def measure_wait(self, wait: Wait) -> Iterator[None]:
+        """Count the time in the block as a wait of the calling worker."""
+        if self._session.job_id is None:
+            yield
+            return
+        with self._lock:
+            recorder = self._get_recorder()
+            recorder.begin_wait(time.monotonic(), wait)
+        try:
+            yield
+        finally:
+            with self._lock:
+                recorder.end_wait(now := time.monotonic(), wait)
+                self._check_meters(now)  # The process may exit before the next update.
 
     def compute_slack(self, size: int) -> float:
         """Return the slack of the calling worker's read of `size` bytes. It is negative after recent waits."""
         with self._lock:
             if not self.rate:
                 return 0.0
-            return self._get_meter().lag_meter.compute_slack(time.monotonic(), min(size / self.rate, MAX_REQUEST_SLACK))
+            request_time = min(size / self.rate, MAX_REQUEST_SLACK)
+            return self._get_recorder().lag_meter.compute_slack(time.monotonic(), request_time)
 
-    def record_wait(self, start: float, end: float) -> None:
-        if self._session.job_id is not None:
-            with self._lock:
-                meter = self._get_meter()
-                meter.record_wait(start, end)
-                self._check_meter(meter)
-
-    def record_read_failure(self, error: CostageError) -> None:
+    def record_read_failure(self, path: str, error: Exception) -> None:
         """Make the job fail whatever its exit status, since frameworks skip the files that they cannot read."""
-        if self._session.job_id is not None and not self._has_reported_failure:
-            self._has_reported_failure = True
-            record_incident("read_error", str(error))
-            worker_index = os.environ.get("COSTAGE_WORKER_INDEX")
-            self._start_report(ReportReadFailure(int(worker_index) if worker_index else None, str(error)))
+        names_no_file = isinstance(error, errors.PathNotFoundError | errors.PathIsDirectoryError | errors.UsageError)
+        if names_no_file and not is_share_path(path):
+            return
+        message = str(error) if path in str(error) else f"{path}: {error}"
+        if isinstance(error, ReservationRevokedError):
+            record_incident("revoked", message)
+            return
+        is_recorded = record_incident("read_error", message)
+        with self._lock:
+            if self._session.job_id is not None and not self._has_reported_failure:
+                self._has_reported_failure = True
+                worker_index = os.environ.get("COSTAGE_WORKER_INDEX")
+                timeout = _REPORT_TIMEOUT if isinstance(error, errors.CostageTimeoutError) else _FAILURE_REPORT_TIMEOUT
+                self._start_report(ReportReadFailure(int(worker_index) if worker_index else None, message), timeout)
+        if not is_recorded:
             self._wait_for_report()
 
-    def _get_meter(self) -> RateMeter:
-        if self._process_meter:
-            return self._process_meter
-        if (worker_id := get_worker_id()) not in self._worker_meters:
-            self._worker_meters[worker_id] = RateMeter(self._started_at)
-        return self._worker_meters[worker_id]
+    def _get_recorder(self) -> WaitRecorder:
+        if (recorder := self._caller_recorders.get(worker_id := get_worker_id())) is None:
+            if len(self._caller_recorders) == _MAX_CALLER_COUNT:
+                del self._caller_recorders[next(iter(self._caller_recorders))]
+            recorder = self._caller_recorders[worker_id] = self._assign_recorder(worker_id)
+            recorder.used_at = time.monotonic()
+        return recorder
 
-    def _check_meter(self, meter: RateMeter) -> None:
-        if self.rate and (notice := meter.find_violation(self.rate)):
-            self._apply_notice(notice)
-            self._start_report(ReportNotice(notice))
-            if notice.kind is NoticeKind.REVOKED and self._policy is not RevokePolicy.CONTINUE:
-                record_incident("revoked", notice.reason)
-        if self.rate and meter.has_long_waits:
-            if not self._timed_meters:
-                threading.Thread(target=self._poll_meters, name="costage-meters", daemon=True).start()
-            self._timed_meters.add(meter)
+    def _assign_recorder(self, worker_id: WorkerId | int) -> WaitRecorder:
+        """Let a new caller continue the worker of its share that has been idle for the longest time."""
+        if isinstance(worker_id, int):
+            worker_id = WorkerId(int(os.environ.get("COSTAGE_WORKER_INDEX", "0")), get_worker_thread_count(), worker_id)
+        names = [f"{worker_id.share_index}.{index}" for index in range(worker_id.worker_count)]
+        name = min(names, key=lambda name: self._recorders[name].used_at if name in self._recorders else 0.0)
+        if name not in self._recorders:
+            self._recorders[name] = WaitRecorder(self._acquire_counters(name))
+        return self._recorders[name]
 
-    def _poll_meters(self) -> None:
-        """Check the windows that end while a worker computes after a stall."""
-        while not self._is_closed.wait(_METER_INTERVAL):
-            with self._lock:
-                for meter in list(self._timed_meters):
-                    meter.record_bytes(time.monotonic(), 0)
-                    self._check_meter(meter)
-                self._timed_meters = {meter for meter in self._timed_meters if self.rate and meter.has_long_waits}
-                if not self._timed_meters:
-                    return
+    def _acquire_counters(self, worker_name: str) -> Counters:
+        shared_counters = None
+        with contextlib.suppress(OSError):
+            shared_counters = self._directory.acquire_counters(worker_name) if self._directory else None
+        counters = shared_counters or Counters()
+        if not (shared_counters and self._is_supervised):
+            self._meters.append((RateMeter(counters.history), counters))
+        return counters
+
+    def _update_counters(self) -> float:
+        with self._lock:
+            now = time.monotonic()
+            for recorder in self._recorders.values():
+                recorder.update_counters(now)
+            if self._heartbeat:
+                self._heartbeat.record_heartbeat(now)
+            self._receive_local_notices()
+            self._check_meters(now)
+        return UPDATE_INTERVAL
+
+    def _receive_local_notices(self) -> None:
+        # What a revocation means is unknown before the reservation is.
+        for notice in self._directory.read_new_notices() if self._directory and self.version >= 0 else ():
+            if notice not in self._notices:
+                self._start_report(ReportNotice(notice), _REPORT_TIMEOUT)
+                self._announce_notice(notice)
+
+    def _check_meters(self, now: float) -> None:
+        for meter, counters in self._meters:
+            if self.rate and (notice := meter.find_violation(now, counters.totals, self.rate, counters.get_detail)):
+                self._start_report(ReportNotice(notice), _REPORT_TIMEOUT)
+                self._publish_notice(notice)
+                if find_stop_notice([notice], self._policy):
+                    record_incident("revoked", notice.reason)
 
     def _apply_reservation(self, reservation: Reservation) -> None:
         with self._lock:
+            if self._directory and not self._is_supervised and self.version != reservation.version:
+                self._directory.save_reservation(reservation)
             self.version = reservation.version
             self.round_trip = max(reservation.round_trip, MIN_ROUND_TRIP)
             self._policy = reservation.on_revoke
             for notice in reservation.notices:
-                self._apply_notice(notice)
-            if self._revocation is None:
-                self.rate = min(self.rate or reservation.rate, reservation.rate)
+                if notice not in self._notices:
+                    self._publish_notice(notice)
+            self._apply_notices(reservation.rate)
 
-    def _apply_notice(self, notice: Notice) -> None:
-        if notice.kind is NoticeKind.REVOKED and self._revocation is None:
-            self._revocation, self.rate = notice, 0.0
-            _logger.warning("costage: the reservation of job %s is revoked: %s", self._session.job_id, notice.reason)
-        elif notice.kind is NoticeKind.RATE_REDUCED and notice.rate < self.rate:
-            self.rate = notice.rate
-            _logger.warning("costage: the rate of job %s is reduced: %s", self._session.job_id, notice.reason)
+    def _publish_notice(self, notice: Notice) -> None:
+        if self._directory:
+            self._directory.append_notice(notice)
+        self._announce_notice(notice)
 
-    def _watch_reservation(self) -> None:
-        # A launched worker knows its reservation, so its first read need not compete with this call.
-        retry_delay = _FIRST_WATCH_DELAY if self.rate else 0.0
-        while not self._is_closed.wait(retry_delay):
-            try:
-                request = WatchReservation(self.version, _WATCH_TIME, self._reader_id, self._read_size)
-                self._apply_reservation(self._session.call(request))
-                retry_delay = 0.0
-            except UnavailableError:
-                retry_delay = _WATCH_RETRY_DELAY
-            except CostageError:
-                # The job has ended, or this agent has not heard of it yet.
-                retry_delay = min(2 * retry_delay + _WATCH_RETRY_DELAY, _MAX_WATCH_RETRY_DELAY)
+    def _announce_notice(self, notice: Notice) -> None:
+        _logger.warning("%s", format_notice(self._session.job_id, notice))
+        self._notices.append(notice)
+        self._apply_notices(self.rate)
 
-    def _start_report(self, request: Request[None]) -> None:
+    def _apply_notices(self, rate: float) -> None:
+        self.rate = min([rate, *(notice.rate for notice in self._notices)])
+        if stop_notice := find_stop_notice(self._notices, self._policy):
+            self._error = ReservationRevokedError(f"job {self._session.job_id} is revoked: {stop_notice.reason}")
+
+    def _watch_reservation(self) -> float:
+        # A supervisor reports the bytes of its workers.
+        read_size = None if self._is_supervised else self._read_size
+        try:
+            self._apply_reservation(
+                self._session.call(WatchReservation(self.version, _WATCH_TIME, self._reader_id, read_size))
+            )
+            self._watch_retry_delay = 0.0
+        except UnavailableError:
+            self._watch_retry_delay = _WATCH_RETRY_DELAY
+        except (ReservationRevokedError, errors.AuthenticationError) as error:
+            # The attempt has ended. The copy has no traceback, which would keep this monitor alive.
+            self._error = self._error or copy.copy(error)
+            return -1.0
+        except CostageError:
+            # This agent has not heard of the job yet.
+            self._watch_retry_delay = min(2 * self._watch_retry_delay + _WATCH_RETRY_DELAY, _MAX_WATCH_RETRY_DELAY)
+        return self._watch_retry_delay
+
+    def _start_report(self, request: Request[None], timeout: float) -> None:
         thread = threading.Thread(target=self._send_report, args=(request,), name="costage-report", daemon=True)
         thread.start()
-        self._last_report = thread, time.monotonic() + _REPORT_TIMEOUT
+        self._last_report = thread, time.monotonic() + timeout
 
     def _wait_for_report(self) -> None:
         """Without a supervisor, only the agent's record keeps the owner from releasing the reservation as completed."""
-        with self._lock:
-            last_report = self._last_report
-        if last_report and INCIDENT_FILE_VARIABLE not in os.environ:
+        if last_report := self._last_report:
             thread, deadline = last_report
             thread.join(deadline - time.monotonic())
 
@@ -193,5 +284,39 @@ class ReservationMonitor:
                 return self._session.call(request)
             except UnavailableError:
                 continue
+            except (ReservationRevokedError, errors.AuthenticationError):
+                return None  # The attempt has ended.
             except CostageError as error:
                 return _logger.warning("costage: an agent refused %s: %s", type(request).__name__, error)
+
+
+def _start_repeating(method: Callable[[], float], name: str, first_delay: float) -> None:
+    """Call `method` after each delay that it returns, until that is negative or its object has no other reference."""
+    reference = weakref.WeakMethod(method)
+
+    def repeat_calls(delay: float) -> None:
+        while delay >= 0:
+            time.sleep(delay)
+            delay = (reference() or (lambda: -1.0))()
+
+    threading.Thread(target=repeat_calls, args=(first_delay,), name=name, daemon=True).start()
+
+
+class _Monitors:
+    def __init__(self) -> None:
+        self.lock = threading.Lock()
+        self.by_session: weakref.WeakValueDictionary[Hashable, ReservationMonitor] = weakref.WeakValueDictionary()
+        self.newest: deque[ReservationMonitor] = deque(maxlen=_MAX_UNUSED_MONITOR_COUNT)
+
+
+# By process id, so that a forked child uses neither the locks nor the counters of its parent.
+_monitors: dict[int, _Monitors] = {}
+
+
+def get_monitor(session: Session) -> ReservationMonitor:
+    monitors = _monitors.get(os.getpid()) or _monitors.setdefault(os.getpid(), _Monitors())
+    with monitors.lock:
+        if (monitor := monitors.by_session.get(session.key)) is None:
+            monitor = monitors.by_session[session.key] = ReservationMonitor(session)
+            monitors.newest.append(monitor)
+        return monitor

@@ -78,8 +78,8 @@ class Session:
             self.config.get_site(self.site)
         self._explicit_site = site
         self._explicit_token = token
-        self._token = discover_token() if token is None else validate_token_syntax(token, "the token argument")
-        claims = _decode_claims(self._token)
+        self.token = discover_token() if token is None else validate_token_syntax(token, "the token argument")
+        claims = _decode_claims(self.token)
         self.job_id = claims.costage[0]
         self._nearest_site = self.site or self.config.get_user(claims.sub).site
         # An explicit token is compared whole, because nothing has verified its claims yet.
@@ -138,15 +138,15 @@ class Session:
                 return reply
 
     def _call_agent(self, address: str, request: Request[ReplyT], timeout: float) -> ReplyT:
-        token = self._token
+        token = self.token
         try:
             return self._cluster.rpc_client.call(address, request, token=token, timeout=timeout)
         except AuthenticationError:
             # The token file may have been renewed since it was read.
-            self._token = self._explicit_token or discover_token()
-            if self._token == token:
+            self.token = self._explicit_token or discover_token()
+            if self.token == token:
                 raise
-        return self._cluster.rpc_client.call(address, request, token=self._token, timeout=timeout)
+        return self._cluster.rpc_client.call(address, request, token=self.token, timeout=timeout)
 
     def _rank_agents(self, site: str | None) -> list[str]:
         agents = [agent for agent in self.config.agents if site in (None, agent.site)]

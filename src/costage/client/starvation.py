@@ -1,114 +1,139 @@
 """Decides from one worker's bytes and waits whether its reserved rate is honored. Sans-I/O."""
 
-import itertools
+import enum
 import math
-from collections import deque
+import struct
+from collections.abc import Callable, Sequence
 
-from costage.model.jobs import Notice, NoticeKind
+from costage.model.jobs import STARVATION_CODE, Notice, NoticeKind
 from costage.model.units import format_rate
 
 STARVATION_WINDOW = 10.0
 STARVATION_FRACTION = 0.5
 SHORTFALL_WINDOW = 60.0
 SHORTFALL_FRACTION = 0.9
-_BUCKET_DURATION = 0.25
-_BUCKET_COUNT = round(SHORTFALL_WINDOW / _BUCKET_DURATION)
-_LAG_DECAY_TIME = 8.0
-_MIN_WAIT_TIME = min(STARVATION_WINDOW * (1 - STARVATION_FRACTION), SHORTFALL_WINDOW * (1 - SHORTFALL_FRACTION))
+SAMPLE_INTERVAL = 0.25
 
 
-class LagMeter:
-    """Sums the waits that processing at the reserved rate does not hide, with an exponential decay."""
+class Cause(enum.IntEnum):
+    """What a worker waits for. The value is the index of the wait time in `Totals`."""
 
-    def __init__(self) -> None:
-        self.lag = self.blocked_time = 0.0
-        self._busy_until = self._updated_at = -math.inf
+    DATA = 1
+    LOOKUP = 2
+    MOUNT = 3
+    ROUND_TRIP = 4
+    UNRESERVED = 5
 
-    def compute_slack(self, now: float, request_time: float) -> float:
-        """Return when the worker needs its next request: after the previous one is processed, less its lag."""
-        return min(max(self._busy_until - now, 0.0), request_time) - self.lag
 
-    def record_bytes(self, now: float, processing_time: float) -> None:
-        self.lag *= math.exp((self._updated_at - now) / _LAG_DECAY_TIME)
-        self.lag += min(max(now - self._busy_until, 0.0), self.blocked_time)
-        self._busy_until = min(max(self._busy_until, now) + processing_time, now + _LAG_DECAY_TIME)
-        self._updated_at, self.blocked_time = now, 0.0
+Totals = Sequence[float]
+"""The bytes read, followed by the seconds waited for each `Cause`."""
+TOTAL_COUNT = 1 + len(Cause)
+FAULT_CAUSES = Cause.DATA, Cause.LOOKUP, Cause.MOUNT
+"""The causes that a reservation excludes. The others follow from what the worker reads."""
+
+_DESCRIPTIONS = {
+    Cause.DATA: "slow or unreachable block servers",
+    Cause.LOOKUP: "an agent to answer a lookup",
+    Cause.MOUNT: "its mount process, which was not responding",
+    Cause.ROUND_TRIP: "the round trips of opens and of random reads, which read-ahead cannot predict",
+    Cause.UNRESERVED: "a path outside the job's dataset, which has no reservation",
+}
+_REASON_CODES = {Cause.ROUND_TRIP: "round_trips", Cause.UNRESERVED: "unreserved_read"}
+_SAMPLE_COUNT = round(SHORTFALL_WINDOW / SAMPLE_INTERVAL) + 1
+_SAMPLE = struct.Struct(f"{TOTAL_COUNT}d")
+_FIRST_NUMBER, _LAST_NUMBER, _RATE, _RATE_NUMBER, _WARNING_NUMBER, _WARNING_INTERVAL = range(6)
+"""The indexes of the state. A sample's number is its monotonic time divided by `SAMPLE_INTERVAL`."""
+_STATE_SIZE = 6 * 8
+HISTORY_SIZE = _STATE_SIZE + _SAMPLE_COUNT * _SAMPLE.size
+
+
+def subtract_totals(new: Totals, old: Totals) -> Totals:
+    return [new_value - old_value for new_value, old_value in zip(new, old, strict=True)]
+
+
+def add_increments(totals: Totals, increments: Sequence[Totals], duration: float) -> Totals:
+    """Add what each of a worker's processes counted in `duration`. Their waits overlap as independent events do."""
+    fractions = [min(sum(increment[1:]) / duration, 1.0) for increment in increments]
+    scale = (1 - math.prod(1 - fraction for fraction in fractions)) / (sum(fractions) or 1.0)
+    return [
+        total + (scale if index else 1.0) * sum(increment[index] for increment in increments)
+        for index, total in enumerate(totals)
+    ]
 
 
 class RateMeter:
-    def __init__(self, started_at: float) -> None:
-        self.lag_meter = LagMeter()
-        self._bucket_end = started_at + _BUCKET_DURATION
-        self._byte_count = 0
-        self._wait_time = 0.0
-        self._wait_end = started_at
-        self._buckets: deque[tuple[int, float]] = deque(maxlen=_BUCKET_COUNT)
-        """The byte count and wait time of each finished bucket, newest first."""
-        self._new_bucket_count = 0
-        self._total_wait_time = 0.0
-        self._rate = 0.0
-        self._rate_changed_at = -math.inf
+    """All of its state is in `history`, initially `HISTORY_SIZE` zero bytes, so another process can continue it."""
 
-    @property
-    def has_long_waits(self) -> bool:
-        """Whether a later window can fall short even if the worker makes no further read."""
-        return self._total_wait_time + self._wait_time > _MIN_WAIT_TIME
+    def __init__(self, history: memoryview | None = None) -> None:
+        history = history or memoryview(bytearray(HISTORY_SIZE))
+        self._state, self._samples = history[:_STATE_SIZE].cast("q"), history[_STATE_SIZE:]
 
-    def record_bytes(self, now: float, byte_count: int) -> None:
-        self._finish_buckets(now)
-        self._byte_count += byte_count
-
-    def record_wait(self, start: float, end: float) -> None:
-        """Record a wait, which should be shorter than a bucket. Time that overlaps an earlier wait counts once."""
-        self._finish_buckets(end)
-        self._wait_time += (duration := max(0.0, end - max(start, self._wait_end)))
-        self.lag_meter.blocked_time += duration
-        self._wait_end = max(self._wait_end, end)
-
-    def find_violation(self, rate: float) -> Notice | None:
-        """Return the notice that the windows which have ended since the last call require."""
-        if self._rate and rate != self._rate:
-            self._rate_changed_at = self._bucket_end
-        new_count, self._new_bucket_count, self._rate = min(self._new_bucket_count, _BUCKET_COUNT), 0, rate
-        if not new_count or not self.has_long_waits:
+    def find_violation(
+        self, now: float, totals: Totals, rate: float, get_detail: Callable[[float, Cause], str] = lambda *_: ""
+    ) -> Notice | None:
+        """Record the worker's `totals`, and return the notice that the windows which end `now` require."""
+        state, number = self._state, int(now / SAMPLE_INTERVAL)
+        if number <= state[_LAST_NUMBER]:
             return None
-        for first_index in range(new_count):
-            if shortfall := self._find_shortfall(rate, STARVATION_WINDOW, STARVATION_FRACTION, first_index):
-                return Notice(NoticeKind.REVOKED, "starved", shortfall[1])
-        # The waits that reduced the rate must not reduce it again.
-        if self._bucket_end < self._rate_changed_at + SHORTFALL_WINDOW:
-            return None
-        if shortfall := self._find_shortfall(rate, SHORTFALL_WINDOW, SHORTFALL_FRACTION, 0):
-            new_rate, reason = shortfall
-            reason += f"; the reserved rate is now {format_rate(new_rate)}"
-            return Notice(NoticeKind.RATE_REDUCED, "rate_shortfall", reason, new_rate)
-        return None
+        # The caller may have been delayed, for example by a computation that held the GIL.
+        end_numbers = range(state[_LAST_NUMBER] + 1, number + 1)[-_SAMPLE_COUNT:]
+        self._record_sample(number, totals)
+        if state[_RATE] not in (0, int(rate)):
+            state[_RATE_NUMBER] = number
+        state[_RATE] = int(rate)
+        windows = [(end_number, STARVATION_WINDOW, STARVATION_FRACTION) for end_number in end_numbers]
+        windows.append((number, SHORTFALL_WINDOW, SHORTFALL_FRACTION))
+        notice = next(filter(None, (self._check_window(rate, *window, get_detail) for window in windows)), None)
+        if notice and notice.kind is NoticeKind.WARNING:
+            if number < state[_WARNING_NUMBER] + state[_WARNING_INTERVAL]:
+                return None
+            state[_WARNING_NUMBER], state[_WARNING_INTERVAL] = number, 2 * state[_WARNING_INTERVAL] or _SAMPLE_COUNT
+        return notice
 
-    def _find_shortfall(
-        self, rate: float, window: float, fraction: float, first_index: int
-    ) -> tuple[float, str] | None:
-        """Return the sustainable rate and a description, if waiting kept the worker below `fraction` of `rate`."""
-        bucket_count = round(window / _BUCKET_DURATION)
-        if len(self._buckets) < first_index + bucket_count:
+    def _get_sample(self, number: int) -> Totals:
+        return _SAMPLE.unpack_from(self._samples, number % _SAMPLE_COUNT * _SAMPLE.size)
+
+    def _record_sample(self, number: int, totals: Totals) -> None:
+        state = self._state
+        if not state[_LAST_NUMBER]:
+            state[_FIRST_NUMBER] = state[_LAST_NUMBER] = number - 1
+        last_number = state[_LAST_NUMBER]
+        increments = subtract_totals(totals, self._get_sample(last_number))
+        # The samples that a delay of the caller has skipped are interpolated.
+        for age in range(min(number - last_number, _SAMPLE_COUNT)):
+            sample = subtract_totals(totals, [value * age / (number - last_number) for value in increments])
+            _SAMPLE.pack_into(self._samples, (number - age) % _SAMPLE_COUNT * _SAMPLE.size, *sample)
+        state[_LAST_NUMBER] = number
+        # The first window starts at the first read or delayed lookup. A program may open a file long before that.
+        if not any(value for index, value in enumerate(totals) if index != Cause.ROUND_TRIP):
+            state[_FIRST_NUMBER] = number
+
+    def _check_window(
+        self, rate: float, end_number: int, window: float, fraction: float, get_detail: Callable[[float, Cause], str]
+    ) -> Notice | None:
+        """Return a notice if waiting kept the worker below `fraction` of `rate` for `window` seconds."""
+        start_number = end_number - round(window / SAMPLE_INTERVAL)
+        if start_number < max(self._state[_FIRST_NUMBER], self._state[_LAST_NUMBER] + 1 - _SAMPLE_COUNT):
             return None
-        buckets = itertools.islice(self._buckets, first_index, first_index + bucket_count)
-        byte_counts, wait_times = zip(*buckets, strict=True)
-        received_rate, wait_fraction = sum(byte_counts) / window, min(sum(wait_times) / window, 1.0)
+        totals = subtract_totals(self._get_sample(end_number), self._get_sample(start_number))
+        received_rate, wait_fraction = totals[0] / window, min(sum(totals[1:]) / window, 1.0)
         if received_rate >= fraction * rate or wait_fraction <= 1 - fraction:
             return None
-        description = (
+        groups = FAULT_CAUSES, (Cause.ROUND_TRIP,), (Cause.UNRESERVED,)
+        cause = max(max(groups, key=lambda causes: sum(totals[each] for each in causes)), key=totals.__getitem__)
+        reason = (
             f"a worker received {format_rate(received_rate)} of its reserved {format_rate(rate)} "
-            f"and waited {wait_fraction:.0%} of {window:g} s"
+            f"and waited {wait_fraction:.0%} of {window:g} s, mostly for {_DESCRIPTIONS[cause]}"
         )
-        return max(received_rate, rate * (1 - wait_fraction)), description
-
-    def _finish_buckets(self, now: float) -> None:
-        if now < self._bucket_end:
-            return
-        idle_count = int((now - self._bucket_end) / _BUCKET_DURATION)
-        self._buckets.appendleft((self._byte_count, self._wait_time))
-        self._buckets.extendleft([(0, 0.0)] * min(idle_count, _BUCKET_COUNT))
-        self._bucket_end += (idle_count + 1) * _BUCKET_DURATION
-        self._new_bucket_count += idle_count + 1
-        self._total_wait_time = sum([wait_time for _, wait_time in self._buckets])
-        self._byte_count, self._wait_time = 0, 0.0
+        if detail := get_detail(end_number * SAMPLE_INTERVAL, cause):
+            reason += f" ({detail})"
+        if cause in FAULT_CAUSES and window == STARVATION_WINDOW:
+            return Notice(NoticeKind.REVOKED, STARVATION_CODE, reason)
+        # The waits that reduced the rate must not reduce it again.
+        if start_number < self._state[_RATE_NUMBER]:
+            return None
+        reason_code = _REASON_CODES.get(cause, "rate_shortfall")
+        if cause is Cause.UNRESERVED or received_rate < 1:
+            return Notice(NoticeKind.WARNING, reason_code, reason, rate)
+        reason += f"; the reserved rate is now {format_rate(received_rate)}"
+        return Notice(NoticeKind.RATE_REDUCED, reason_code, reason, received_rate)

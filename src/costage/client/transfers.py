@@ -7,7 +7,7 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from typing import TypeVar
 
-from costage.client.reservation_monitor import current_worker, get_worker_id
+from costage.client.worker_share import current_worker, get_worker_id
 
 ProgressCallback = Callable[[int], None]
 """Takes a further byte count. It raises to cancel the transfer, which must call it before it changes its target."""

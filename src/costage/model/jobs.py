@@ -10,6 +10,8 @@ from costage.model.records import Record
 ANY_SITE = "any"
 OVERRUN_CODE = "time_limit"
 STARVATION_CODE = "starved"
+NOTICE_PERIOD = 2.0
+"""The time from a revocation notice to SIGTERM, in which reads raise `ReservationRevokedError`."""
 
 
 class JobKind(enum.StrEnum):
@@ -113,6 +115,8 @@ class JobPlan(Record, frozen=True):
 class NoticeKind(enum.StrEnum):
     REVOKED = "revoked"
     RATE_REDUCED = "rate_reduced"
+    WARNING = "warning"
+    """A worker makes no progress for a cause that the reservation does not cover. The rate is unchanged."""
 
 
 class Notice(msgspec.Struct, frozen=True):
@@ -121,6 +125,28 @@ class Notice(msgspec.Struct, frozen=True):
     reason: str
     rate: float = 0.0
     """The rate of each worker from now on."""
+
+
+class WorkerUsage(msgspec.Struct, frozen=True, kw_only=True):
+    """The totals of one worker over all of its processes and commands. A task's usage is the difference of two."""
+
+    index: int
+    read_size: int
+    wait_time: float
+    """The time during which any process waited. For several workers in one process, their mean."""
+    fault_wait_time: float
+    """The part of `wait_time` that the cluster caused, and not the worker's access pattern."""
+    cpu_time: float
+    peak_memory_size: int
+
+
+def format_notice(job_id: object, notice: Notice) -> str:
+    subject = {
+        NoticeKind.REVOKED: f"the reservation of job {job_id} is revoked",
+        NoticeKind.RATE_REDUCED: f"the rate of job {job_id} is reduced",
+        NoticeKind.WARNING: f"job {job_id} is delayed",
+    }[notice.kind]
+    return f"costage: {subject}: {notice.reason}"
 
 
 def find_stop_notice(notices: Iterable[Notice], policy: RevokePolicy) -> Notice | None:

@@ -23,12 +23,15 @@ class Incident(msgspec.Struct, frozen=True):
     version: int = 1
 
 
-def record_incident(kind: IncidentKind, message: str) -> None:
-    """Append an incident; call it before raising the error. Does nothing outside a supervised job."""
-    if path := os.environ.get(INCIDENT_FILE_VARIABLE):
-        with open(path, "ab") as file:
+def record_incident(kind: IncidentKind, message: str) -> bool:
+    """Append an incident before its error is raised. Return False if no supervisor will see it."""
+    try:
+        with open(os.environ[INCIDENT_FILE_VARIABLE], "ab") as file:
             if file.tell() < _FILE_SIZE_MAX:
                 file.write(msgspec.json.encode(Incident(kind, message[:_MESSAGE_LENGTH_MAX])) + b"\n")
+    except (KeyError, OSError):
+        return False
+    return True
 
 
 def read_first_incident(path: Path) -> Incident | None:
@@ -40,7 +43,3 @@ def read_first_incident(path: Path) -> Incident | None:
         return msgspec.json.decode(first_line, type=Incident)
     except msgspec.DecodeError:
         return Incident("read_error", f"a read failed, and its record in {path} is incomplete")
-
-
-def has_revocation(path: Path) -> bool:
-    return path.exists() and b'{"kind":"revoked"' in path.read_bytes()

@@ -22,12 +22,12 @@ class WatchReservation(Request[Reservation], frozen=True):
     wait_seconds: float = 0.0
     reader_id: int = 0
     """Random for each process."""
-    read_size: int = 0
-    """The bytes that the process has read so far, for the status page."""
+    read_size: int | None = None
+    """The bytes that the process has read so far, for the status page; None if its supervisor reports them."""
 
 
 class ReportNotice(Request[None], frozen=True):
-    """A worker measured its own starvation or a lasting shortfall. The agent fsyncs the notice before it replies."""
+    """A worker's meter has issued `notice`. The agent fsyncs it before it replies."""
 
     notice: Notice
 

@@ -61,5 +61,11 @@ class JobDirectory:
         """Return the JSON Lines file of a supervisor's `ShareResult`s."""
         return self.run_path / f"{supervisor_rank}.results"
 
+    def get_report_path(self, supervisor_rank: int) -> Path:
+        return self.run_path / f"{supervisor_rank}.report"
+
+    def list_report_paths(self) -> list[Path]:
+        return list(self.run_path.glob("*.report"))
+
     def list_results_paths(self) -> list[Path]:
         return sorted(self.run_path.glob("*.results"))

@@ -6,11 +6,11 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 from costage.worker.errors import ShareError
 
-MOUNT_TIMEOUT = 60.0
 UNMOUNT_TIMEOUT = 5.0
 _POLL_INTERVAL = 0.005
 
@@ -18,22 +18,22 @@ _POLL_INTERVAL = 0.005
 class Mount:
     """Runs `costage mount` with the job's token, so that its reads count against the reservation."""
 
-    def __init__(self, environment: dict[str, str], log_path: Path, output_directories: list[str]) -> None:
+    def __init__(self, environment: dict[str, str], log_path: Path, options: list[str]) -> None:
         # Not in the job directory: its recursive removal would enter a stale mount and remove the user's outputs.
         self.directory = tempfile.mkdtemp(prefix="costage-mount-")
         self._log_path = log_path
         with log_path.open("wb") as log:
-            arguments = [sys.executable, "-I", "-m", "costage", "mount", self.directory]
-            arguments += [f"--output-directory={path}" for path in output_directories]
+            arguments = [sys.executable, "-I", "-m", "costage", "mount", self.directory, *options]
             self._process = subprocess.Popen(arguments, env=environment, stdout=log, stderr=log)
 
-    def wait_until_ready(self) -> None:
-        deadline = time.monotonic() + MOUNT_TIMEOUT
+    def wait_until_ready(self, raise_if_failed: Callable[[], None]) -> None:
+        """Wait without a timeout: the mount needs an agent, and the supervisor's meter counts a delay."""
         while not os.path.ismount(self.directory):
-            self.raise_if_exited()
-            if time.monotonic() > deadline:
-                raise ShareError("mount_failed", f"{self.directory} was not mounted within {MOUNT_TIMEOUT:g} s")
+            raise_if_failed()
             time.sleep(_POLL_INTERVAL)
+
+    def is_running(self) -> bool:
+        return self._process.poll() is None
 
     def raise_if_exited(self) -> None:
         if (exit_status := self._process.poll()) is not None:

@@ -15,13 +15,17 @@ from pathlib import Path
 
 import msgspec
 
+from costage.client.counters import COUNTER_DIRECTORY_VARIABLE
+from costage.model.jobs import NOTICE_PERIOD, STARVATION_CODE, Notice, format_notice
 from costage.model.linux import become_subreaper
 from costage.model.shares import list_placeholders, needs_mount
-from costage.protocol.incidents import INCIDENT_FILE_VARIABLE, has_revocation, read_first_incident
+from costage.protocol.incidents import INCIDENT_FILE_VARIABLE, read_first_incident
+from costage.protocol.worker_api import Reservation
 from costage.worker.collisions import CollisionWatcher
 from costage.worker.command import expand_commands
 from costage.worker.errors import ShareError
 from costage.worker.job_directory import STREAMS, JobDirectory, Launch, Share, ShareResult
+from costage.worker.meter import SupervisorMeter
 from costage.worker.mount import Mount
 from costage.worker.outputs import detect_overwrites, import_arguments, preload_client, save_outputs
 from costage.worker.process_tree import kill_descendants
@@ -50,12 +54,19 @@ class Supervisor:
         become_subreaper()
         self._processes = ProcessSet(len(shares))
         self._workers = {share.index: worker for share, worker in zip(shares, self._processes.workers, strict=True)}
+        reservation = msgspec.json.decode(launch.environment["COSTAGE_RESERVATION"], type=Reservation)
+        self._meter = SupervisorMeter(reservation, directory.get_report_path(rank), self._log_notice)
+        for share in shares:
+            self._meter.add_share(share, self._workers[share.index].reaper_id)
+        self._environment = launch.environment | {COUNTER_DIRECTORY_VARIABLE: str(self._meter.directory.path)}
 
     def run_shares(self) -> None:
         signal.signal(signal.SIGALRM, self._handle_grace_expiry)
         signal.signal(signal.SIGTERM, self._handle_sigterm)
         # Exclusive creation stops a second run of the same shares, such as after an operator requeues the Slurm job.
         with self._results_path.open("xb") as results, contextlib.ExitStack() as stack:
+            self._meter.start()
+            stack.callback(self._meter.close)
             stack.callback(kill_descendants)
             try:
                 if needs_mount(self._launch.command):
@@ -74,14 +85,25 @@ class Supervisor:
     def _start_mount(self, stack: contextlib.ExitStack) -> None:
         # With the shares in order, read-ahead continues into each worker's next file.
         _write_lines(self._mount_list_path, [path for share in self._shares for path in share.paths])
-        environment = self._launch.environment | {
+        environment = self._environment | {
             "COSTAGE_FILE_LIST": str(self._mount_list_path),
             "COSTAGE_WORKER_THREADS": str(sum(share.thread_count for share in self._shares)),
+            "COSTAGE_WORKER_INDEX": str(self._shares[0].index),
             INCIDENT_FILE_VARIABLE: str(self._mount_incident_path),
         }
-        directories = [f"{self._launch.output_directory}/{share.index}" for share in self._shares]
-        self._mount = stack.enter_context(contextlib.closing(Mount(environment, self._mount_log_path, directories)))
-        self._mount.wait_until_ready()
+        options = []
+        for share in self._shares:
+            options.append(f"--output-directory={self._launch.output_directory}/{share.index}")
+            options += ["--share", *map(str, (self._workers[share.index].reaper_id, share.index, share.thread_count))]
+        self._mount = stack.enter_context(contextlib.closing(Mount(environment, self._mount_log_path, options)))
+        self._meter.watch_mount(self._mount.is_running)
+        self._mount.wait_until_ready(lambda: self._check_outcome(0, self._mount_incident_path))
+
+    def _log_notice(self, share_index: int, notice: Notice) -> None:
+        """A process that uses the client library logs the notice itself."""
+        if self._mount:
+            with contextlib.suppress(OSError), self._directory.get_log_path(share_index, "stderr").open("a") as log:
+                print(format_notice(self._environment["COSTAGE_JOB_ID"], notice), file=log)
 
     def _run_threads(self, results_status: os.stat_result) -> None:
         # Daemon threads, because one that is saving an output at an isolated site never returns.
@@ -102,7 +124,7 @@ class Supervisor:
     def _should_stop(self, results_status: os.stat_result) -> bool:
         """Detect the two ends of a job for which the agent's SIGTERM would be late or missing."""
         # A mounted read only blocks, so the signal is the revocation notice.
-        if self._mount and has_revocation(self._mount_incident_path):
+        if self._meter.stop_notice and (self._mount or time.monotonic() > self._meter.stop_notice_at + NOTICE_PERIOD):
             return True
         # An agent that has lost the job's directory reports the job as failed, and gives its slots to others.
         try:
@@ -127,6 +149,7 @@ class Supervisor:
             result = ShareResult(share.index, error.reason_code, str(error))
         except OSError as error:
             result = ShareResult(share.index, "supervisor_failed", str(error))
+        self._meter.finish_share(share.index)
         self._append_result(result)
 
     def _list_replaced_files(self, share: Share) -> tuple[str, ...]:
@@ -169,7 +192,7 @@ class Supervisor:
     def _run_commands(self, share: Share, commands: Iterable[list[str]], directory: Path) -> None:
         list_path, incident_path = self._get_share_path(share, "files"), self._get_share_path(share, "incidents")
         _write_lines(list_path, share.paths)
-        environment = self._launch.environment | {
+        environment = self._environment | {
             "COSTAGE_WORKER_INDEX": str(share.index),
             "COSTAGE_WORKER_THREADS": str(share.thread_count),
             "COSTAGE_FILE_LIST": str(list_path),
@@ -190,6 +213,7 @@ class Supervisor:
                 self._check_outcome(0, incident_path)  # An incident is the cause of a SIGTERM.
                 raise
             self._check_outcome(exit_status, incident_path)
+        self._meter.finish_share(share.index)
         # The share's result vouches for its standard output.
         with contextlib.suppress(FileNotFoundError), open(stdout_path, "rb") as stdout:
             os.fsync(stdout.fileno())
@@ -198,6 +222,8 @@ class Supervisor:
         """Raise unless the command read all that it asked for and succeeded."""
         if incident := read_first_incident(incident_path) or read_first_incident(self._mount_incident_path):
             raise ShareError(incident.kind, incident.message)
+        if (notice := self._meter.stop_notice) and notice.reason_code == STARVATION_CODE:
+            raise ShareError("revoked", notice.reason)
         self._processes.raise_if_stopping()
         if self._mount:
             self._mount.raise_if_exited()

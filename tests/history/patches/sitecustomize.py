@@ -25,8 +25,8 @@ def skip_second_site(upload):
     upload.Uploader._write_replica = write_first_replica
 
 
-def ignore_starvation(starvation):
-    starvation.RateMeter.find_violation = lambda *arguments: None
+def ignore_waits(wait_recorder):
+    wait_recorder.WaitRecorder.update_counters = lambda *arguments: None
 
 
 def discard_spool_at_restart(spool):
@@ -73,7 +73,7 @@ PATCHES = {
     "integrity": ("costage.model.tags", skip_verification),
     "substitutes": ("costage.blockserver.substitute", store_zeros_in_substitutes),
     "durability": ("costage.client.upload", skip_second_site),
-    "reservations": ("costage.client.starvation", ignore_starvation),
+    "reservations": ("costage.client.wait_recorder", ignore_waits),
     "one-recall": ("costage.mover.spool", discard_spool_at_restart),
     "availability": ("costage.client.reading", impose_read_timeout),
 }

@@ -3,7 +3,6 @@
 import contextlib
 import errno
 import os
-import time
 from functools import cached_property, partial
 from typing import TYPE_CHECKING, NamedTuple
 
@@ -15,9 +14,9 @@ from costage.access.mount.spool import Spool
 from costage.access.mount.tree import Tree, require_output_path
 from costage.client.read_ahead import get_budget_size
 from costage.client.reading import InputFile, open_input
-from costage.client.reservation_monitor import current_worker
 from costage.client.session import Session
-from costage.model.errors import CostageError, PathNotFoundError, ReservationRevokedError
+from costage.client.worker_share import WorkerId, current_worker, get_worker_id
+from costage.model.errors import CostageError, PathNotFoundError
 from costage.model.paths import is_output_path
 from costage.protocol.incidents import record_incident
 
@@ -27,8 +26,6 @@ if TYPE_CHECKING:
 MIN_PREFETCHED_FILE_SIZE = 1 << 23
 """A smaller ROOT file has too few baskets to repay the three reads that locate them."""
 _MIN_DIRECT_SCAN_LENGTH = 1 << 19
-REVOKED_READ_DELAY = 60.0
-"""After a revocation a read blocks until the job's SIGTERM. It fails after this long, in case no signal comes."""
 
 
 class _Handle(NamedTuple):
@@ -37,7 +34,7 @@ class _Handle(NamedTuple):
     """None if the node had a spool when it was opened."""
     is_writable: bool
     is_direct: bool
-    worker_id: int
+    worker_id: WorkerId | int
     scan_detector: ScanDetector
 
 
@@ -67,10 +64,8 @@ class OpenFiles:
 
     def open_node(self, request: Request, node: Node, flags: int) -> Reply:
         is_writable = bool(flags & (os.O_ACCMODE | os.O_TRUNC))
-        # Each worker of a job leads a process group.
-        worker_id = os.getpgid(request.thread_id)
+        worker_id = get_worker_id()
         is_direct = self.cache_policy.should_bypass_cache(request.thread_id, (worker_id, node.id))
-        current_worker.set(worker_id)
         with node.lock:
             node.handle_count += 1
         handle = self._handles[request.id] = _Handle(node, None, is_writable, is_direct, worker_id, ScanDetector())
@@ -104,9 +99,6 @@ class OpenFiles:
                 return source
         except PathNotFoundError:
             pass
-        except ReservationRevokedError:
-            time.sleep(REVOKED_READ_DELAY)
-            raise
         # The kernel looks the path up again, and repeats the open.
         node.listing_id = None
         raise OSError(errno.ESTALE, f"{node.path} was removed or replaced after its lookup")
@@ -135,20 +127,16 @@ class OpenFiles:
         assert source is not None
         self.cache_policy.record_read(request.thread_id, is_direct, offset, length, node.entry.size)
         current_worker.set(worker_id)
-        try:
-            if source.size < MIN_PREFETCHED_FILE_SIZE:
-                return source.pread_chunks(offset, length)
-            if scan_detector.record_read(offset, length):
-                if scan_detector.run_length >= _MIN_DIRECT_SCAN_LENGTH:
-                    source.prepare_scan()
-                    request.after_reply.append(partial(source.receive_block, offset + length))
-                return source.pread_chunks(offset, length)
-            if self._basket_reader.has_file(source):
-                self.cache_policy.record_basket_read((worker_id, node.id), offset, length)
-            return self._basket_reader.read_chunks(source, offset, length)
-        except ReservationRevokedError:
-            time.sleep(REVOKED_READ_DELAY)
-            raise
+        if source.size < MIN_PREFETCHED_FILE_SIZE:
+            return source.pread_chunks(offset, length)
+        if scan_detector.record_read(offset, length):
+            if scan_detector.run_length >= _MIN_DIRECT_SCAN_LENGTH:
+                source.prepare_scan()
+                request.after_reply.append(partial(source.receive_block, offset + length))
+            return source.pread_chunks(offset, length)
+        if self._basket_reader.has_file(source):
+            self.cache_policy.record_basket_read((worker_id, node.id), offset, length)
+        return self._basket_reader.read_chunks(source, offset, length)
 
     def _find_spool(self, request: Request) -> Spool | None:
         """Return the spool of the request's handle, if that is writable."""

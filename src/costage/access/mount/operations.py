@@ -14,14 +14,18 @@ from typing import NamedTuple
 from costage.access.mount import abi
 from costage.access.mount.abi import Feature, Opcode
 from costage.access.mount.cache_policy import CachePolicy
+from costage.access.mount.callers import Callers
 from costage.access.mount.channel import Channel, Handler, Reply, Request, open_device
 from costage.access.mount.files import OpenFiles
 from costage.access.mount.nodes import NodeTable
 from costage.access.mount.processes import get_program_name
 from costage.access.mount.tree import Tree
 from costage.client.client import Client
+from costage.client.queries import run_query
+from costage.client.reservation_monitor import get_monitor
 from costage.model.linux import get_cached_file_identity
 from costage.model.paths import OUTPUT_ROOT, normalize_path
+from costage.protocol.rpc_base import GetIdentity
 from costage.protocol.user_api import Entry
 
 _MAX_BACKGROUND_REQUEST_COUNT = 1024
@@ -38,10 +42,17 @@ class _Listing(NamedTuple):
 
 
 def serve_mount(
-    client: Client, directory: str, *, direct_io: bool = False, output_directories: Sequence[str] = ()
+    client: Client,
+    directory: str,
+    *,
+    direct_io: bool = False,
+    output_directories: Sequence[str] = (),
+    shares: Sequence[tuple[int, int, int]] = (),
 ) -> None:
     """Mount the cluster's namespace on `directory`, and return when it is unmounted."""
-    nodes, identity = NodeTable(), client.get_identity()
+    monitor = get_monitor(client.session)
+    monitor.start_mount_heartbeat()
+    nodes, identity = NodeTable(), run_query(client.session, GetIdentity(), "/")
     tree = Tree(client, nodes)
     for path in (f"{OUTPUT_ROOT}/{identity.user}", *output_directories):
         tree.keep_directory(normalize_path(path))
@@ -51,7 +62,8 @@ def serve_mount(
     operations = _Operations(nodes, tree, files)
     with open_device(directory) as descriptor:
         files.device_id, _ = get_cached_file_identity(directory)
-        Channel(descriptor, operations.handlers, operations.undo_open).serve_requests()
+        handlers = Callers(shares, monitor).wrap_handlers(operations.handlers)
+        Channel(descriptor, handlers, operations.undo_open).serve_requests()
 
 
 def _decode_names(data: memoryview) -> list[str]:

@@ -11,6 +11,7 @@ from typing import TypeVar
 from costage.access.mount.nodes import NodeTable
 from costage.access.mount.recall_ahead import RecallPredictor
 from costage.client.client import Client
+from costage.client.queries import run_query
 from costage.client.session import LOOKUP_ATTEMPT_TIMEOUT
 from costage.model.errors import CostageError, PathNotFoundError, UnavailableError
 from costage.model.paths import is_output_path, is_within
@@ -28,15 +29,6 @@ def require_output_path(path: str) -> None:
         raise OSError(errno.EROFS, f"{path} is in the archive")
 
 
-def _retry_while_unavailable(call: Callable[[], _ResultT]) -> _ResultT:
-    """An outage may only delay a program, which would take an error for a missing or bad file."""
-    while True:
-        try:
-            return call()
-        except UnavailableError as error:
-            _logger.warning("costage: still waiting: %s", error)
-
-
 class Tree:
     def __init__(self, client: Client, nodes: NodeTable) -> None:
         self._client = client
@@ -50,7 +42,7 @@ class Tree:
         """Describe a job's inputs, which cannot change while it runs, so that no outage delays their lookups."""
         for start in range(0, len(paths), MAX_LOCATE_PATH_COUNT):
             request = LocateFiles(paths[start : start + MAX_LOCATE_PATH_COUNT], self._client.session.site)
-            for file in self._send_request(request).files:
+            for file in run_query(self._client.session, request, paths[start]).files:
                 self._input_entries[file.path] = Entry(
                     file.path, size=file.location.size, checksum=file.checksum, content_id=file.location.content_id
                 )
@@ -60,10 +52,15 @@ class Tree:
                 directory = posixpath.dirname(directory)
 
     def _send_request(self, request: Request[_ResultT]) -> _ResultT:
-        return _retry_while_unavailable(partial(self._client.session.call, request))
+        """An outage may only delay a program, which would take an error for a missing or bad file."""
+        while True:
+            try:
+                return self._client.session.call(request)
+            except UnavailableError as error:
+                _logger.warning("costage: still waiting: %s", error)
 
     def fetch_entry(self, path: str) -> Entry:
-        return _retry_while_unavailable(partial(self._client.stat, path))
+        return self._client.stat(path)
 
     def stat_path(self, path: str) -> Entry:
         if (node := self._nodes.find_node(path)) and node.is_being_written:
@@ -81,7 +78,7 @@ class Tree:
         nodes = self._nodes.list_nodes(path) if is_output_path(path) else []
         unsaved_entries = [node.entry for node in nodes if node.is_being_written]
         with contextlib.suppress(PathNotFoundError):
-            entries += _retry_while_unavailable(lambda: list(self._client.list_directory(path)))
+            entries += list(self._client.list_directory(path))
         self._recall_predictor.record_listing(path, entries)
         children = {entry.path: entry for entry in entries + unsaved_entries if posixpath.dirname(entry.path) == path}
         return [self._input_entries.get(entry.path, entry) for entry in children.values()]

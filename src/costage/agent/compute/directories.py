@@ -19,6 +19,7 @@ from costage.model.errors import UsageError
 from costage.protocol.heads import Head, get_head_path
 from costage.protocol.user_api import Locations
 from costage.worker.job_directory import JobDirectory, Launch, ShareResult
+from costage.worker.report import SupervisorReport, decode_report
 
 RETENTION_TIME = 7 * 86400.0
 RETENTION_SIZE = 20 * 10**9
@@ -117,6 +118,16 @@ def _fail_colliding_shares(results: list[ShareResult]) -> list[ShareResult]:
     return [
         result if result.reason_code else ShareResult(result.index, "output_overwritten", reason) for result in results
     ]
+
+
+def read_reports(directory: JobDirectory) -> dict[str, SupervisorReport]:
+    """Return the readable reports, by the rank of their supervisor."""
+    reports = {}
+    with contextlib.suppress(OSError):
+        for path in directory.list_report_paths():
+            if report := decode_report(read_worker_file(path, 0, _RESULTS_SIZE_MAX)):
+                reports[path.stem] = report
+    return reports
 
 
 def remove_expired_directories(paths: Iterable[Path]) -> None:

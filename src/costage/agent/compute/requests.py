@@ -4,11 +4,12 @@ import asyncio
 
 from costage.agent.compute.logs import read_log_chunks
 from costage.agent.compute.runner import JobRunner
+from costage.agent.compute.tracker import has_valid_rate
 from costage.agent.lookups import PEER_TIMEOUT
 from costage.agent.wakeups import compute_poll_deadline
 from costage.model.errors import AccessDeniedError, JobNotFoundError, UsageError
 from costage.model.identity import Identity
-from costage.model.jobs import Job, JobKind, JobState, JobStatus, NoticeKind
+from costage.model.jobs import Job, JobKind, JobState, JobStatus
 from costage.protocol.job_api import Logs, ReadLogs
 from costage.protocol.rpc_server import RequestHandler, current_token
 from costage.protocol.tokens import DEFAULT_LIFETIME, get_token_expiry
@@ -64,7 +65,7 @@ class JobRequests:
 
     async def _report_notice(self, identity: Identity, request: ReportNotice) -> None:
         job, notice = await self._get_worker_job(identity), request.notice
-        if not (notice.rate == 0 if notice.kind is NoticeKind.REVOKED else 0 < notice.rate < job.rate):
+        if not has_valid_rate(notice, job):
             raise UsageError(f"invalid rate {notice.rate} in a {notice.kind} notice: the job's rate is {job.rate}")
         self._runner.tracker.handle_notice(job.job_id, notice)
         self._reservations.wakeups.notify_key(job.job_id)
@@ -72,6 +73,12 @@ class JobRequests:
 
     async def _report_read_failure(self, identity: Identity, request: ReportReadFailure) -> None:
         job = await self._get_worker_job(identity)
+        plan = self._state.job_plans.get(job.job_id)
+        if plan and job.spec.kind is JobKind.COMPUTE and plan.site != self._runner.site:
+            # Only that site's agent decides the job's state, and the reader may be a gateway, which has no supervisor.
+            [address] = (agent.address for agent in self._runner.config.agents if agent.site == plan.site)
+            await self._follower.peers.client.call(address, request, token=current_token.get(), timeout=PEER_TIMEOUT)
+            return
         self._runner.tracker.handle_read_failure(job.job_id, request.worker_index, request.message)
         await self._runner.apply_effects()
 

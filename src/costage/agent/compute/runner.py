@@ -7,6 +7,7 @@ import logging
 import math
 import shutil
 import sqlite3
+import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -27,7 +28,9 @@ from costage.agent.compute.launch import (
 from costage.agent.compute.local import LocalBackend, LocalOptions
 from costage.agent.compute.probes import probe_servers
 from costage.agent.compute.slurm import SlurmBackend, SlurmOptions
-from costage.agent.compute.tracker import Attempt, JobTracker, RunWorkers, StopWorkers
+from costage.agent.compute.tracker import Attempt, JobTracker, RunWorkers, StopWorkers, has_valid_rate
+from costage.agent.compute.watchdog import Watchdog
+from costage.agent.monitoring.job_rates import JobRates
 from costage.agent.reservations import Reservations
 from costage.model.config import ClusterConfig, ProcessConfig, SiteConfig, convert_section
 from costage.model.errors import CostageError, UsageError
@@ -41,6 +44,7 @@ from costage.protocol.user_api import Locations
 from costage.store.follower import StateFollower
 from costage.transfer.pool import ConnectionPool
 from costage.worker.job_directory import JobDirectory
+from costage.worker.report import REPORT_INTERVAL
 
 KILL_DELAY = 2.0
 """How long after the grace period the agent kills what the supervisor has not, and the interval of its retries."""
@@ -80,7 +84,7 @@ class JobRunner:
         """`handle_step` runs whenever `reports` may have changed."""
         self.config = config
         self._config_path = config_path.absolute()
-        self._site = process.site
+        self.site = process.site
         self._follower = follower
         self._issuer = issuer
         self._pool = pool
@@ -103,6 +107,7 @@ class JobRunner:
         self.reservations = Reservations(config, follower.state, self.tracker)
         self.reports: tuple[JobReport, ...] = ()
         """Only what has been fsynced."""
+        self.job_rates = JobRates()
         self.usable_cpu_count: int | None = None
         self.has_work = asyncio.Event()
 
@@ -177,7 +182,7 @@ class JobRunner:
             self._stop_delays[command.job_id].set_result(command.delay)
 
     async def _run_workers(self, attempt: Attempt, directory: JobDirectory) -> None:
-        job_id, interruption = attempt.job_id, None
+        job_id, interruption, watchdog = attempt.job_id, None, Watchdog()
         if not directory.handle_path.exists():
             try:
                 await self._launch_workers(attempt, directory)
@@ -185,8 +190,11 @@ class JobRunner:
                 interruption = Interruption(JobState.FAILED, "launch_failed", str(error))
         if directory.handle_path.exists():
             stop_task = self._tasks.create_task(self._stop_on_request(directory, self._stop_delays[job_id]))
+            report_task = self._tasks.create_task(self._poll_reports(job_id, directory, watchdog))
             interruption = await self._backend.wait_for_exit(directory)
             stop_task.cancel()
+            report_task.cancel()
+            await self._receive_reports(job_id, directory, watchdog)
         results, supervisor_error = await asyncio.to_thread(directories.read_outcome, directory)
         fields = {"job_id": job_id, "reason": interruption.reason if interruption else supervisor_error}
         _logger.info("attempt %d has ended with %d results", attempt.attempt, len(results), extra=fields)
@@ -194,6 +202,20 @@ class JobRunner:
         self.tracker.handle_exit(job_id, results, interruption, supervisor_error)
         self.has_work.set()
         await asyncio.to_thread(shutil.rmtree, directory.heads_path, ignore_errors=True)
+
+    async def _poll_reports(self, job_id: int, directory: JobDirectory, watchdog: Watchdog) -> None:
+        while True:
+            await asyncio.sleep(REPORT_INTERVAL)
+            await self._receive_reports(job_id, directory, watchdog)
+
+    async def _receive_reports(self, job_id: int, directory: JobDirectory, watchdog: Watchdog) -> None:
+        for notice in watchdog.handle_reports(await asyncio.to_thread(directories.read_reports, directory)):
+            if (job := self._follower.state.jobs.get(job_id)) and has_valid_rate(notice, job):
+                self.tracker.handle_notice(job_id, notice)
+                self.reservations.wakeups.notify_key(job_id)
+                self.has_work.set()
+        if usages := watchdog.list_usages():
+            self.job_rates.record_progress(time.time(), job_id, 0, sum(usage.read_size for usage in usages))
 
     async def _launch_workers(self, attempt: Attempt, directory: JobDirectory) -> None:
         follower = self._follower
@@ -205,11 +227,11 @@ class JobRunner:
         shares = build_shares(job, attempt, follower.namespace)
         variables = {
             "COSTAGE_CONFIG": str(self._config_path),
-            "COSTAGE_SITE": self._site,
+            "COSTAGE_SITE": self.site,
             "COSTAGE_RESERVATION": msgspec.json.encode(self.reservations.build_reservation(job)).decode(),
         }
         launch = build_launch(job, shares, directory, variables, self.config.grace_period)
-        locations = self._locate_paths(Identity(job.user, job.scopes, job.job_id), list_first_paths(shares), self._site)
+        locations = self._locate_paths(Identity(job.user, job.scopes, job.job_id), list_first_paths(shares), self.site)
         probes = self._tasks.create_task(probe_servers(self._pool, locations))
         account = await asyncio.to_thread(resolve_account, self.config.get_user(job.user))
         token = self.issue_job_token(job, attempt.attempt)

@@ -7,7 +7,9 @@ from msgspec.structs import replace
 
 from costage.agent.compute.backend import Interruption
 from costage.model.jobs import (
+    NOTICE_PERIOD,
     STARVATION_CODE,
+    Job,
     JobKind,
     JobPlan,
     JobState,
@@ -22,9 +24,8 @@ from costage.model.tasks import count_tasks
 from costage.protocol.service_api import JobReport
 from costage.worker.job_directory import ShareResult
 
-NOTICE_PERIOD = 2.0
-"""The time from a revocation notice to SIGTERM, in which reads raise `ReservationRevokedError`."""
 MAX_NOTICE_COUNT = 32
+MAX_WARNING_COUNT = 8
 MAX_REASON_LENGTH = 2000
 # All workers of a job measure about the same shortfall, which is worth one notice.
 _MIN_RATE_REDUCTION = 0.05
@@ -68,6 +69,10 @@ class JobEffects(msgspec.Struct, frozen=True):
     records: dict[int, Attempt | None]
     commands: list[RunWorkers | StopWorkers]
     reports: tuple[JobReport, ...]
+
+
+def has_valid_rate(notice: Notice, job: Job) -> bool:
+    return notice.rate == 0 if notice.kind is NoticeKind.REVOKED else 0 < notice.rate <= job.rate
 
 
 def find_revocation(notices: Iterable[Notice]) -> Notice | None:
@@ -205,14 +210,16 @@ class JobTracker:
 
     def handle_notice(self, job_id: int, notice: Notice) -> None:
         attempt, notices = self._find_running_attempt(job_id), self.list_notices(job_id)
-        if attempt is None or find_revocation(notices):
+        notice = replace(notice, reason_code=notice.reason_code[:64], reason=notice.reason[:MAX_REASON_LENGTH])
+        if attempt is None or notice in notices or find_revocation(notices):
+            return
+        if notice.kind is NoticeKind.WARNING and sum(each.kind is notice.kind for each in notices) >= MAX_WARNING_COUNT:
             return
         if notice.kind is NoticeKind.RATE_REDUCED and (
             len(notices) >= MAX_NOTICE_COUNT
             or any(notice.rate > earlier.rate * (1 - _MIN_RATE_REDUCTION) for earlier in notices)
         ):
             return
-        notice = replace(notice, reason_code=notice.reason_code[:64], reason=notice.reason[:MAX_REASON_LENGTH])
         attempt = self._save_attempt(replace(attempt, notices=(*attempt.notices, notice)))
         if attempt.has_workers and not attempt.is_stopping and self._is_revoked(attempt):
             self._stop_workers(attempt)

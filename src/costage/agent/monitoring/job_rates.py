@@ -1,4 +1,4 @@
-"""Each job's read rate over time, from the byte counts in its workers' polls."""
+"""Each job's read rate over time, from the byte counts of its supervisors or, without them, of its processes."""
 
 import collections
 from dataclasses import dataclass, field

@@ -40,14 +40,19 @@ async def _get_if_available(call: Awaitable[ReplyT]) -> ReplyT | None:
 
 class Monitor:
     def __init__(
-        self, config: ClusterConfig, client: AsyncRpcClient, broker: BrokerClient, reconciler: StorageReconciler
+        self,
+        config: ClusterConfig,
+        client: AsyncRpcClient,
+        broker: BrokerClient,
+        reconciler: StorageReconciler,
+        job_rates: JobRates | None = None,
     ) -> None:
         self._agents = config.agents
         self._verifier = TokenVerifier(config.security_directory)
         self._client = client
         self._broker = broker
         self._reconciler = reconciler
-        self._job_rates = JobRates()
+        self._job_rates = job_rates or JobRates()
         self.routes = web.get("/metrics", self._serve_metrics), web.get("/status", self._serve_page)
 
     async def run_forever(self) -> None:
@@ -56,7 +61,7 @@ class Monitor:
             self._job_rates.take_samples(time.time())
 
     def record_progress(self, identity: Identity, request: WatchReservation) -> None:
-        if identity.job_id is not None:
+        if identity.job_id is not None and request.read_size is not None:
             self._job_rates.record_progress(time.time(), identity.job_id, request.reader_id, request.read_size)
 
     async def get_telemetry(self, identity: Identity, request: GetSiteTelemetry) -> SiteTelemetry:

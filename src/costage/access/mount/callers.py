@@ -1,0 +1,66 @@
+"""Attributes the waits and the failures of requests on the way to a read to the calling worker."""
+
+import errno
+import functools
+import os
+import time
+from collections.abc import Iterable, Mapping
+from pathlib import Path
+
+from costage.access.mount.abi import Opcode
+from costage.access.mount.channel import Handler, Reply, Request
+from costage.client.reservation_monitor import ReservationMonitor
+from costage.client.worker_share import WorkerId, current_worker
+from costage.model.errors import CostageError, ReservationRevokedError
+
+REVOKED_READ_DELAY = 60.0
+"""After a revocation a read blocks until the job's SIGTERM. It fails after this long, in case no signal comes."""
+_READ_OPCODES = Opcode.LOOKUP, Opcode.READDIRPLUS, Opcode.GETXATTR, Opcode.OPEN, Opcode.READ
+_RESOURCE_ERRORS = errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.ENOSPC, errno.EIO
+_MAX_CACHED_THREAD_COUNT = 1024
+_MAX_UNSUPERVISED_WORKER_COUNT = 256
+
+
+class Callers:
+    def __init__(self, shares: Iterable[tuple[int, int, int]], monitor: ReservationMonitor) -> None:
+        """`shares` has the id of the common ancestor of a share's processes, its index, and its worker count."""
+        self._shares = {ancestor_id: (index, worker_count) for ancestor_id, index, worker_count in shares}
+        self._monitor = monitor
+        self._find_share = functools.lru_cache(_MAX_CACHED_THREAD_COUNT)(self._search_ancestors)
+
+    def wrap_handlers(self, handlers: Mapping[int, Handler]) -> dict[int, Handler]:
+        return {
+            opcode: functools.partial(self._run_handler, handler) if opcode in _READ_OPCODES else handler
+            for opcode, handler in handlers.items()
+        }
+
+    def _run_handler(self, handler: Handler, request: Request) -> Reply | None:
+        # A read counts for the worker that opened its handle.
+        if request.opcode != Opcode.READ:
+            current_worker.set(self._identify_worker(request.thread_id))
+        try:
+            return handler(request)
+        except ReservationRevokedError:
+            time.sleep(REVOKED_READ_DELAY)
+            raise
+        except CostageError:
+            raise  # The client library has recorded it.
+        except Exception as error:
+            if not isinstance(error, OSError) or error.errno in _RESOURCE_ERRORS:
+                self._monitor.record_read_failure(f"{Opcode(request.opcode).name} on the mount", error)
+            raise
+
+    def _identify_worker(self, thread_id: int) -> WorkerId:
+        if not self._shares:
+            return WorkerId(0, _MAX_UNSUPERVISED_WORKER_COUNT, os.getpgid(thread_id))
+        index, worker_count = self._find_share(thread_id, os.getpgid(thread_id))
+        return WorkerId(index, worker_count, thread_id if worker_count > 1 else 0)
+
+    def _search_ancestors(self, process_id: int, group_id: int) -> tuple[int, int]:
+        """`group_id` is part of the cache key, since thread ids are reused. Other callers count for the first share."""
+        try:
+            while process_id not in self._shares:
+                process_id = int(Path(f"/proc/{process_id}/stat").read_bytes().rpartition(b")")[2].split()[1])
+        except OSError:
+            return next(iter(self._shares.values()))
+        return self._shares[process_id]

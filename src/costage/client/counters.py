@@ -1,0 +1,134 @@
+"""The shared memory through which the processes of one job on one machine exchange counters and notices."""
+
+import contextlib
+import fcntl
+import itertools
+import mmap
+import os
+import shutil
+import time
+import weakref
+from pathlib import Path
+
+import msgspec
+
+from costage.client.starvation import HISTORY_SIZE, TOTAL_COUNT, Cause
+from costage.model.jobs import Notice
+from costage.protocol.worker_api import Reservation
+
+COUNTER_DIRECTORY_VARIABLE = "COSTAGE_COUNTER_DIRECTORY"
+MOUNT_NAME = "mount"
+"""Of the counters that carry the mount's heartbeat."""
+_ROOT = Path("/dev/shm")
+_UNUSED_DIRECTORY_LIFETIME = 3600.0
+_UPDATED_AT, _DETAIL_AT, _DETAIL_CAUSE = range(TOTAL_COUNT, TOTAL_COUNT + 3)
+_DETAIL_OFFSET, _DETAIL_SIZE = 8 * (TOTAL_COUNT + 3), 1024
+_FILE_SIZE = _DETAIL_OFFSET + _DETAIL_SIZE + HISTORY_SIZE
+_DETAIL_LIFETIME = 10.0
+
+
+class Counters:
+    """What one process counts for one worker. Each number is an aligned double, so no reader sees half of a write."""
+
+    def __init__(self, descriptor: int = -1) -> None:
+        self._memory = mmap.mmap(descriptor, _FILE_SIZE)
+        self._values = memoryview(self._memory)[:_DETAIL_OFFSET].cast("d")
+        self.totals = self._values[:TOTAL_COUNT]
+        self.history = memoryview(self._memory)[-HISTORY_SIZE:]
+
+    @property
+    def updated_at(self) -> float:
+        return self._values[_UPDATED_AT]
+
+    def record_heartbeat(self, now: float) -> None:
+        self._values[_UPDATED_AT] = now
+
+    def set_detail(self, now: float, cause: Cause, text: str) -> None:
+        data = text.encode(errors="replace")[:_DETAIL_SIZE].ljust(_DETAIL_SIZE)
+        self._memory[_DETAIL_OFFSET : _DETAIL_OFFSET + _DETAIL_SIZE] = data
+        self._values[_DETAIL_AT], self._values[_DETAIL_CAUSE] = now, cause
+
+    def get_detail(self, now: float, cause: Cause) -> str:
+        """Return the description of a recent long wait for `cause`, or nothing."""
+        if self._values[_DETAIL_CAUSE] != cause or now - self._values[_DETAIL_AT] > _DETAIL_LIFETIME:
+            return ""
+        return self._memory[_DETAIL_OFFSET : _DETAIL_OFFSET + _DETAIL_SIZE].decode(errors="replace").rstrip()
+
+
+class CounterDirectory:
+    """Has the files `WORKER-NUMBER`, one for each concurrent process of a worker, and the JSON Lines file `notices`."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self._descriptor = os.open(path / "notices", os.O_RDWR | os.O_APPEND | os.O_CREAT, 0o600)
+        weakref.finalize(self, os.close, self._descriptor).atexit = False
+        fcntl.flock(self._descriptor, fcntl.LOCK_SH)
+        self._notice_offset = 0
+
+    def acquire_counters(self, worker_name: str) -> Counters:
+        """Return counters that no live process writes. They continue those of a process that has exited."""
+        for number in itertools.count():
+            descriptor = os.open(self.path / f"{worker_name}-{number}", os.O_RDWR | os.O_CREAT, 0o600)
+            with open(descriptor, "r+b"), contextlib.suppress(BlockingIOError):
+                # The mapping holds the lock until the process exits.
+                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                return _map_counters(descriptor)
+        raise AssertionError("unreachable")
+
+    def list_file_names(self) -> list[str]:
+        try:
+            return [name for name in os.listdir(self.path) if "-" in name]
+        except FileNotFoundError:
+            return []  # systemd's RemoveIPC empties /dev/shm at a logout. New processes then measure themselves.
+
+    def open_counters(self, file_name: str) -> Counters:
+        with open(self.path / file_name, "r+b") as file:
+            return _map_counters(file.fileno())
+
+    def save_reservation(self, reservation: Reservation) -> None:
+        with contextlib.suppress(OSError):
+            (self.path / "reservation").write_bytes(msgspec.json.encode(reservation))
+
+    def load_reservation(self) -> Reservation | None:
+        """Return what an earlier process has learned, for a process that starts while no agent answers."""
+        with contextlib.suppress(OSError, msgspec.DecodeError):
+            return msgspec.json.decode((self.path / "reservation").read_bytes(), type=Reservation)
+        return None
+
+    def append_notice(self, notice: Notice) -> None:
+        # If /dev/shm is full, the other processes get the notice from an agent.
+        with contextlib.suppress(OSError):
+            os.write(self._descriptor, b"\n" + msgspec.json.encode(notice) + b"\n")
+
+    def read_new_notices(self) -> list[Notice]:
+        new_size = os.fstat(self._descriptor).st_size - self._notice_offset
+        lines, separator, _ = os.pread(self._descriptor, new_size, self._notice_offset).rpartition(b"\n")
+        self._notice_offset += len(lines + separator)
+        notices = []
+        for line in lines.splitlines():
+            with contextlib.suppress(msgspec.DecodeError):
+                notices.append(msgspec.json.decode(line, type=Notice))
+        return notices
+
+
+def _map_counters(descriptor: int) -> Counters:
+    # A store to an unallocated page of a full file system would raise SIGBUS.
+    os.posix_fallocate(descriptor, 0, _FILE_SIZE)
+    return Counters(descriptor)
+
+
+def create_counter_directory(name: str) -> CounterDirectory:
+    """Open or create the directory for `name`, which other accounts must not be able to predict."""
+    prefix = f"costage-counters-{os.getuid()}-"
+    with contextlib.suppress(FileExistsError):
+        (_ROOT / (prefix + name)).mkdir(mode=0o700)
+        for path in _ROOT.glob(f"{prefix}*"):
+            _remove_unused_directory(path)
+    return CounterDirectory(_ROOT / (prefix + name))
+
+
+def _remove_unused_directory(path: Path) -> None:
+    with contextlib.suppress(OSError), open(path / "notices", "rb") as file:
+        if time.time() - path.stat().st_mtime > _UNUSED_DIRECTORY_LIFETIME:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            shutil.rmtree(path)

@@ -1,0 +1,198 @@
+"""The supervisor's meter: adds up each worker's counters, issues the notices, and reports to the agent."""
+
+import contextlib
+import itertools
+import os
+import shutil
+import threading
+import time
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from costage.client.counters import MOUNT_NAME, Counters, create_counter_directory
+from costage.client.starvation import (
+    FAULT_CAUSES,
+    SAMPLE_INTERVAL,
+    TOTAL_COUNT,
+    Cause,
+    RateMeter,
+    Totals,
+    add_increments,
+    subtract_totals,
+)
+from costage.model.jobs import Notice, NoticeKind, WorkerUsage, find_stop_notice
+from costage.protocol.worker_api import Reservation
+from costage.worker.job_directory import Share
+from costage.worker.report import REPORT_INTERVAL, SupervisorReport, write_report
+from costage.worker.usage import measure_descendants
+
+_HEARTBEAT_TIMEOUT = 0.4
+_MOUNT_START_TIME = 20.0
+"""Until the mount's first heartbeat. Its imports may come from a cold network file system."""
+_STOPPED_REPORT_COUNT = 5
+_ZERO_TOTALS = (0.0,) * TOTAL_COUNT
+
+
+class _Worker:
+    """One holder of the reserved rate."""
+
+    def __init__(self) -> None:
+        self.meter = RateMeter()
+        self.totals: Totals = _ZERO_TOTALS
+        self.process_totals: dict[Counters, Totals] = {}
+        """As of the previous sample."""
+
+    def take_sample(self, duration: float, is_mount_stalled: bool) -> None:
+        # Requests for a stalled mount wait in the kernel, where no process counts them.
+        increments: list[Totals] = [
+            [duration * (is_mount_stalled and index == Cause.MOUNT) for index in range(TOTAL_COUNT)]
+        ]
+        for counters, previous_totals in self.process_totals.items():
+            self.process_totals[counters] = list(counters.totals)
+            increments.append(subtract_totals(self.process_totals[counters], previous_totals))
+        self.totals = add_increments(self.totals, increments, duration)
+
+    def get_detail(self, now: float, cause: Cause) -> str:
+        return max((counters.get_detail(now, cause) for counters in self.process_totals), key=len, default="")
+
+
+@dataclass
+class _ShareState:
+    reaper_id: int
+    workers: list[_Worker]
+    is_running: bool = True
+    cpu_time: float = 0.0
+    peak_memory_size: int = 0
+    stopped_counts: dict[int, int] = field(default_factory=dict)
+    """By process id, the number of consecutive reports at which the process was stopped."""
+
+
+class SupervisorMeter:
+    """Runs in its own thread, between `start` and `close`."""
+
+    def __init__(self, reservation: Reservation, report_path: Path, on_notice: Callable[[int, Notice], None]) -> None:
+        """`on_notice` receives each notice that this meter issues, after the index of its share."""
+        self.directory = create_counter_directory(os.urandom(16).hex())
+        self.stop_notice: Notice | None = None
+        self.stop_notice_at = 0.0
+        self._reservation = reservation
+        self._report_path = report_path
+        self._on_notice = on_notice
+        self._shares: dict[int, _ShareState] = {}
+        self._workers: dict[str, _Worker] = {}
+        self._counters: dict[str, Counters] = {}
+        self._notices: list[Notice] = []
+        self._sequences = itertools.count()
+        self._is_mount_running: Callable[[], bool] = lambda: False
+        self._first_heartbeat_deadline = 0.0
+        self._is_closed = threading.Event()
+        self._thread = threading.Thread(target=self._take_samples, name="costage-meter", daemon=True)
+
+    def add_share(self, share: Share, reaper_id: int) -> None:
+        workers = {f"{share.index}.{index}": _Worker() for index in range(share.thread_count)}
+        self._workers |= workers
+        self._shares[share.index] = _ShareState(reaper_id, list(workers.values()))
+
+    def finish_share(self, share_index: int) -> None:
+        """Issue no more notices for a share whose commands have ended."""
+        self._shares[share_index].is_running = False
+
+    def watch_mount(self, is_running: Callable[[], bool]) -> None:
+        self._first_heartbeat_deadline = time.monotonic() + _MOUNT_START_TIME
+        self._is_mount_running = is_running
+
+    def start(self) -> None:
+        self._write_report()
+        self._thread.start()
+
+    def close(self) -> None:
+        self._is_closed.set()
+        self._thread.join()
+        self._write_report(is_final=True)
+        shutil.rmtree(self.directory.path, ignore_errors=True)
+
+    def _get_rate(self) -> float:
+        return min([self._reservation.rate, *(notice.rate for notice in self._notices)])
+
+    def _take_samples(self) -> None:
+        sampled_at = reported_at = time.monotonic()
+        is_closed = False
+        while not is_closed:
+            is_closed = self._is_closed.wait(SAMPLE_INTERVAL - time.monotonic() % SAMPLE_INTERVAL)
+            now, notice_count = time.monotonic(), len(self._notices)
+            for notice in self.directory.read_new_notices():
+                self._record_notice(notice)
+            self._open_new_counters()
+            self._check_workers(now, now - sampled_at)
+            sampled_at = now
+            if (
+                is_closed
+                or len(self._notices) > notice_count
+                or now // REPORT_INTERVAL > reported_at // REPORT_INTERVAL
+            ):
+                reported_at = now
+                self._check_processes()
+                self._write_report()
+
+    def _open_new_counters(self) -> None:
+        for file_name in self.directory.list_file_names():
+            if file_name not in self._counters:
+                with contextlib.suppress(OSError):
+                    counters = self._counters[file_name] = self.directory.open_counters(file_name)
+                    if worker := self._workers.get(file_name.partition("-")[0]):
+                        worker.process_totals[counters] = _ZERO_TOTALS
+
+    def _check_workers(self, now: float, duration: float) -> None:
+        heartbeat = self._counters.get(f"{MOUNT_NAME}-0")
+        heartbeat_at = (heartbeat and heartbeat.updated_at) or self._first_heartbeat_deadline
+        # After a pause of the whole machine, the mount has had no time to run either.
+        is_mount_stalled = (
+            duration < REPORT_INTERVAL and now - heartbeat_at > _HEARTBEAT_TIMEOUT and self._is_mount_running()
+        )
+        for share_index, share in self._shares.items():
+            for worker in share.workers:
+                worker.take_sample(duration, is_mount_stalled and share.is_running)
+                rate = self._get_rate() * share.is_running
+                if rate and (notice := worker.meter.find_violation(now, worker.totals, rate, worker.get_detail)):
+                    self._issue_notice(share_index, notice)
+
+    def _check_processes(self) -> None:
+        for share_index, share in self._shares.items():
+            usage = measure_descendants(share.reaper_id)
+            share.cpu_time = max(share.cpu_time, usage.cpu_time)
+            share.peak_memory_size = max(share.peak_memory_size, usage.memory_size)
+            share.stopped_counts = {key: share.stopped_counts.get(key, 0) + 1 for key in usage.stopped_ids}
+            if max(share.stopped_counts.values(), default=0) == _STOPPED_REPORT_COUNT:
+                reason = f"a signal has stopped a process of worker {share_index}"
+                self._issue_notice(share_index, Notice(NoticeKind.WARNING, "worker_stopped", reason, self._get_rate()))
+
+    def _issue_notice(self, share_index: int, notice: Notice) -> None:
+        self._on_notice(share_index, notice)
+        self._record_notice(notice)
+        self.directory.append_notice(notice)
+
+    def _record_notice(self, notice: Notice) -> None:
+        if notice not in self._notices:
+            self._notices.append(notice)
+        if not self.stop_notice:
+            self.stop_notice_at = time.monotonic()
+            self.stop_notice = find_stop_notice([notice], self._reservation.on_revoke)
+
+    def _write_report(self, *, is_final: bool = False) -> None:
+        usages = [_build_usage(index, share) for index, share in self._shares.items()]
+        # The agent notices a report that does not change.
+        with contextlib.suppress(OSError):
+            write_report(self._report_path, SupervisorReport(next(self._sequences), usages, self._notices, is_final))
+
+
+def _build_usage(index: int, share: _ShareState) -> WorkerUsage:
+    totals = list(map(sum, zip(*(worker.totals for worker in share.workers), strict=True)))
+    return WorkerUsage(
+        index=index,
+        read_size=int(totals[0]),
+        wait_time=sum(totals[1:]) / len(share.workers),
+        fault_wait_time=sum(totals[cause] for cause in FAULT_CAUSES) / len(share.workers),
+        cpu_time=share.cpu_time,
+        peak_memory_size=share.peak_memory_size,
+    )

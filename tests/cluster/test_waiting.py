@@ -1,0 +1,225 @@
+"""A worker's waits lead to a notice whichever of its processes waits, and nothing on the way to a read fails."""
+
+import os
+import signal
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+import fsspec
+import psutil
+import pytest
+
+import costage
+from costage.cli.main import run_command_line
+from costage.client.session import Session
+from costage.testbed import ArchiveFile, Server, Site, Tape, Topology, wait_until
+from costage.testbed.tape_content import generate_content
+
+FILE_SIZE = 16 * 10**6
+PATHS = [f"/data/run/{index}" for index in range(12)]
+COSTAGE = f"{sys.executable} -m costage"
+NOTICE_TIMEOUT = 25
+needs_fuse = pytest.mark.skipif(not os.access("/dev/fuse", os.R_OK | os.W_OK), reason="/dev/fuse is not accessible")
+
+RANDOM_READER = f"""
+import os, random, sys
+descriptors = [os.open(path, os.O_RDONLY | os.O_DIRECT) for path in sys.argv[1:]]
+while True:
+    os.pread(random.choice(descriptors), 2**15, random.randrange({FILE_SIZE} // 2**15) * 2**15)
+"""
+CAT_LOOP = f"while true; do {COSTAGE} cat {PATHS[0]} >/dev/null || exit; done"
+
+
+@pytest.fixture(scope="module")
+def topology():
+    servers = (Server(3, capacity=2 * 10**8, rate=100e6),)
+    sites = Site("archive", 0, servers), Site("east", 12, servers), Site("west", 0, servers), Site("remote", 2)
+    tape = Tape(drives=1, mount_time=0.1, seek_time=0.01)
+    return Topology(sites, tape=tape, server_lost_timeout=600.0, grace_period=1.0)
+
+
+@pytest.fixture(scope="module", autouse=True)
+def dataset(testbed):
+    sizes = dict.fromkeys([*PATHS, "/data/west", "/data/cold", "/data/friend"], FILE_SIZE) | {"/data/huge": 10**9}
+    testbed.archive_files(ArchiveFile(path, size, "tape") for path, size in sizes.items())
+    for path, site in (("/data/run", "east"), ("/data/west", "west")):
+        assert testbed.run_function(site, stage_files, path, site) == "completed"
+
+
+def stage_files(path, site):
+    return costage.Client().stage(path, site=site).wait(60).state
+
+
+def submit_jobs(testbed, commands, site="east", rate="10MB/s"):
+    """Return the job id for each key of `commands`. A string is a shell script."""
+
+    def submit_job(command):
+        command = ["sh", "-c", command] if isinstance(command, str) else command
+        return costage.Client().submit("/data/run", command, site=site, workers=1, rate=rate, time="10m").id
+
+    return testbed.run_function("east", lambda: {name: submit_job(command) for name, command in commands.items()})
+
+
+def wait_for_status(testbed, job_id, condition):
+    """Return the first status that meets `condition` or is final, and cancel the job."""
+
+    def watch_job():
+        job = costage.Client().get_job(job_id)
+        try:
+            statuses = job.watch_status(NOTICE_TIMEOUT, interval=0.3)
+            return next(status for status in statuses if condition(status) or status.state.is_final)
+        finally:
+            if not job.last_status.state.is_final:
+                job.cancel()
+
+    return testbed.run_function("east", watch_job)
+
+
+def wait_for_end(testbed, job_id):
+    return wait_for_status(testbed, job_id, lambda status: False)
+
+
+def wait_for_notice(testbed, job_id):
+    return wait_for_status(testbed, job_id, lambda status: status.notices)
+
+
+def find_supervisor(pid_path):
+    worker = psutil.Process(int(wait_until(lambda: pid_path.exists() and pid_path.read_text())))
+    return next(process for process in reversed(worker.parents()) if "costage.worker" in process.cmdline())
+
+
+@pytest.fixture(scope="class")
+def jobs(testbed, tmp_path_factory):
+    """Independent jobs that run at the same time, since each takes a starvation window."""
+    directory = tmp_path_factory.mktemp("jobs")
+    testbed.faults.fail_drive("drive-0", stalled=True)
+    commands = {
+        "paused_mount": f"head -c 1 {{file}}; echo $$ >{directory}/mount; sleep 2; cat {{file}} >/dev/null",
+        "paused_supervisor": f"echo $$ >{directory}/supervisor; sleep 100",
+        "paused_worker": "kill -STOP $$",
+        "unreserved": ": {file_list}; cat $COSTAGE_MOUNT/data/friend",
+        "refused_on_mount": ": {file_list}; cat $COSTAGE_MOUNT/data/huge; true",
+        "refused_in_command": f"{COSTAGE} get /data/huge {directory}; true",
+        "missing": f": {{file_list}}; cat $COSTAGE_MOUNT/data/missing; {COSTAGE} cat /data/missing; true",
+    }
+    remote_commands = {"random": [sys.executable, "-c", RANDOM_READER, "{files}"]}
+    job_ids = submit_jobs(testbed, remote_commands, "remote") | submit_jobs(testbed, commands)
+    find_supervisor(directory / "supervisor").suspend()
+    next(child for child in find_supervisor(directory / "mount").children(True) if "mount" in child.cmdline()).suspend()
+    yield job_ids
+    testbed.faults.repair_drive("drive-0")
+
+
+@needs_fuse
+class TestConcurrentJobs:
+    @pytest.mark.parametrize("name", ["refused_on_mount", "refused_in_command"])
+    def test_refused_read_fails_a_job_that_exits_with_0(self, testbed, jobs, name):
+        status = wait_for_end(testbed, jobs[name])
+        assert (status.state, status.reason_code) == ("failed", "read_error")
+        assert "/data/huge" in status.reason
+
+    def test_missing_path_does_not_fail_the_job(self, testbed, jobs):
+        assert wait_for_end(testbed, jobs["missing"]).state == "completed"
+
+    @pytest.mark.parametrize("component", ["mount", "supervisor"])
+    def test_paused_component_revokes_the_job(self, testbed, jobs, component):
+        status = wait_for_end(testbed, jobs[f"paused_{component}"])
+        assert status.state == "revoked" and component in status.reason
+
+    def test_stopped_worker_gets_a_warning(self, testbed, jobs):
+        status = wait_for_notice(testbed, jobs["paused_worker"])
+        assert (status.state, status.reason_code) == ("running", "worker_stopped")
+
+    def test_wait_outside_the_dataset_is_the_reason_and_in_the_log(self, testbed, jobs):
+        def read_logs():
+            return b"".join(chunk.data for chunk in costage.Client().get_job(jobs["unreserved"]).read_logs())
+
+        status = wait_for_notice(testbed, jobs["unreserved"])
+        assert (status.state, status.reason_code) == ("running", "unreserved_read")
+        assert "/data/friend" in status.reason and "tape" in status.reason
+        assert b"/data/friend" in testbed.run_function("east", read_logs)
+
+    def test_random_reads_get_their_true_rate_and_its_cause(self, testbed, jobs):
+        status = wait_for_notice(testbed, jobs["random"])
+        notice = status.notices[0]
+        assert (status.state, notice.kind, notice.reason_code) == ("running", "rate_reduced", "round_trips")
+        assert 0.2 < notice.rate / (2**15 / 0.03) <= 1
+
+
+@pytest.fixture(scope="class")
+def slowed_jobs(testbed, tmp_path_factory):
+    def run_loop_in_reservation():
+        reservation = costage.Client().reserve("/data/run", workers=1, rate="50MB/s", time="10m")
+        environment = os.environ | {"BEARER_TOKEN": reservation.storage_options["token"]}
+        subprocess.run(["timeout", str(NOTICE_TIMEOUT), "sh", "-c", CAT_LOOP], env=environment)
+        return reservation.release()
+
+    names = [process.name for process in testbed.list_processes("blockserver", "east")]
+    marker_path = tmp_path_factory.mktemp("jobs") / "slowed"
+    script = f"until [ -e {marker_path} ]; do sleep 0.1; done; cat {{file}} >/dev/null"
+    job_ids = submit_jobs(testbed, {"cat_loop": CAT_LOOP, "each_file": script}, rate="50MB/s")
+    call = testbed.start_function("east", run_loop_in_reservation)
+    testbed.run_function("east", wait_until, lambda: len(costage.Client().list_jobs(states=["running"])) == 3)
+    for name in names:
+        testbed.faults.slow_server(name, 0.05)
+    marker_path.touch()
+    yield {name: wait_for_end(testbed, job_id) for name, job_id in job_ids.items()} | {
+        "reservation": call.wait_for_result(60)
+    }
+    for name in names:
+        testbed.faults.restore_server(name)
+
+
+@needs_fuse
+class TestSlowServers:
+    @pytest.mark.parametrize("name", ["each_file", "cat_loop", "reservation"])
+    def test_waits_of_short_processes_add_up(self, slowed_jobs, name):
+        status = slowed_jobs[name]
+        assert (status.state, status.reason_code) == ("revoked", "starved")
+        assert "block servers" in status.reason
+
+
+def test_lookups_wait_without_agents_and_a_job_gets_its_notice(testbed, tmp_path):
+    def download_files():
+        # Makes the outage several times as long as one call's timeout.
+        Session.call.__kwdefaults__["timeout"] = 3.0
+        with ThreadPoolExecutor() as executor:
+            futures = [
+                executor.submit(run_command_line, ["get", PATHS[0], f"{tmp_path}/command"]),
+                executor.submit(fsspec.filesystem("costage").get, "/data/run/[0]", f"{tmp_path}/"),
+            ]
+            return [future.result() for future in futures]
+
+    script = (
+        f"trap 'touch {tmp_path}/notified' {signal.SIGTERM.value}; touch {tmp_path}/started; "
+        f"until [ -e {tmp_path}/paused ]; do sleep 0.1; done; {COSTAGE} ls /data/run; touch {tmp_path}/notified"
+    )
+    job_id = submit_jobs(testbed, {"listing": script})["listing"]
+    wait_until((tmp_path / "started").exists)
+    names = [process.name for process in testbed.list_processes("agent")]
+    for name in names:
+        testbed.faults.pause_process(name)
+    try:
+        (tmp_path / "paused").touch()
+        call = testbed.start_function("east", download_files)
+        wait_until((tmp_path / "notified").exists, NOTICE_TIMEOUT)
+    finally:
+        for name in names:
+            testbed.faults.resume_process(name)
+        call.wait_for_result(60)
+    expected = generate_content(PATHS[0], 0, FILE_SIZE)
+    assert (tmp_path / "command").read_bytes() == (tmp_path / "0").read_bytes() == expected
+    status = wait_for_end(testbed, job_id)
+    assert status.state == "revoked" and "agent" in status.reason
+
+
+@pytest.mark.parametrize(("path", "source_site"), [("/data/west", "west"), ("/data/cold", "archive")])
+def test_read_passes_through_a_third_site_when_one_link_is_cut(testbed, path, source_site):
+    testbed.wait_until_ready()
+    testbed.faults.partition_network("east", source_site)
+    try:
+        data = testbed.run_function("east", lambda: costage.open(path, timeout=NOTICE_TIMEOUT).read())
+    finally:
+        testbed.faults.heal_network()
+    assert data == generate_content(path, 0, FILE_SIZE)
