@@ -10,6 +10,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from costage.agent.attempts import AttemptGate
 from costage.agent.compute.requests import JobRequests
 from costage.agent.compute.runner import JobRunner
 from costage.agent.lookups import PEER_TIMEOUT, LookupService
@@ -28,7 +29,7 @@ from costage.protocol.conditions import Revision
 from costage.protocol.monitoring_api import GetSiteTelemetry
 from costage.protocol.mover_api import AllocateSendRates
 from costage.protocol.rpc_async import BrokerClient
-from costage.protocol.rpc_base import BrokerRequest, GetRevision, ReplyT, Request, list_request_types
+from costage.protocol.rpc_base import BrokerRequest, GetIdentity, GetRevision, ReplyT, Request, list_request_types
 from costage.protocol.rpc_server import RequestHandler, RpcServer, current_token
 from costage.protocol.service_api import AgentReport
 from costage.protocol.tls import create_client_context
@@ -89,6 +90,7 @@ class AgentService:
             job_api.GetJob: self._get_job,
             job_api.ReleaseReservation: self._release_reservation,
             AllocateSendRates: self._storage.allocate_send_rates,
+            GetIdentity: lambda identity, request: asyncio.sleep(0, identity),
             GetRevision: self._fetch_revision,
             GetSiteTelemetry: self._monitor.get_telemetry,
             user_api.StatPath: lookups.stat_path,
@@ -99,7 +101,8 @@ class AgentService:
             upload_api.WriteSmallOutput: uploads.write_small_output,
             upload_api.OpenUpload: functools.partial(uploads.open_upload, forward=self._forward_request),
         }
-        self._server = RpcServer(security_directory, self._handlers, self._handle_request, self._get_revision)
+        gate = AttemptGate(follower, self._jobs, self._handle_request)
+        self._server = RpcServer(security_directory, self._handlers, gate.handle_request, self._get_revision)
         self._server.application.add_routes([*self._monitor.routes, *follower.routes])
 
     def _get_revision(self) -> Revision | None:

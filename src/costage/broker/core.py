@@ -20,6 +20,8 @@ from costage.broker.storage.uploads import UploadManager
 from costage.broker.tape.catalog_changes import CatalogChanges
 from costage.broker.tape.failures import RecallFailures
 from costage.broker.tape.seal_waits import SealWaits
+from costage.broker.tasks import TaskOutputs
+from costage.model.attempts import require_running_attempt
 from costage.model.config import ClusterConfig
 from costage.model.errors import UsageError
 from costage.model.identity import Identity
@@ -65,6 +67,7 @@ class BrokerCore:
         self._deputies = DeputyTable(context)
         names = OutputNames(context)
         self._uploads = UploadManager(context, names, content_key)
+        self._tasks = TaskOutputs(context, names, self._uploads)
         self.scheduler = Scheduler(indexes, now)
         self._drains = DrainMonitor(context, self._layouts, self._restripes, self.scheduler.best_effort.copy_replicas)
         self._overview = OverviewBuilder(context, self.scheduler.resources.index, self._repairer)
@@ -74,6 +77,7 @@ class BrokerCore:
             **RecallFailures(context, self._overview.mover_reports).handlers,
             **names.handlers,
             **self._uploads.handlers,
+            **self._tasks.handlers,
             **self.scheduler.handlers,
             AgentReport: self._handle_agent_report,
             ContinueDrain: self._drains.continue_drain,
@@ -86,6 +90,7 @@ class BrokerCore:
 
     def receive_request(self, now: float, identity: Identity, request: BrokerRequest[ReplyT]) -> ReplyT:
         """Handle a request from the network, which may be a late or a repeated copy."""
+        require_running_attempt(self.context.state, identity)
         return self.guard.call_handler(self.handle_request, now, identity, request)
 
     def handle_request(self, now: float, identity: Identity, request: BrokerRequest[ReplyT]) -> ReplyT:
@@ -107,6 +112,7 @@ class BrokerCore:
         self._layouts.handle_tick(now)
         self._replicas.handle_tick(now)
         self._uploads.handle_tick(now)
+        self._tasks.handle_tick(now)
         self._repairer.handle_tick(now)
         self.scheduler.handle_tick(now)
         self.guard.handle_tick(now)

@@ -12,7 +12,6 @@ from operator import attrgetter
 from typing import TypeVar
 
 from costage.model.errors import (
-    ConflictError,
     PathIsDirectoryError,
     PathNotFoundError,
     QuotaExceededError,
@@ -20,13 +19,14 @@ from costage.model.errors import (
     UsageError,
 )
 from costage.model.identity import Identity
-from costage.model.paths import OUTPUT_ROOT, URL_PREFIX, is_output_path, normalize_path
+from costage.model.paths import OUTPUT_ROOT, URL_PREFIX, is_output_path, is_within, normalize_path
 from costage.model.records import FileInfo, Output, ReplicaState
 from costage.model.segments import CatalogSegment, OutputTombstone, SegmentKind
 from costage.model.state import Change, ClusterState
-from costage.protocol.user_api import MAX_LISTING_ENTRY_COUNT, Entry, ListDirectory, Listing
+from costage.protocol.user_api import MAX_LISTING_ENTRY_COUNT, Entry, ListDirectory, Listing, build_incomplete_error
 from costage.store.catalog import Catalog, FinishedJob
 from costage.store.file_columns import FileColumns, build_columns
+from costage.store.job_outputs import JobOutputs
 
 MAX_DATASET_FILE_COUNT = 100_000
 MAX_SCANNED_ENTRY_COUNT = 300_000
@@ -81,6 +81,7 @@ class Namespace:
         self._stale_kinds: set[SegmentKind] = set()
         self._has_foreign_files = False
         self._output_sizes: Counter[str] | None = None
+        self._job_outputs = JobOutputs(state, self.find_job)
         state.observers.append(self._observe_change)
 
     def _observe_change(self, old: Change | None, new: Change | None) -> None:
@@ -224,7 +225,7 @@ class Namespace:
 
     def _build_entry(self, child: File | str) -> Entry:
         if isinstance(child, str):
-            return Entry(child, is_directory=True)
+            return Entry(child, is_directory=True, partial_result=self._job_outputs.find_partial_result(child))
         replicas = self._state.files.list_replicas(child.file_id)
         sites = tuple(replica.site for replica in replicas if replica.state is ReplicaState.SEALED)
         if isinstance(child, FileInfo):
@@ -237,6 +238,7 @@ class Namespace:
             is_complete=child.is_complete,
             owner=child.owner,
             saved_at=child.saved_at,
+            partial_result=self._job_outputs.find_partial_result(child.path),
             content_id=child.content_id,
         )
 
@@ -264,7 +266,9 @@ class Namespace:
             bisect.insort(entries, output_root, key=lambda entry: entry.path + "/" * entry.is_directory)
         return Listing(entries[: request.limit], has_more=len(entries) > request.limit)
 
-    def resolve_dataset(self, specifications: Iterable[str], identity: Identity | None = None) -> list[FileInfo]:
+    def resolve_dataset(
+        self, specifications: Iterable[str], identity: Identity | None = None, *, allow_incomplete: bool = False
+    ) -> list[FileInfo]:
         """Return the distinct files of some directories, files, globs and dataset names, in path order.
 
         Outputs that are hidden from `identity` never match, so that no error reveals their names.
@@ -279,8 +283,8 @@ class Namespace:
             for file in self._match_pattern(pattern):
                 scanned_count += 1
                 if file and not (identity and is_output_path(file.path) and not identity.can_stat(file.path)):
-                    if isinstance(file, Output) and not file.is_complete and file.path not in patterns:
-                        raise ConflictError(f"{file.path} is incomplete: remove it, or name it in the dataset itself")
+                    if isinstance(file, Output) and not allow_incomplete and file.path not in patterns:
+                        self._require_complete(file, pattern, identity)
                     files[file.path], has_match = file, True
                 if len(files) > MAX_DATASET_FILE_COUNT:
                     raise QuotaExceededError(f"{pattern}: a dataset may have at most {MAX_DATASET_FILE_COUNT} files")
@@ -293,7 +297,16 @@ class Namespace:
             raise UsageError("the dataset is empty")
         return [_convert_to_info(files[path]) for path in sorted(files)]
 
-    def resolve_columns(self, specifications: Iterable[str], identity: Identity) -> FileColumns:
+    def _require_complete(self, output: Output, pattern: str, identity: Identity | None) -> None:
+        if not output.is_complete:
+            raise build_incomplete_error(output.path)
+        if partial_result := self._job_outputs.find_partial_result(output.path):
+            root = pattern if is_within(output.path, pattern) else posixpath.dirname(_WILDCARD.split(pattern)[0])
+            partial_result.check_selection(root, identity.job_id if identity else None)
+
+    def resolve_columns(
+        self, specifications: Iterable[str], identity: Identity, *, allow_incomplete: bool = False
+    ) -> FileColumns:
         """Return the columns of `resolve_dataset`. An archive directory or a list of archive files takes one query."""
         paths, file_ids = list(dict.fromkeys(self._expand_names(specifications))), []
         if len(paths) <= MAX_DATASET_FILE_COUNT and paths != ["/"] and SegmentKind.FILES not in self.get_stale_kinds():
@@ -302,7 +315,7 @@ class Namespace:
                 file_ids = self.catalog.scan_file_ids(*_get_range(paths[0]), MAX_DATASET_FILE_COUNT + 1)
         if 0 < len(paths) <= len(file_ids) <= MAX_DATASET_FILE_COUNT:
             return self.get_columns(file_ids)
-        return build_columns(self.resolve_dataset(paths, identity))
+        return build_columns(self.resolve_dataset(paths, identity, allow_incomplete=allow_incomplete))
 
     def _expand_names(self, specifications: Iterable[str]) -> Iterator[str]:
         for specification in specifications:

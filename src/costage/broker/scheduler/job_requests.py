@@ -21,6 +21,7 @@ from costage.model.paths import is_output_path
 from costage.model.records import FileFailure
 from costage.model.segments import SegmentKind
 from costage.model.state import Change
+from costage.model.tasks import count_tasks, list_unfinished_tasks
 from costage.protocol.admin_api import SetJobPriority
 from costage.protocol.job_api import CancelJob, GetJob, JobView, ListJobs, ReleaseReservation, RetryJob, SubmitJob
 
@@ -65,11 +66,10 @@ class JobRequests:
     def _find_job(self, user: str, reference: str) -> tuple[Job, JobStatus] | None:
         is_id = reference.isdecimal() and len(reference) <= MAX_NAME_LENGTH
         job_id = int(reference) if is_id else self._ids_by_name.get((user, reference))
-        if job_id is not None and job_id in self._state.jobs:
-            return self._state.jobs[job_id], self._state.job_statuses[job_id]
+        if job_id is not None:
+            return self._context.namespace.find_job(job_id)
         self._context.namespace.require_segments(SegmentKind.JOBS)
-        catalog = self._context.namespace.catalog
-        return catalog.find_job(user, reference) if job_id is None else catalog.get_job(job_id)
+        return self._context.namespace.catalog.find_job(user, reference)
 
     def _require_job(self, identity: Identity, reference: str) -> tuple[Job, JobStatus]:
         if found := self._find_job(identity.user, reference):
@@ -269,6 +269,8 @@ class JobRequests:
             started_at=status.started_at,
             ended_at=status.ended_at,
             attempt=status.attempt,
+            task_count=count_tasks(job),
+            completed_task_count=count_tasks(job) - len(list_unfinished_tasks(job, status)),
             source_sizes=assessment.source_sizes or {},
             recall_size=assessment.recall_size,
             notices=status.notices,

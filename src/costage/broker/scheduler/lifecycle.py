@@ -21,7 +21,7 @@ from costage.model.jobs import (
     find_stop_notice,
 )
 from costage.model.state import Change
-from costage.model.tasks import add_finished_tasks, count_tasks, list_unfinished_tasks
+from costage.model.tasks import add_finished_tasks, count_tasks, decode_task_set, encode_task_set, list_unfinished_tasks
 from costage.protocol.service_api import JobReport
 
 MAX_ATTEMPT_COUNT = 10
@@ -58,6 +58,8 @@ class JobLifecycle:
         if booking.job.spec.kind is JobKind.STAGE:
             self.end_job(now, booking.job.job_id, JobState.COMPLETED)
             return
+        if booking.job.job_id in self._context.output_scan_cursors:
+            return  # A later round starts the job, once the files of its earlier attempt are moved aside.
         booking.started_at = now
         self._resources.invalidate_timeline()
         self._set_state(booking.job.job_id, JobState.RUNNING, _NO_REASON, started_at=now, notices=())
@@ -171,6 +173,12 @@ class JobLifecycle:
         elif is_running:
             if site == booking.site and not self._statuses[job_id].is_launched:
                 self._context.apply(replace(self._statuses[job_id], is_launched=True))
+            status = self._statuses[job_id]
+            if (
+                is_owner
+                and (updated := add_finished_tasks(status, decode_task_set(report.finished_tasks or b""))) != status
+            ):
+                self._context.apply(updated)
             self._apply_notices(now, booking)
 
     def _record_end(self, now: float, booking: Booking, report: JobReport, runtime: float) -> None:
@@ -182,6 +190,10 @@ class JobLifecycle:
             state, reason = JobState.REVOKED, Reason(notice.reason_code, notice.reason)
         # A starved worker that no supervisor noticed may have skipped files and exited with 0, in any task.
         has_succeeded = report.state is JobState.COMPLETED and reason.code != STARVATION_CODE
+        if report.finished_tasks is not None and not booking.job.spec.output_globs:
+            # Such tasks share a directory, so the agent may find at the end that they overwrote each other's files.
+            finished_indexes = decode_task_set(status.finished_tasks).difference(report.failed_worker_indexes)
+            status = replace(status, finished_tasks=encode_task_set(finished_indexes))
         indexes = set(list_unfinished_tasks(booking.job, status))
         failed_indexes = indexes.intersection(report.failed_worker_indexes)
         # A job that has already ended without success keeps an unfinished task for its retry.

@@ -16,6 +16,8 @@ LAUNCH_ALLOWANCE = 1.0
 """The time limit counts from the commit of the launch; this covers the time until the workers run."""
 TAKEOVER_ALLOWANCE = 60.0
 """A new leader does not know how long saves have waited for it. It allows this, or a shorter time limit, once more."""
+_SAVE_WAIT_INTERVAL = 2.0
+"""A save that still waits is recorded again within this time."""
 
 
 class OverrunRevoker:
@@ -28,15 +30,18 @@ class OverrunRevoker:
         self._excused_until = resources.context.started_at
 
     def excuse_waits(self, now: float) -> None:
-        """Stop the clock of each job whose site is cut off."""
+        """Stop the clock of each job whose site is cut off, or that waits for a save."""
         context, elapsed_time = self._resources.context, now - self._excused_until
         excused_times = {}
         for job_id, booking in self._bookings.items():
             if booking.started_at is not None:
                 key = job_id, booking.started_at
                 is_waiting = now - context.agent_report_times.get(booking.site, -math.inf) > 2 * REPORT_INTERVAL
+                is_waiting |= now - context.save_wait_times.get(job_id, -math.inf) < _SAVE_WAIT_INTERVAL
                 excused_times[key] = self._excused_times.get(key, 0.0) + elapsed_time * is_waiting
         self._excused_times, self._excused_until = excused_times, now
+        for job_id in context.save_wait_times.keys() - self._bookings.keys():
+            del context.save_wait_times[job_id]
 
     def _compute_deadline(self, job: Job, started_at: float) -> float:
         deadline = started_at + job.time_limit

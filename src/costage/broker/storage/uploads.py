@@ -50,7 +50,6 @@ class UploadManager:
         self._staged_sizes: Counter[str] = Counter()
         for upload in self._staged_uploads.values():
             self._staged_sizes[upload.owner] += upload.size
-        self.wait_times: dict[int, float] = {}
         self._next_expiry_time = 0.0
         self.handlers: Handlers = {
             ReserveUpload: self._reserve_upload,
@@ -74,7 +73,7 @@ class UploadManager:
 
     def _record_wait(self, now: float, upload: Upload) -> None:
         if upload.job_id is not None:
-            self.wait_times[upload.job_id] = now
+            self._context.save_wait_times[upload.job_id] = now
 
     def _load_upload(self, now: float, identity: Identity, spec: UploadSpec) -> Upload:
         """Return the upload's record, or a new open one that is not yet applied."""

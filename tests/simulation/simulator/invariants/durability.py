@@ -50,8 +50,15 @@ class DurabilityChecker:
                 self._cluster.event_counts["repaired output"] += 1
                 self._failed_sites[output.content_id].clear()
 
+    def _was_moved_aside(self, output):
+        state, directory = self._cluster.state, f"/outputs/{output.owner}/earlier-attempts/{output.job_id}/"
+        is_moved = any(
+            each.file_id == output.file_id and each.path.startswith(directory) for each in state.outputs.values()
+        )
+        return is_moved and output.attempt < state.job_statuses[output.job_id].attempt
+
     def _observe_change(self, old, new):
-        if isinstance(old, Output) and new is None:
+        if isinstance(old, Output) and new is None and not self._was_moved_aside(old):
             self._removal_counts[old.path] -= 1
             if self._removal_counts[old.path] < 0:
                 raise InvariantError("lost name", f"{old.path} was removed more often than requested")

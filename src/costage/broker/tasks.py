@@ -1,0 +1,73 @@
+"""Makes each task count once: publishes its outputs as it finishes, and moves those of unfinished attempts aside."""
+
+import itertools
+
+from costage.broker.context import BrokerContext, Handlers
+from costage.broker.storage.outputs import OutputNames
+from costage.broker.storage.uploads import UploadManager
+from costage.model.errors import AccessDeniedError, ConflictError, UsageError
+from costage.model.identity import Identity
+from costage.model.jobs import JobState, JobStatus
+from costage.model.paths import get_job_output_directory
+from costage.model.state import Change
+from costage.model.tasks import add_finished_tasks, count_tasks, list_unfinished_tasks
+from costage.protocol.upload_api import FinishTask
+from costage.store.output_names import select_superseded_outputs
+
+_SCAN_BATCH_SIZE = 1000
+"""The output names that one tick examines."""
+
+
+class TaskOutputs:
+    def __init__(self, context: BrokerContext, names: OutputNames, uploads: UploadManager) -> None:
+        self._context = context
+        self._names = names
+        self._uploads = uploads
+        self.handlers: Handlers = {FinishTask: self._finish_task}
+        for status in context.state.job_statuses.values():
+            if status.attempt and status.state in (JobState.QUEUED, JobState.ADMITTED):
+                context.output_scan_cursors[status.job_id] = ""
+        context.state.observers.append(self._observe_change)
+
+    def _observe_change(self, old: Change | None, new: Change | None) -> None:
+        if isinstance(old, JobStatus) and isinstance(new, JobStatus) and new.attempt > old.attempt:
+            self._context.output_scan_cursors[new.job_id] = ""
+
+    def _finish_task(self, now: float, identity: Identity, request: FinishTask) -> None:
+        """The core has checked that the caller's attempt is running. Every other check precedes the first change."""
+        context, index = self._context, request.task_index
+        if identity.job_id is None:
+            raise AccessDeniedError(f"access denied: the token of {identity.user} is not a job's token")
+        job, status = context.state.jobs[identity.job_id], context.state.job_statuses[identity.job_id]
+        if index not in range(count_tasks(job)):
+            raise UsageError(f"invalid task index {index}: job {job.job_id} has {count_tasks(job)} tasks")
+        if index not in list_unfinished_tasks(job, status):
+            raise ConflictError(f"task {index} of job {job.job_id} has already finished")
+        directory = f"{get_job_output_directory(job.user, job.job_id)}/{index}"
+        outputs = [self._uploads.get_staged_output(identity, content_id) for content_id in request.content_ids]
+        paths = sorted({output.path for output in outputs if output.path.startswith(f"{directory}/")})
+        if len(paths) < len(outputs):
+            raise UsageError(f"the outputs of task {index} need distinct paths below {directory}")
+        # Without other files in the directory, the check of one name covers the ancestors of all.
+        checked_paths = paths if context.namespace.is_directory(directory) else paths[:1]
+        replaced = [output for path in checked_paths if (output := self._names.check_name(identity, path, True))]
+        for output in replaced:
+            self._names.move_aside(now, output, job.job_id)
+        for output in outputs:
+            self._uploads.publish_output(now, output)
+        context.apply(add_finished_tasks(status, [index]))
+
+    def handle_tick(self, now: float) -> None:
+        """Clear the directories of requeued jobs. A job is not launched while it has a cursor."""
+        context, cursors, remaining_count = self._context, self._context.output_scan_cursors, _SCAN_BATCH_SIZE
+        while cursors and remaining_count > 0 and not context.namespace.get_stale_kinds():
+            job_id, cursor = next(iter(cursors.items()))
+            directory = get_job_output_directory(context.state.jobs[job_id].user, job_id)
+            outputs = list(itertools.islice(context.namespace.iterate_outputs(directory, cursor), remaining_count))
+            for output in select_superseded_outputs(context.state, job_id, outputs):
+                self._names.move_aside(now, output, job_id)
+            if len(outputs) < remaining_count:
+                del cursors[job_id]
+            else:
+                cursors[job_id] = outputs[-1].path
+            remaining_count -= len(outputs) + 1

@@ -1,0 +1,165 @@
+"""The publication of a task's outputs, and the files of earlier attempts."""
+
+import itertools
+
+import pytest
+
+from costage.model.errors import (
+    AuthenticationError,
+    ConflictError,
+    PathExistsError,
+    QuotaExceededError,
+    ReservationRevokedError,
+)
+from costage.model.identity import Identity
+from costage.model.jobs import JobState, RevokePolicy
+from costage.model.records import ReplicaState, UserPolicy
+from costage.model.tasks import encode_task_set
+from costage.protocol.admin_api import SetUserPolicy
+from costage.protocol.job_api import CancelJob, RetryJob
+from costage.protocol.service_api import AgentReport, JobReport
+from costage.protocol.upload_api import CommitUpload, FinishTask, ReserveUpload, UploadSpec
+from costage.protocol.user_api import RemoveOutput, RenameOutput
+
+USER = Identity("demo")
+ROOT = "/outputs/demo"
+upload_ids = map(str, itertools.count())
+
+
+class Attempt:
+    """The next attempt of job 1, which has two tasks."""
+
+    def __init__(self, model):
+        self.model = model
+        self.identity = Identity("demo", job_id=1, attempt=model.wait_for_state(1, "running").attempt)
+
+    def call(self, request):
+        request.condition.renew(self.model.core.guard.tracker.get_revision(self.model.now))
+        return self.model.core.receive_request(self.model.now, self.identity, request)
+
+    def write_replicas(self, name, overwrite=False, **fields):
+        spec = UploadSpec(next(upload_ids), f"{ROOT}/{name}", 100, overwrite, "east", **fields)
+        return CommitUpload(spec, "adler32:00000001", True, self.call(ReserveUpload(spec)).replicas)
+
+    def save_file(self, name, **fields):
+        return self.call(self.write_replicas(name, **fields))
+
+    def stage_files(self, *names):
+        return tuple(self.save_file(name, overwrite=True, is_staged=True).content_id for name in names)
+
+    def report_state(self, state, **fields):
+        self.model.call(AgentReport("east", 0, jobs=(JobReport(1, self.identity.attempt, state, **fields),)))
+
+    def retry_tasks(self, *indexes, **fields):
+        self.model.sites["east"].runs.clear()
+        self.report_state(JobState.FAILED, failed_worker_indexes=indexes, **fields)
+        self.model.call(RetryJob("1"), USER)
+        return Attempt(self.model)
+
+
+@pytest.fixture
+def model(create_model):
+    model = create_model({"a": 2})
+    model.submit("/data/a", worker_count=2, runtime=1000, output_globs=("*",))
+    return model
+
+
+def list_names(model):
+    return [output.path.removeprefix(f"{ROOT}/") for output in model.core.context.namespace.iterate_outputs(ROOT)]
+
+
+def test_outputs_appear_together_and_once_across_a_failover(model):
+    attempt = Attempt(model)
+    content_ids, repeated_ids = attempt.stage_files("1/0/a", "1/0/b"), attempt.stage_files("1/0/a", "1/0/c")
+    model.restart_broker()
+    model.advance(5)
+    assert list_names(model) == []
+    request = FinishTask(0, content_ids)
+    for _ in range(2):
+        attempt.call(request)
+    with pytest.raises(ConflictError, match="already finished"):
+        attempt.call(FinishTask(0, repeated_ids))
+    assert list_names(model) == ["1/0/a", "1/0/b"]
+    # The supervisor died before it recorded the result.
+    attempt.retry_tasks(0, 1, finished_tasks=b"")
+    assert model.state.job_statuses[1].worker_indexes == (1,)
+    assert list_names(model) == ["1/0/a", "1/0/b"]
+
+
+def test_refused_publication_changes_nothing(model):
+    attempt = Attempt(model)
+    content_ids = attempt.stage_files("1/0/a", "1/0/b/c")
+    attempt.save_file("1/0/b")
+    with pytest.raises(PathExistsError):
+        attempt.call(FinishTask(0, content_ids))
+    assert (list_names(model), model.get_job(1).completed_task_count) == (["1/0/b"], 0)
+
+
+def test_staged_outputs_count_against_the_quota(model):
+    model.call(SetUserPolicy(UserPolicy("demo", output_quota=250)))
+    with pytest.raises(QuotaExceededError, match="1/0/c"):
+        Attempt(model).stage_files("1/0/a", "1/0/b", "1/0/c")
+
+
+@pytest.mark.parametrize("is_retried", [False, True])
+def test_ended_attempt_changes_nothing_and_its_staged_outputs_are_deleted(model, is_retried):
+    attempt = Attempt(model)
+    saved = attempt.save_file("saved")
+    content_ids, late_commit = attempt.stage_files("1/0/a"), attempt.write_replicas("late")
+    if is_retried:
+        with pytest.raises(ConflictError, match="has not staged"):
+            attempt.retry_tasks(0, 1).call(FinishTask(0, content_ids))
+    else:
+        model.call(CancelJob("1"), USER)
+    changes = [RemoveOutput(saved.path), RenameOutput(saved.path, f"{ROOT}/new", True), CancelJob("1")]
+    for request in [FinishTask(0, content_ids), late_commit, *changes]:
+        with pytest.raises(ReservationRevokedError if is_retried else AuthenticationError, match="has ended"):
+            attempt.call(request)
+    model.advance(5)
+    assert list_names(model) == ["saved"]
+    replicas = [replica for replica in model.state.files.iterate_replicas() if replica.is_durable]
+    assert {replica.file_id for replica in replicas if replica.state is not ReplicaState.DELETING} == {saved.file_id}
+
+
+def test_retry_starts_after_all_files_of_its_tasks_are_moved(model, monkeypatch):
+    monkeypatch.setattr("costage.broker.tasks._SCAN_BATCH_SIZE", 2)
+    attempt, moved_names = Attempt(model), [f"1/{index:02}" for index in range(30)]
+    for name in ["0/kept", *moved_names, "unknown"]:
+        attempt.save_file(f"1/{name}")
+    attempt.retry_tasks(1)
+    assert list_names(model) == ["1/0/kept", "1/unknown", *(f"earlier-attempts/1/0/{name}" for name in moved_names)]
+    namespace = model.core.context.namespace
+    with pytest.raises(ConflictError, match="unfinished attempts"):
+        namespace.resolve_dataset([f"{ROOT}/**/29"], USER)
+    assert len(namespace.resolve_dataset([f"{ROOT}/earlier-attempts/1"], USER)) == 30
+
+
+def test_retry_never_deletes_a_saved_file_or_replaces_that_of_a_finished_task(model):
+    first = Attempt(model)
+    outputs = [first.save_file("taken", task_index=0), first.save_file("earlier-attempts"), first.save_file("1/1/a")]
+    outputs.append(first.save_file("checkpoint", task_index=1))
+    second = first.retry_tasks(1)
+    with pytest.raises(PathExistsError):
+        second.save_file("taken", task_index=1)
+    outputs += second.save_file("checkpoint", task_index=1), second.save_file("1/1/a")
+    second.call(FinishTask(1, second.stage_files("1/1/a")))
+    assert {output.content_id for output in outputs} < {output.content_id for output in model.state.outputs.values()}
+
+
+def test_task_without_outputs_stays_finished_when_its_site_is_lost(create_model):
+    model = create_model({"a": 2})
+    model.submit("/data/a", worker_count=2, runtime=1000, time_limit=5, on_revoke=RevokePolicy.REQUEUE)
+    Attempt(model).report_state(JobState.RUNNING, finished_tasks=encode_task_set([0]))
+    model.unreachable.add("east")
+    model.sites["east"].runs.clear()
+    model.wait_for_state(1, "queued")
+    assert model.state.job_statuses[1].worker_indexes == (1,)
+
+
+def test_agent_can_fail_a_reported_task_that_has_published_nothing(create_model):
+    model = create_model({"a": 2})
+    model.submit("/data/a", worker_count=2, runtime=1000)
+    attempt = Attempt(model)
+    attempt.report_state(JobState.RUNNING, finished_tasks=encode_task_set([0]))
+    attempt.retry_tasks(0, 1, finished_tasks=b"")
+    assert model.get_job(1).completed_task_count == 0
