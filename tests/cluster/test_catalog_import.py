@@ -2,9 +2,11 @@ import gzip
 import hashlib
 import json
 import sqlite3
+from pathlib import Path
 
 import pytest
 
+import costage
 from costage.testbed import ArchiveFile, Server, Site, Tape, Topology, wait_until
 
 
@@ -121,15 +123,20 @@ def test_running_job_fails_when_its_cached_input_is_replaced(testbed, tmp_path):
     assert run_costage(testbed, "wait", "replaced").returncode == 0
 
 
-def test_failures_end_with_a_repack_or_a_retry(testbed, tmp_path):
-    moved_path, corrupt_path, local_path = "/data/failed/moved", "/data/failed/corrupt", tmp_path / "a"
-    for path in (moved_path, corrupt_path):
-        import_dump(testbed, write_to_tape(testbed, local_path, path, "abc"))
-    repack_dump = write_to_tape(testbed, local_path, moved_path, "abc", "V2")
-    testbed.faults.corrupt_tape(corrupt_path, 3)
-    assert [run_costage(testbed, "cat", path).returncode for path in (moved_path, corrupt_path)] == [1, 1]
+def test_read_of_a_repacked_file_waits_for_the_import(testbed, tmp_path):
+    path = "/data/repacked"
+    import_dump(testbed, write_to_tape(testbed, tmp_path / "a", path, "abc"))
+    repack_dump = write_to_tape(testbed, tmp_path / "a", path, "abc", "V2")
+    reader = testbed.start_function("east", lambda: costage.open(path, timeout=60).read())
+    wait_until(lambda: f"{path} is not on cartridge V1" in Path(testbed.get_process("mover-0").log).read_text())
     import_dump(testbed, repack_dump)
-    assert run_costage(testbed, "cat", moved_path).stdout == "abc"
+    assert reader.wait_for_result(60) == b"abc"
+
+
+def test_operator_clears_a_failure(testbed, tmp_path):
+    import_dump(testbed, write_to_tape(testbed, tmp_path / "a", path := "/data/corrupt", "abc"))
+    testbed.faults.corrupt_tape(path, 3)
+    assert run_costage(testbed, "cat", path).returncode == 1
     listing = run_admin(testbed, "recalls", "--retry").stdout
-    assert corrupt_path in listing and moved_path not in listing and "Cleared 1 failure." in listing
-    assert run_costage(testbed, "cat", corrupt_path).stdout == "abc"
+    assert path in listing and "Cleared 1 failure." in listing
+    assert run_costage(testbed, "cat", path).stdout == "abc"

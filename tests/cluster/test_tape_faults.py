@@ -150,6 +150,17 @@ def test_unreachable_copy_delays_a_read_and_a_lost_one_is_recalled(testbed, data
     assert sorted(dataset.assert_causes_are_logged("copies_lost")) == paths
 
 
+def test_time_that_no_broker_measured_does_not_shorten_a_recall_window(testbed, dataset):
+    testbed.run_function("west", read_files, dataset.paths[:1])
+    log_sizes = {broker.name: Path(broker.log).stat().st_size for broker in testbed.list_processes("broker")}
+    for name in log_sizes:
+        testbed.faults.kill_process(name)
+    time.sleep(1)
+    restore_cluster(testbed)
+    logs = b"".join(Path(testbed.get_process(name).log).read_bytes()[size:] for name, size in log_sizes.items())
+    assert b"recall windows by a clock step" in logs
+
+
 def test_fill_starts_while_later_files_are_on_tape(testbed, dataset):
     first_path, *_, last_path = paths = dataset.paths[::2]
     drives = [mover.drive for mover in testbed.config.movers]

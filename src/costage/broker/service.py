@@ -11,6 +11,7 @@ from costage.broker.core_runner import CoreRunner
 from costage.broker.election import Election
 from costage.broker.indexes import StateIndexes
 from costage.broker.registrar import commit_segments, stage_segment
+from costage.broker.tape.clock import LeaderClock
 from costage.broker.term import Term
 from costage.model.config import ClusterConfig, ProcessConfig, load_config
 from costage.model.errors import NotLeaderError, UnavailableError, UsageError
@@ -39,6 +40,8 @@ class BrokerService:
         self._election = Election(config, broker, follower, etcd)
         self._term: Term | None = None
         self._indexes = self._build_indexes()
+        self._leader_clock = LeaderClock(follower.state)
+        follower.listeners.append(self._leader_clock.record_state_time)
 
     def _build_indexes(self) -> StateIndexes:
         return StateIndexes(self._config, self._follower.state, self._follower.namespace, self._follower.state.time)
@@ -93,7 +96,7 @@ class BrokerService:
         writer = LogWriter(
             self._etcd, follower.logged, follower.status, self._broker.name, min_epoch, follower.segments
         )
-        term = self._term = Term(self._indexes, follower, self._election, writer)
+        term = self._term = Term(self._indexes, follower, self._election, writer, self._leader_clock)
         await follower.stop_following()
         delay = 0.0
         try:

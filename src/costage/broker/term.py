@@ -11,6 +11,7 @@ from costage.broker.core_runner import CoreRunner
 from costage.broker.election import Election
 from costage.broker.indexes import StateIndexes
 from costage.broker.output_recovery import recover_outputs
+from costage.broker.tape.clock import LeaderClock, extend_recall_windows
 from costage.model.jobs import JobState, JobStatus
 from costage.model.state import Change
 from costage.protocol.tls import CAPABILITY_KEY_FILE
@@ -22,12 +23,15 @@ _logger = logging.getLogger(__name__)
 
 
 class Term:
-    def __init__(self, indexes: StateIndexes, follower: StateFollower, election: Election, writer: LogWriter) -> None:
+    def __init__(
+        self, indexes: StateIndexes, follower: StateFollower, election: Election, writer: LogWriter, clock: LeaderClock
+    ) -> None:
         self._config = config = indexes.context.config
         self._indexes = indexes
         self._follower = follower
         self._election = election
         self._writer = writer
+        self._leader_clock = clock
         self._content_key = Path(config.security_directory, CAPABILITY_KEY_FILE).read_bytes()
         self._tasks = asyncio.TaskGroup()
         self._checkpoint_task: asyncio.Task[None] | None = None
@@ -46,12 +50,26 @@ class Term:
             background_tasks = [self._tasks.create_task(self._send_heartbeats())]
             await self._recover_lost_deltas()
             self._clock_offset = max(time.time(), self._follower.state.time) - time.monotonic()
+            await self._extend_recall_windows()
             await self._commit_changes([], self._get_time())
             background_tasks.append(self._tasks.create_task(self._election.keep_etcd_leader_local()))
             while self.successor is None:
                 await self._run_core()
             for task in filter(None, [*background_tasks, self._checkpoint_task]):
                 task.cancel()
+
+    async def _extend_recall_windows(self) -> None:
+        state, old_time, new_time = self._follower.state, self._leader_clock.estimate_time(), self._get_time()
+        for changes in extend_recall_windows(state, self._config.recall_window, old_time, new_time):
+            _logger.info("extending %d recall windows by a clock step of %.1f s", len(changes), new_time - old_time)
+            for change in changes:
+                state.apply(change)
+            try:
+                # At the old time, so that the next leader sees the step too if this one fails.
+                await self._commit_changes(changes, old_time)
+            except BaseException:
+                self._follower.logged.detach_from_log()
+                raise
 
     async def _recover_lost_deltas(self) -> None:
         if peer := self._election.find_peer_ahead():

@@ -18,7 +18,7 @@ import msgspec
 from costage.model.checksums import Hasher
 from costage.model.config import TapeConfig
 from costage.model.errors import UsageError
-from costage.tape.drive import CHUNK_SIZE, TapeFile, TapeReadError
+from costage.tape.drive import CHUNK_SIZE, FileUnavailableError, TapeFile, TapeReadError
 from costage.testbed.tape_content import CONTENT_FUNCTION
 
 DriveFault = Literal["failed", "stalled"]
@@ -125,10 +125,12 @@ class TapeLibrary:
 
     def iterate_chunks(self, cartridge: str, path: str, offset: int) -> Iterator[bytes]:
         """Yield what a drive reads from `offset` to the end of the file, injected corruption included."""
-        query = "SELECT size, function, stored_name, corrupt_read_count FROM files WHERE path = ? AND cartridge = ?"
-        if not (rows := self._drive_database.execute(query, (path, cartridge)).fetchall()):
-            raise TapeReadError(f"{path} is not on cartridge {cartridge}")
-        size, function, stored_name, corrupt_read_count = rows[0]
+        query = "SELECT cartridge, size, function, stored_name, corrupt_read_count FROM files WHERE path = ?"
+        if not (rows := self._drive_database.execute(query, (path,)).fetchall()):
+            raise TapeReadError(f"{path} is not on tape")
+        actual_cartridge, size, function, stored_name, corrupt_read_count = rows[0]
+        if actual_cartridge != cartridge:
+            raise FileUnavailableError(f"{path} is not on cartridge {cartridge}: import its new position")
         for chunk in self._iterate_content(path, size, function, stored_name, offset):
             index = size // 2 - offset
             if corrupt_read_count > 0 and 0 <= index < len(chunk):

@@ -1,13 +1,16 @@
 """Changes of the catalog, and faults of movers and clocks, in the cluster model."""
 
+from types import SimpleNamespace
+
 import pytest
 from msgspec.structs import replace
 
 from costage.broker.registrar import build_removal, build_segment
-from costage.broker.tape.clock import extend_recall_windows
+from costage.broker.tape.clock import LeaderClock, extend_recall_windows
 from costage.model.identity import Identity
 from costage.model.records import FileFailure
 from costage.model.segments import ArchiveFile, CatalogSegment
+from costage.model.state import ClusterState
 from costage.protocol.job_api import RetryJob
 from costage.protocol.mover_api import MoverReport, RecallResult
 from costage.protocol.stage_api import StageFiles
@@ -126,6 +129,14 @@ def test_order_is_held_after_a_spool_loss_until_the_destination_is_inspected_or_
         model.unreachable.remove("east")
     model.advance_until(lambda: not is_held(), timeout=1000)
     assert model.now - lost_at == pytest.approx(13 if does_agent_return else model.config.server_lost_timeout, abs=1.5)
+
+
+def test_delayed_delta_does_not_move_the_estimate_of_the_leaders_clock(monkeypatch):
+    clock = LeaderClock(state := ClusterState())
+    monkeypatch.setattr("costage.broker.tape.clock.time", SimpleNamespace(monotonic=iter([5, 45, 50, 50]).__next__))
+    for state.time in (1000, 1010):
+        clock.record_state_time()
+    assert clock.estimate_time() == 1045
 
 
 def test_leader_whose_clock_is_ahead_keeps_the_recall_windows_whole(create_model):
