@@ -45,6 +45,11 @@ class SpoolSharing:
         server = RpcServer(self._config.security_directory, [ReadSpoolBlock], read_block)
         try:
             await server.start(self._mover.address)
+        except OSError as error:
+            _logger.error(
+                "cannot listen on %s, so no mover can continue this one's reads: %s", self._mover.address, error
+            )
+        try:
             yield
         finally:
             await server.close()

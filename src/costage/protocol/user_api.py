@@ -44,7 +44,7 @@ class Entry(msgspec.Struct, frozen=True):
     owner: str | None = None
     saved_at: float | None = None
     content_id: int | None = None
-    """Identifies the version of an output."""
+    """Identifies the version of a file."""
     partial_result: PartialResult | None = None
     failure_margin: int | None = None
     """How many more disk failures the disk copies survive; -1 if they lack a block. None in listings."""

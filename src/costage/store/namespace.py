@@ -7,7 +7,7 @@ import itertools
 import posixpath
 import re
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from operator import attrgetter
 from typing import TypeVar
 
@@ -80,6 +80,8 @@ class Namespace:
         self._compared_segments: object = None
         self._stale_kinds: set[SegmentKind] = set()
         self._has_foreign_files = False
+        self._removed_ranges: list[range] = []
+        """The file ids of which segments that are not yet loaded remove some."""
         self._output_sizes: Counter[str] | None = None
         self._job_outputs = JobOutputs(state, self.find_job)
         state.observers.append(self._observe_change)
@@ -120,8 +122,12 @@ class Namespace:
             loaded, committed = set(segments.values()), set(self._state.segments.values())
             self._stale_kinds = {segment.kind for segment in loaded ^ committed}
             self._has_foreign_files = any(segment.kind is SegmentKind.FILES for segment in loaded - committed)
+            self._removed_ranges = [ids for each in committed - loaded if (ids := range(*each.removed_id_range))]
             self._compared_segments, self._output_sizes = segments, None
         return self._stale_kinds
+
+    def _may_be_outdated(self, file_ids: Collection[int]) -> bool:
+        return self._has_foreign_files or any(file_id in ids for ids in self._removed_ranges for file_id in file_ids)
 
     def require_segments(self, kind: SegmentKind) -> None:
         if kind in self.get_stale_kinds():
@@ -155,7 +161,7 @@ class Namespace:
         # The kinds are read first, because another thread may load a segment between the two steps.
         is_stale = SegmentKind.FILES in self.get_stale_kinds()
         file = self.catalog.get_file(path)
-        if is_stale and (file is None or self._has_foreign_files):
+        if is_stale and (file is None or self._may_be_outdated([file.file_id])):
             raise UnavailableError(f"cannot look up {path}: the catalog is loading")
         return file
 
@@ -171,7 +177,7 @@ class Namespace:
         files: dict[int, File | None] = {file_id: self._outputs_by_id.get(file_id) for file_id in file_ids}
         files.update((file.file_id, file) for file in self.catalog.get_files(files))
         missing_ids = [file_id for file_id, file in files.items() if file is None]
-        if self._has_foreign_files or (missing_ids and is_stale):
+        if self._may_be_outdated(files) or (missing_ids and is_stale):
             raise UnavailableError(f"cannot look up {len(files)} file ids: the catalog is loading")
         if missing_ids:
             outputs = self.catalog.get_outputs(missing_ids)
@@ -229,7 +235,14 @@ class Namespace:
         replicas = self._state.files.list_replicas(child.file_id)
         sites = tuple(replica.site for replica in replicas if replica.state is ReplicaState.SEALED)
         if isinstance(child, FileInfo):
-            return Entry(child.path, size=child.size, checksum=child.checksum, sites=sites, is_on_tape=True)
+            return Entry(
+                child.path,
+                size=child.size,
+                checksum=child.checksum,
+                sites=sites,
+                is_on_tape=True,
+                content_id=child.content_id,
+            )
         return Entry(
             child.path,
             size=child.size,

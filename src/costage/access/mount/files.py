@@ -94,7 +94,7 @@ class OpenFiles:
     def _open_source(self, node: Node) -> InputFile:
         try:
             source = open_input(self._session, node.path)
-            if not is_output_path(node.path) or source.content_id == node.entry.content_id:
+            if source.content_id == node.entry.content_id:
                 self._tree.recall_next_files(node.path)
                 return source
         except PathNotFoundError:
