@@ -112,7 +112,13 @@ class LookupService:
         identity.require_stat(path)
         if path in (OUTPUT_ROOT, f"{OUTPUT_ROOT}/{identity.user}"):
             return Entry(path, is_directory=True)
-        return await self._look_up([path], lambda: self._namespace.stat_path(path), lambda _: not is_output_path(path))
+        return await self._look_up([path], lambda: self._build_entry(path), lambda _: not is_output_path(path))
+
+    def _build_entry(self, path: str) -> Entry:
+        if (entry := self._namespace.stat_path(path)).is_directory:
+            return entry
+        replicas = self._state.files.list_replicas(self._namespace.get_file(path).file_id)
+        return replace(entry, failure_margin=self._servers.estimate_margin(replicas))
 
     async def list_directory(self, identity: Identity, request: ListDirectory) -> Listing:
         path = normalize_path(request.path)

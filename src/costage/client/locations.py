@@ -230,7 +230,7 @@ class Locator:
             observed_rate = locations.observed_rates.get(server.name, server.rate if is_new else estimate.rate)
             estimate.rate = observed_rate or server.rate
             estimate.delay = locations.observed_delays.get(server.name, estimate.delay)
-            if is_new and (server.state is not ServerState.UP or not observed_rate):
+            if is_new and not (server.is_reachable and observed_rate):
                 estimate.error = UnavailableError(f"block server {server.name} at {server.address} is unreachable")
         self._connect_sources(locations)
 

@@ -50,8 +50,8 @@ class ReleaseCurve:
         """Nothing at the site is pinned, retained or part of a transfer, so waiting frees no space."""
         if self.is_settled:
             file_ids = order.list_replicas(site)
-            has_source = (index.sealed[file_ids] > 0) | index.is_recalling[file_ids]
-            filling = (index.incomplete[file_ids] & index.get_live_mask()) * has_source
+            has_source = index.find_stored_files(file_ids) | index.is_recalling[file_ids]
+            filling = (index.get_filling(file_ids) & index.get_live_mask()) * has_source
             self.is_settled = not (filling | index.pending[file_ids] | index.pinned[file_ids]).any()
 
     def find_release(self, now: float, size: float) -> tuple[float, float]:

@@ -21,6 +21,8 @@ class CopyChecker:
         """The copies of which a fault took a block, as an ordered set."""
         self.lost = set()
         """The impaired copies that were unreadable at some time."""
+        self.once_lost = set()
+        """The names of the servers that have counted as lost at some time."""
         self._unreachable_times = {}
         self._contact_times = {}
         cluster.state.observers.append(self._observe_change)
@@ -52,11 +54,11 @@ class CopyChecker:
     def is_stored(self, site, key, is_usable=lambda server: True):
         return is_recoverable(self.sizes[key.content_id], self.list_pieces(site, key, is_usable))
 
-    def is_scattered(self, file_id):
+    def is_scattered(self, file_id, is_usable=lambda server: True):
         """Return whether the file has damaged replicas at several sites, which together give every block."""
         replicas = [replica for replica in self._cluster.state.files.list_replicas(file_id) if replica.is_damaged]
         copies = [(replica.site, PieceKey(replica.content_id, replica.generation)) for replica in replicas]
-        pieces = [piece for copy in copies for piece in self.list_pieces(*copy)]
+        pieces = [piece for copy in copies for piece in self.list_pieces(*copy, is_usable)]
         return len(replicas) > 1 and is_recoverable(replicas[0].size, pieces)
 
     def check_deletion(self, server, key, piece):
@@ -103,6 +105,7 @@ class CopyChecker:
     def _observe_change(self, old, new):
         if isinstance(new, Server) and new.state is ServerState.LOST and old.state is not ServerState.LOST:
             self._cluster.event_counts["lost server"] += 1
+            self.once_lost.add(new.name)
             if not self.may_be_lost(new.name):
                 raise InvariantError("premature loss", f"{new.name} was reachable within server_lost_timeout")
             server = self._cluster.servers[new.name]

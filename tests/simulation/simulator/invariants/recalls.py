@@ -42,6 +42,8 @@ class RecallChecker:
         elif isinstance(new, Recall) and old is None:
             if any(replica.state is ReplicaState.SEALED for replica in cluster.state.files.list_replicas(new.file_id)):
                 raise InvariantError("needless recall", f"file {new.file_id} has a sealed replica")
+            if cluster.copies.is_scattered(new.file_id, lambda server: server.name not in cluster.copies.once_lost):
+                raise InvariantError("needless recall", f"the damaged replicas of file {new.file_id} have every block")
         elif isinstance(new, Recall) and old.mover not in (None, new.mover) and cluster.copies.may_be_lost(old.mover):
             self.permit_repeat(cluster.files[new.file_id].content_id)
             self._failure_times[cluster.files[new.file_id].content_id].clear()
