@@ -1,0 +1,46 @@
+# When a worker's result is whole
+
+Faults A12 to A14, A19, A20, A28, A34 to A36 and A39. On 8d81a88, 17 of the first 18 cases of
+`tests/cluster/test_worker_results.py` failed; the other checks that legitimate sharing of a directory still completes.
+
+## The end of a command (A12, A34)
+
+The release killed the command's process group 1 s after its leader had exited, and then saved the outputs.
+
+| Option | Result |
+| --- | --- |
+| A cgroup a worker | Exact, but needs root or delegation, and Slurm owns the hierarchy. Not built. |
+| One subreaper, the supervisor | It cannot tell whose orphan a process is. Not built. |
+| One forked subreaper a worker | Chosen. A fork before any thread starts, so no second interpreter start-up. |
+
+Waiting for every descendant without a limit would hang jobs that leave a monitoring loop behind, so the wait is 30 s, and
+a process that could still write then fails the job. Two exceptions keep common scripts working: a daemon (working
+directory `/`, no output open), and `sleep`, which `while :; do ...; sleep 60; done & ...; kill $!` leaves behind with
+standard output open. Processes are stopped before they are killed: otherwise `tee` sees the end of its pipe first, and
+closes a truncated file normally. If reaper and supervisor are both killed, the agent finds the rest by their environment.
+
+## Standard output (A14)
+
+It was a log with a 64 MiB head. It is a result, so it is now whole or the job fails (4 GB a worker), and it is fsynced
+before the share's result. The same kind had three more cases: a requeue relayed the rows of both attempts; the client
+gave up silently on an unfinished log; and shares that finished at another site, or in a removed directory, were left out.
+
+## File names in commands (A20)
+
+Quoting by context cannot be right in `sh -c "python -c 'open(\"{file}\")'"`, and passing names in variables fails in
+single quotes and other languages. Links with plain names are right everywhere, but change what `basename` prints. So a
+placeholder that is a whole word gets the true path, and one inside other text gets a link if the name needs one. The shell
+scanner answers "not a word" for every construct that it does not know, which selects the safe side.
+
+## Workers that write one file (A35)
+
+Exact attribution of an `open` needs ptrace (slow), fanotify (root), or seccomp notifications, which need `no_new_privs`
+and so break setuid container runtimes and `fusermount3`. Private directories for all jobs would break the promise that
+jobs run in the submit directory. What remains is inference from inotify, which has no process ids. It misses workers
+that are each alone on their machine, and directories past the first 256. It can wrongly fail a job in which one process
+rewrites one file three times or more just before a worker's end; that error is explicit, where the old one was silent.
+
+## A full job directory (A28)
+
+The agent could not record anything, so it neither launched nor reported. Its database now keeps 4 MiB of free pages and
+log. A check each second removes failed jobs' large working directories, then ends the running job that uses most.
