@@ -31,6 +31,8 @@ PATHS = [f"/data/run1/{index}.bin" for index in range(4)]
 FILE_SIZE = 1_500_000
 SLOT_COUNT = len(NODES) * NODE_CPU_COUNT
 TIMEOUT = 90
+# Without udev, /dev/fuse has mode 600, and only the account root can mount.
+CAN_ACCOUNTS_MOUNT = os.path.exists("/dev/fuse") and os.stat("/dev/fuse").st_mode & 0o006 == 0o006
 # The trap shows that the grace period is real: a SIGKILL that closely follows the SIGTERM would leave no file.
 WAITING_WORKER = "trap 'trap : TERM; sleep 1; sleep 0.5; touch stopped-{index}; exit 0' TERM; "
 WAITING_WORKER += "echo $$ > started-{index}; until [ -e finish ]; do sleep 0.2; done"
@@ -75,7 +77,7 @@ def testbed(root_directory, python):
         default_link=LinkConditions(round_trip=0.004),
         tape=Tape(drives=1, mount_time=0.1, seek_time=0.01),
         grace_period=5.0,
-        config_overrides={"users": [{"name": "mapped", "account": BOB}]},
+        config_overrides={"users": [{"name": "mapped", "account": BOB}, {"name": "operator", "account": "root"}]},
     )
     with run_testbed(root_directory / "testbed", topology) as testbed:
         testbed.archive_files(ArchiveFile(path, FILE_SIZE, "T1") for path in PATHS)
@@ -156,10 +158,22 @@ def alice(create_submitter):
     return create_submitter(ALICE, "east")
 
 
-def test_workers_start_together_as_the_submitter_with_mounts_and_outputs(testbed, slurm, alice):
+@pytest.fixture
+def read_command(python):
+    return "cat {files}" if CAN_ACCOUNTS_MOUNT else f"xargs {python} -m costage cat < $COSTAGE_FILE_LIST"
+
+
+def test_slurm_tasks_read_through_their_mounts(slurm, create_submitter):
+    submitter = create_submitter("operator", "east")
+    submitter.wait_for_end(submitter.submit_job("--workers 2", "cat {files} | wc -c > size-{index}"), "completed")
+    assert submitter.read_files("size-*") == [str(2 * FILE_SIZE)] * 2
+
+
+def test_workers_start_together_as_the_submitter_with_mounts_and_outputs(testbed, slurm, alice, read_command):
     script = "echo $(id -un) $(id -Gn) $SLURM_CPUS_PER_TASK $SLURM_MEM_PER_CPU $SLURMD_NODENAME "
     script += "> $COSTAGE_SUBMIT_DIRECTORY/started-{index}; "
-    script += "until [ -e $COSTAGE_SUBMIT_DIRECTORY/finish ]; do sleep 0.2; done; cat {files} | sha256sum | tee sum"
+    script += "until [ -e $COSTAGE_SUBMIT_DIRECTORY/finish ]; do sleep 0.2; done; "
+    script += f"{read_command} | sha256sum | tee sum"
     job_id = alice.start_job(4, "--cpus 2 --memory 1GiB --time 30m --output sum", script)
     assert slurm.list_jobs("%u %C %D %l") == [f"{ALICE} 8 2 2:00:00"]
 
@@ -272,10 +286,11 @@ def test_jobs_run_once_across_restarts_of_the_agent_and_slurmctld(testbed, slurm
     assert alice.read_files("runs") == ["run\nrun\nrun"]
 
 
-def test_local_backend_runs_each_job_as_its_own_account(create_submitter):
+def test_local_backend_runs_each_job_as_its_own_account(create_submitter, read_command):
     alice = create_submitter(ALICE, "west")
-    script = "cd $COSTAGE_SUBMIT_DIRECTORY; echo $BEARER_TOKEN_FILE $COSTAGE_FILE_LIST {files} > private-paths; "
-    script += WAITING_WORKER + "; cd -; (grep ^Uid /proc/self/status; id -Gn; cat {files} | wc -c) > result"
+    files = "{files}" if CAN_ACCOUNTS_MOUNT else ""
+    script = f"cd $COSTAGE_SUBMIT_DIRECTORY; echo $BEARER_TOKEN_FILE $COSTAGE_FILE_LIST {files} > private-paths; "
+    script += WAITING_WORKER + f"; cd -; (grep ^Uid /proc/self/status; id -Gn; {read_command} | wc -c) > result"
     job_id = alice.start_job(1, "--output result", script)
     (private_paths,) = alice.read_files("private-paths")
     for user in (BOB, "mapped"):

@@ -1,6 +1,7 @@
 """A job completes only with its whole result, and leaves no process behind."""
 
 import os
+import shutil
 import signal
 import stat
 import sys
@@ -89,6 +90,18 @@ def test_large_standard_output_is_relayed_whole(run_script):
     assert (result.returncode, result.stdout.count("\n"), len(result.stdout)) == (0, 10_000_000, 78_888_897)
 
 
+def test_missing_logs_of_a_completed_job_are_an_error(run_script, run_costage):
+    job_id = run_script("dirname $BEARER_TOKEN_FILE", "--wait", verb="submit").stdout.strip()
+    shutil.rmtree(run_costage("logs", job_id).stdout.strip())
+    result = run_costage("logs", job_id)
+    assert result.returncode == 1 and "1 of 1 tasks are missing" in result.stderr
+
+
+@require_mount
+def test_worker_count_is_the_number_of_processes(run_script):
+    assert run_script(": {files}; echo $COSTAGE_WORKER_COUNT", worker_count=10).stdout.split() == ["4"] * 4
+
+
 @require_mount
 def test_file_names_stay_text_in_any_quotes(run_script, tmp_path):
     scripts = ['cat "{file}"', "cat '{file}'", "cat {file}", 'sh -c "cat {file}"', 'echo "$(cat "{file}")"']
@@ -162,3 +175,18 @@ def test_killed_writer_behind_a_bind_mount_completes_nothing(run_script, run_cos
     job_id = run_script(script, "--wait", verb="submit").stdout.strip()
     entry = run_costage("stat", "--json", f"/outputs/demo/{job_id}/0/part").stdout
     assert '"is_complete": false' in entry
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting a small file system needs root")
+def test_job_that_fills_the_agents_disk_fails_and_the_next_one_runs(testbed, run_script):
+    testbed.faults.kill_process("agent-east")
+    directory = testbed.get_process("agent-east").data_directory
+    testbed.run_command("east", ["mount", "-t", "tmpfs", "-o", "size=100M", "tmpfs", directory], check=True)
+    try:
+        testbed.faults.restart_process("agent-east")
+        testbed.wait_until_ready()
+        result = run_script("while :; do cat /dev/zero >> out; sleep 0.05; done 2> /dev/null", "--output=out")
+        assert result.returncode == 1 and "MB free, and job" in result.stderr
+        assert run_script("echo result > out", "--output=out").returncode == 0
+    finally:
+        testbed.run_command("east", ["umount", "--lazy", directory], check=True)

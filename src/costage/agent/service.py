@@ -150,7 +150,10 @@ class AgentService:
 
     def _build_report(self) -> AgentReport:
         return replace(
-            self._reconciler.build_report(), jobs=self._jobs.reports, usable_cpu_count=self._jobs.usable_cpu_count
+            self._reconciler.build_report(),
+            jobs=self._jobs.reports,
+            usable_cpu_count=self._jobs.usable_cpu_count,
+            compute_error=self._jobs.compute_error,
         )
 
     async def _watch_config(self) -> None:

@@ -153,6 +153,7 @@ class BrokerCore:
                 space.get_used_size(site),
                 space.output_sizes[site],
                 context.agent_reports[site].pending_repair_count if site in context.agent_reports else 0,
+                context.agent_reports[site].compute_error if site in context.agent_reports else "",
             )
             for site in (agent.site for agent in context.config.agents)
         ]

@@ -3,7 +3,7 @@
 import sys
 import threading
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any
 
 import click
@@ -11,7 +11,7 @@ import click
 from costage.cli._output import format_count, format_time, print_fields, print_message, show_progress
 from costage.client.client import Client
 from costage.client.jobs import Job, describe_job
-from costage.model.errors import JobNotFoundError, QuotaExceededError
+from costage.model.errors import CostageError, JobNotFoundError, QuotaExceededError
 from costage.model.jobs import JobKind, JobState
 from costage.model.units import format_duration, format_rate, format_size
 from costage.protocol.job_api import JobView, LogChunk
@@ -123,6 +123,27 @@ class JobReporter:
                     break
                 update_progress(f"job {status.id} {status.state}, staged", status.staged_size, status.total_size)
         return status
+
+
+def follow_logs(job: Job, *, defers_stdout: bool = False) -> Iterator[LogChunk]:
+    """Yield the job's logs until its end, and raise if they hold the standard output of two runs of a share.
+
+    With `defers_stdout`, that of each share's last run follows at the end instead.
+    """
+    log_names: dict[int, set[str]] = {}
+    for chunk in job.read_logs(follow=True):
+        if chunk.stream == "stdout":
+            if defers_stdout:
+                continue
+            log_names.setdefault(chunk.process_index, set()).add(chunk.log_name)
+        yield chunk
+    if defers_stdout:
+        yield from (chunk for chunk in job.read_logs() if chunk.stream == "stdout")
+    for index in (index for index, names in log_names.items() if len(names) > 1):
+        raise CostageError(
+            f"worker {index} ran again, so this standard output repeats some of its lines: "
+            f"`costage logs {job.id}` prints each once"
+        )
 
 
 def relay_logs(chunks: Iterable[LogChunk], *, prefix_lines: bool) -> None:

@@ -2,7 +2,7 @@
 
 import click
 
-from costage.cli._jobs import relay_logs
+from costage.cli._jobs import follow_logs, relay_logs
 from costage.cli._output import print_message
 from costage.client.client import Client
 from costage.client.jobs import describe_job
@@ -18,5 +18,5 @@ def command(reference: str, follow: bool, worker: int | None, prefix: bool) -> N
     job = Client().get_job(reference)
     if job.last_status.started_at is None:
         print_message(f"no worker has started: {describe_job(job.last_status)}")
-    chunks = (chunk for chunk in job.read_logs(follow=follow) if worker in (None, chunk.process_index))
-    relay_logs(chunks, prefix_lines=prefix)
+    chunks = follow_logs(job) if follow else job.read_logs()
+    relay_logs((chunk for chunk in chunks if worker in (None, chunk.process_index)), prefix_lines=prefix)

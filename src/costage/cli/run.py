@@ -7,12 +7,12 @@ from typing import Any
 
 import click
 
-from costage.cli._jobs import JobReporter, print_plan, relay_logs
+from costage.cli._jobs import JobReporter, follow_logs, print_plan, relay_logs
 from costage.cli._output import print_message
 from costage.cli._submission import JobCommand, add_job_parameters, submit_job
 from costage.client.jobs import Job
 from costage.model.errors import AuthenticationError, CostageError, UnavailableError
-from costage.model.jobs import JobState
+from costage.model.jobs import JobState, RevokePolicy
 
 
 def _report_until_end(job: Job, reporter: JobReporter) -> None:
@@ -46,7 +46,7 @@ def command(prefix: bool, **options: Any) -> int:
     try:
         if not reporter.wait_for_start().state.is_final:
             threading.Thread(target=_report_until_end, args=(job, reporter), daemon=True).start()
-        relay_logs(job.read_logs(follow=True), prefix_lines=prefix)
+        relay_logs(follow_logs(job, defers_stdout=options["on_revoke"] == RevokePolicy.REQUEUE), prefix_lines=prefix)
         status = job.wait()
     except (KeyboardInterrupt, BrokenPipeError):
         reporter.report_status(job.cancel())

@@ -9,8 +9,8 @@ from typing import Self
 
 from costage.client.session import DEFAULT_CALL_TIMEOUT, Session
 from costage.model.errors import CostageTimeoutError, JobRefusedError, ReservationRevokedError, UnavailableError
-from costage.model.jobs import ANY_SITE, JobState
-from costage.protocol.job_api import CancelJob, GetJob, JobView, LogChunk, ReadLogs, ReleaseReservation, RetryJob
+from costage.model.jobs import ANY_SITE, JobKind, JobState
+from costage.protocol.job_api import CancelJob, GetJob, JobView, LogChunk, Logs, ReadLogs, ReleaseReservation, RetryJob
 from costage.protocol.worker_api import IssueJobToken
 
 STATUS_POLL_TIMEOUT = 5.0
@@ -20,6 +20,11 @@ _REVOKED_RELEASE_TIMEOUT = 0.5
 
 def describe_job(status: JobView) -> str:
     return f"job {status.id} {status.state}" + (f": {status.reason}" if status.reason else "")
+
+
+def _has_logs(status: JobView) -> bool:
+    has_started = status.started_at is not None or status.attempt > 0
+    return status.kind == JobKind.COMPUTE and has_started and status.site != ANY_SITE
 
 
 class Job:
@@ -70,37 +75,58 @@ class Job:
                 raise CostageTimeoutError(f"timeout after {timeout:.3g} s: {description}")
 
     def read_logs(self, *, follow: bool = False) -> Iterator[LogChunk]:
-        """Yield the workers' output so far, or with `follow` until the job ends."""
+        """Yield the workers' output so far, or with `follow` until the job ends.
+
+        Raises UnavailableError if some of a completed job's output is missing.
+        """
         offsets: dict[str, int] = {}
-        if not follow:
-            yield from self._read_site_logs(self.get_status(), offsets, 0.0)
+        for status in self.watch_status(interval=0.25) if follow else [self.get_status()]:
+            if follow and not status.state.is_final and _has_logs(status):
+                with contextlib.suppress(UnavailableError):
+                    yield from self._read_site_logs(status.site, ReadLogs(self.id, offsets, LOG_POLL_TIMEOUT))
+        if not _has_logs(status):
             return
-        for status in self.watch_status(interval=0.25):
-            if not status.state.is_final:
-                try:
-                    yield from self._read_site_logs(status, offsets, LOG_POLL_TIMEOUT)
-                except UnavailableError:
-                    continue
+        if status.state == JobState.COMPLETED:
+            yield from self._read_completed_logs(status, offsets)
+        elif follow:
+            yield from self._read_final_logs(status.site, ReadLogs(self.id, offsets, LOG_POLL_TIMEOUT))
+        else:
+            yield from self._read_site_logs(status.site, ReadLogs(self.id, offsets))
+
+    def _read_completed_logs(self, status: JobView, offsets: dict[str, int]) -> Iterator[LogChunk]:
+        # Shares that an earlier attempt finished may have run at other sites.
+        other_sites = [site.name for site in self._session.config.sites if site.slots and status.attempt]
+        indexes: frozenset[int] = frozenset()
+        cause = "their job directory was removed"
+        for site in dict.fromkeys([status.site, *other_sites]):
+            try:
+                logs = yield from self._read_final_logs(site, ReadLogs(self.id, offsets, LOG_POLL_TIMEOUT, indexes))
+                indexes |= logs.completed_indexes
+            except UnavailableError as error:
+                cause = str(error)
+            if len(indexes) >= status.task_count:
+                return
+        raise UnavailableError(
+            f"the logs of {status.task_count - len(indexes)} of {status.task_count} tasks are missing: {cause}"
+        )
+
+    def _read_final_logs(self, site: str, request: ReadLogs) -> Generator[LogChunk, None, Logs]:
         # The workers of a cancelled or revoked job may write until their grace period ends.
         deadline = time.monotonic() + self._session.config.grace_period + LOG_POLL_TIMEOUT
-        is_finished = False
-        while not is_finished and time.monotonic() < deadline:
-            is_finished = yield from self._read_site_logs(status, offsets, LOG_POLL_TIMEOUT)
-
-    def _read_site_logs(
-        self, status: JobView, offsets: dict[str, int], wait_seconds: float
-    ) -> Generator[LogChunk, None, bool]:
-        """Yield chunks until none arrives for `wait_seconds`, and return whether the logs are finished."""
-        if (status.started_at is None and not status.attempt) or status.site == ANY_SITE:
-            return True
         while True:
-            request = ReadLogs(self.id, offsets, wait_seconds)
-            logs = self._session.call(request, site=status.site)
+            logs = yield from self._read_site_logs(site, request)
+            if logs.is_finished or time.monotonic() >= deadline:
+                return logs
+
+    def _read_site_logs(self, site: str, request: ReadLogs) -> Generator[LogChunk, None, Logs]:
+        """Yield chunks and advance the request's offsets until none arrives in time. Return the last reply."""
+        while True:
+            logs = self._session.call(request, site=site)
             for chunk in logs.chunks:
-                offsets[chunk.log_name] = chunk.end_offset
+                request.offsets[chunk.log_name] = chunk.end_offset
                 yield chunk
             if logs.is_finished or not logs.chunks:
-                return logs.is_finished
+                return logs
 
     def _update_status(
         self,

@@ -16,6 +16,7 @@ class SiteStatus(msgspec.Struct, frozen=True):
     """Disk space, parity included."""
     output_size: int
     pending_repair_count: int
+    compute_error: str = ""
 
 
 class EndangeredOutput(msgspec.Struct, frozen=True):

@@ -110,6 +110,8 @@ class Logs(msgspec.Struct, frozen=True):
     chunks: list[LogChunk]
     is_finished: bool
     """The workers have exited, and no data follows these chunks."""
+    completed_indexes: frozenset[int] = frozenset()
+    """In the last reply about a completed job: the shares whose whole standard output is at this site."""
 
 
 class ReadLogs(Request[Logs], frozen=True):
@@ -119,3 +121,4 @@ class ReadLogs(Request[Logs], frozen=True):
     offsets: dict[str, int]
     """The latest `end_offset` of each `log_name`."""
     wait_seconds: float = 0.0
+    excluded_indexes: frozenset[int] = frozenset()

@@ -86,6 +86,8 @@ class AgentReport(ChangeRequest[AgentReply], frozen=True):
     """Sealed replicas that, as of `sequence`, lack a block that their layout assigns to a server."""
     usable_cpu_count: int | None = None
     """The CPUs, busy or idle, of the compute nodes in service; None if the compute backend does not know."""
+    compute_error: str = ""
+    """What endangers or prevents launches, such as a full file system."""
 
     def list_subjects(self) -> list[str]:
         return [f"agent {self.site}"]

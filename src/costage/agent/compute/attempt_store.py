@@ -1,5 +1,7 @@
 """The agent's durable job records."""
 
+import contextlib
+import sqlite3
 from pathlib import Path
 
 from costage.agent.compute.tracker import Attempt
@@ -7,6 +9,12 @@ from costage.store.catalog import open_database
 from costage.store.codec import decode_value, encode_value
 
 _SCHEMA = "PRAGMA synchronous=FULL; CREATE TABLE IF NOT EXISTS attempts (job_id INTEGER PRIMARY KEY, record BLOB);"
+# Neither the database nor its log shrinks again, so the ends of jobs can be recorded after a job has filled the disk.
+_RESERVE_SPACE_SCRIPT = f"""
+PRAGMA wal_autocheckpoint=100;
+REPLACE INTO attempts VALUES (0, zeroblob({4 << 20}));
+DELETE FROM attempts WHERE job_id = 0;
+"""
 
 
 class AttemptStore:
@@ -16,9 +24,11 @@ class AttemptStore:
         self._connection = open_database(path, _SCHEMA)
         self.is_new: bool = self._connection.execute("PRAGMA user_version").fetchone()[0] == 0
         """Whether the agent may have launched jobs that this database does not know."""
+        with contextlib.suppress(sqlite3.OperationalError):
+            self._connection.executescript(_RESERVE_SPACE_SCRIPT)
 
     def load_attempts(self) -> list[Attempt]:
-        rows = self._connection.execute("SELECT record FROM attempts ORDER BY job_id")
+        rows = self._connection.execute("SELECT record FROM attempts WHERE job_id > 0 ORDER BY job_id")
         return [decode_value(record, Attempt) for (record,) in rows]
 
     def save_records(self, records: dict[int, Attempt | None]) -> None:

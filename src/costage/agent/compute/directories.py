@@ -133,9 +133,13 @@ def read_reports(directory: JobDirectory) -> dict[str, SupervisorReport]:
 def remove_expired_directories(paths: Iterable[Path]) -> None:
     now, total_size = time.time(), 0
     for modified_at, path in sorted(((path.stat().st_mtime, path) for path in paths), reverse=True):
-        total_size += sum(_iterate_file_sizes(path))
+        total_size += measure_directory_size(path)
         if now - modified_at > RETENTION_TIME or total_size > RETENTION_SIZE:
             shutil.rmtree(path, ignore_errors=True)
+
+
+def measure_directory_size(path: Path) -> int:
+    return sum(_iterate_file_sizes(path))
 
 
 def _iterate_file_sizes(root: Path) -> Iterator[int]:

@@ -2,11 +2,9 @@
 
 import os
 import re
-from collections.abc import Iterator, Mapping
-from pathlib import Path
 
-from costage.agent.compute.directories import read_worker_file
-from costage.protocol.job_api import LogChunk
+from costage.agent.compute.directories import read_outcome, read_worker_file
+from costage.protocol.job_api import LogChunk, Logs, ReadLogs
 from costage.worker.job_directory import STREAMS, JobDirectory
 
 MAX_REPLY_SIZE = 4 << 20
@@ -14,28 +12,35 @@ MAX_REPLY_SIZE = 4 << 20
 _SHARE_FILE_NAME = re.compile(r"(\d{1,9})\.files", re.ASCII)
 
 
-def _iterate_logs(directories: list[JobDirectory]) -> Iterator[tuple[int, str, Path]]:
-    """Yield the share index, stream and path of each log, from the last of `directories` that ran the share."""
+def _find_shares(directories: list[JobDirectory], is_completed: bool) -> dict[int, tuple[JobDirectory, set[str]]]:
+    """Return, by share index, the last of `directories` that ran the share, and the names of its files."""
     shares: dict[int, tuple[JobDirectory, set[str]]] = {}
     for directory in directories:
         try:
             names = set(os.listdir(directory.run_path))
         except FileNotFoundError:
             continue
-        shares |= {int(match[1]): (directory, names) for match in map(_SHARE_FILE_NAME.fullmatch, names) if match}
-    for index, (directory, names) in sorted(shares.items()):
-        for stream in STREAMS:
-            if (path := directory.get_log_path(index, stream)).name in names:
-                yield index, stream, path
+        if is_completed:
+            # A share that failed here has succeeded at another site.
+            indexes = [result.index for result in read_outcome(directory)[0] if not result.reason_code]
+        else:
+            indexes = [int(match[1]) for match in map(_SHARE_FILE_NAME.fullmatch, names) if match]
+        shares |= dict.fromkeys(indexes, (directory, names))
+    return shares
 
 
-def read_log_chunks(directories: list[JobDirectory], offsets: Mapping[str, int]) -> tuple[list[LogChunk], bool]:
-    """Return the data after `offsets` in the directories of a job's attempts, and whether that is all of it."""
+def read_logs(directories: list[JobDirectory], request: ReadLogs, has_ended: bool, is_completed: bool) -> Logs:
+    """Return the data after the request's offsets in the directories of a job's attempts."""
     chunks, remaining_size = [], MAX_REPLY_SIZE
-    for index, stream, path in _iterate_logs(directories):
-        log_name = f"{path.parents[1].name}/{path.name}"
-        offset = max(offsets.get(log_name, 0), 0)
-        if data := read_worker_file(path, offset, remaining_size):
-            chunks.append(LogChunk(log_name, index, stream, data, offset + len(data)))
-            remaining_size -= len(data)
-    return chunks, remaining_size > 0
+    shares = _find_shares(directories, is_completed)
+    for index in sorted(shares.keys() - request.excluded_indexes):
+        directory, names = shares[index]
+        for stream in STREAMS:
+            path = directory.get_log_path(index, stream)
+            log_name = f"{directory.path.name}/{path.name}"
+            offset = max(request.offsets.get(log_name, 0), 0)
+            if path.name in names and (data := read_worker_file(path, offset, remaining_size)):
+                chunks.append(LogChunk(log_name, index, stream, data, offset + len(data)))
+                remaining_size -= len(data)
+    is_finished = has_ended and remaining_size > 0
+    return Logs(chunks, is_finished, frozenset(shares if is_finished and is_completed else ()))

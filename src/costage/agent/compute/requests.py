@@ -2,7 +2,7 @@
 
 import asyncio
 
-from costage.agent.compute.logs import read_log_chunks
+from costage.agent.compute.logs import read_logs
 from costage.agent.compute.runner import JobRunner
 from costage.agent.compute.tracker import has_valid_rate
 from costage.agent.lookups import PEER_TIMEOUT
@@ -101,8 +101,9 @@ class JobRequests:
             # Decided before the read, so that no data can follow.
             has_ended = status.state.is_final and not self._runner.has_workers(job.job_id)
             directories = [self._runner.get_directory(job, attempt) for attempt in range(status.attempt + 1)]
-            chunks, is_exhausted = await asyncio.to_thread(read_log_chunks, directories, request.offsets)
-            if chunks or has_ended or asyncio.get_running_loop().time() >= deadline:
-                return Logs(chunks, has_ended and is_exhausted)
+            is_completed = status.state is JobState.COMPLETED
+            logs = await asyncio.to_thread(read_logs, directories, request, has_ended, is_completed)
+            if logs.chunks or has_ended or asyncio.get_running_loop().time() >= deadline:
+                return logs
             await asyncio.sleep(LOG_POLL_INTERVAL)
         return Logs([], is_finished=True)

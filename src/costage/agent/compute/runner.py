@@ -13,7 +13,7 @@ from pathlib import Path
 
 import msgspec
 
-from costage.agent.compute import directories
+from costage.agent.compute import directories, scratch
 from costage.agent.compute.accounts import resolve_account
 from costage.agent.compute.attempt_store import AttemptStore
 from costage.agent.compute.backend import ComputeBackend, Interruption
@@ -108,7 +108,10 @@ class JobRunner:
         self.reports: tuple[JobReport, ...] = ()
         """Only what has been fsynced."""
         self.job_rates = JobRates()
-        self.usable_cpu_count: int | None = None
+        self._usable_cpu_count: int | None = None
+        self._shortage: scratch.ScratchShortage | None = None
+        self._scratch_interruptions: dict[int, Interruption] = {}
+        self._save_error = ""
         self.has_work = asyncio.Event()
 
     def issue_job_token(
@@ -123,6 +126,15 @@ class JobRunner:
     def _has_handle(self, attempt: Attempt) -> bool:
         return self.get_directory(attempt, attempt.attempt).handle_path.exists()
 
+    @property
+    def usable_cpu_count(self) -> int | None:
+        """0 while no job can be launched, so that jobs wait in the broker's queue."""
+        return 0 if self._save_error or (self._shortage and self._shortage.blocks_launches) else self._usable_cpu_count
+
+    @property
+    def compute_error(self) -> str:
+        return self._save_error or (self._shortage.reason if self._shortage else "")
+
     def has_workers(self, job_id: int) -> bool:
         return job_id in self._active
 
@@ -131,6 +143,7 @@ class JobRunner:
             stack.callback(self._head_pool.close)
             self._tasks.create_task(self._synchronize_tracker())
             self._tasks.create_task(self._poll_usable_cpus())
+            self._tasks.create_task(self._watch_scratch_space())
             while True:
                 await self.apply_effects()
                 await self.has_work.wait()
@@ -138,8 +151,22 @@ class JobRunner:
 
     async def _poll_usable_cpus(self) -> None:
         while True:
-            self.usable_cpu_count = await self._backend.count_usable_cpus()
+            self._usable_cpu_count = await self._backend.count_usable_cpus()
             await asyncio.sleep(CPU_POLL_INTERVAL)
+
+    async def _watch_scratch_space(self) -> None:
+        while True:
+            running = {job_id: self.get_directory(item, item.attempt) for job_id, item in self._active.items()}
+            try:
+                shortage = await asyncio.to_thread(scratch.reclaim_scratch_space, self._root, running)
+            except OSError as error:
+                shortage = scratch.ScratchShortage(f"cannot read the job directory: {error}", None, False)
+            self._shortage = shortage
+            if shortage and shortage.job_id and shortage.job_id in self._active:
+                interruption = Interruption(JobState.FAILED, "scratch_full", shortage.reason)
+                self._scratch_interruptions.setdefault(shortage.job_id, interruption)
+                await self._backend.kill_job(running[shortage.job_id])
+            await asyncio.sleep(scratch.CHECK_INTERVAL)
 
     async def _synchronize_tracker(self) -> None:
         await self._follower.has_caught_up.wait()
@@ -166,9 +193,12 @@ class JobRunner:
     async def _save_records(self, records: dict[int, Attempt | None]) -> None:
         while True:
             try:
-                return await asyncio.to_thread(self._store.save_records, records)
+                await asyncio.to_thread(self._store.save_records, records)
+                self._save_error = ""
+                return
             except sqlite3.OperationalError as error:
-                _logger.error("cannot save the records of %d jobs: %s", len(records), error)
+                self._save_error = f"the agent cannot save the records of {len(records)} jobs: {error}"
+                _logger.error("%s", self._save_error)
                 await asyncio.sleep(SAVE_RETRY_DELAY)
 
     def _run_command(self, command: RunWorkers | StopWorkers) -> None:
@@ -193,12 +223,14 @@ class JobRunner:
             report_task = self._tasks.create_task(self._poll_reports(job_id, directory, watchdog))
             interruption = await self._backend.wait_for_exit(directory)
             stop_task.cancel()
+            interruption = self._scratch_interruptions.get(job_id, interruption)
             report_task.cancel()
             await self._receive_reports(job_id, directory, watchdog)
         results, supervisor_error = await asyncio.to_thread(directories.read_outcome, directory)
         fields = {"job_id": job_id, "reason": interruption.reason if interruption else supervisor_error}
         _logger.info("attempt %d has ended with %d results", attempt.attempt, len(results), extra=fields)
         del self._active[job_id], self._stop_delays[job_id]
+        self._scratch_interruptions.pop(job_id, None)
         self.tracker.handle_exit(job_id, results, interruption, supervisor_error)
         self.has_work.set()
         await asyncio.to_thread(shutil.rmtree, directory.heads_path, ignore_errors=True)

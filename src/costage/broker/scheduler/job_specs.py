@@ -9,6 +9,7 @@ from costage.broker.scheduler.resources import Resources
 from costage.model.errors import JobRefusedError, UsageError
 from costage.model.identity import Identity
 from costage.model.jobs import ANY_SITE, Job, JobKind, JobSpec
+from costage.model.shares import list_placeholders
 from costage.model.units import format_size
 from costage.protocol.job_api import SubmitJob
 from costage.store.file_columns import FileColumns
@@ -84,6 +85,10 @@ def build_job(now: float, resources: Resources, identity: Identity, request: Sub
         min(DEFAULT_WORKER_COUNT, len(files.rows), slot_count, total_rate / (spec.rate or DEFAULT_RATE))
     )
     worker_count = spec.worker_count or max(default_count, spec.process_count or 1)
+    # Such a command does not run for an empty share, and `COSTAGE_WORKER_COUNT` must count the processes that do.
+    needs_files = {"file", "files"} & set(list_placeholders(spec.command))
+    if needs_files and (spec.process_count or worker_count) > len(files.rows):
+        worker_count = len(files.rows)
     rate = spec.rate or float(max(int(min(DEFAULT_RATE, total_rate / worker_count)), 1))
     return Job(
         job_id=0 if request.is_dry_run else resources.context.state.next_job_id,
