@@ -81,7 +81,7 @@ class AgentService:
             config, follower, self._broker, authority, self._jobs.reservations, self._reconciler.get_observed_rates
         )
         uploads = self._uploads = UploadIssuer(config, follower, self._output_pool)
-        self._monitor = Monitor(config, follower.peers.client, self._broker, self._reconciler)
+        self._monitor = Monitor(config, follower.peers.client, self._broker, self._reconciler, self._jobs.job_rates)
         self._follower = follower
         self._handlers: dict[type, RequestHandler] = {
             **dict.fromkeys(_list_broker_requests(), lambda identity, request: self._forward_request(request)),

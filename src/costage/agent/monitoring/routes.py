@@ -45,14 +45,14 @@ class Monitor:
         client: AsyncRpcClient,
         broker: BrokerClient,
         reconciler: StorageReconciler,
-        job_rates: JobRates | None = None,
+        job_rates: JobRates,
     ) -> None:
         self._agents = config.agents
         self._verifier = TokenVerifier(config.security_directory)
         self._client = client
         self._broker = broker
         self._reconciler = reconciler
-        self._job_rates = job_rates or JobRates()
+        self._job_rates = job_rates
         self.routes = web.get("/metrics", self._serve_metrics), web.get("/status", self._serve_page)
 
     async def run_forever(self) -> None:
