@@ -7,7 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from costage.broker import archiver
-from costage.broker.output_recovery import find_layout, parse_manifest
+from costage.broker.recovery.layouts import find_layout, infer_holdings
+from costage.broker.recovery.names import build_output, parse_manifest
 from costage.broker.storage.space import SpaceLedger
 from costage.model.errors import IntegrityError, ProtocolError, UnavailableError
 from costage.model.identity import Identity
@@ -266,6 +267,14 @@ def test_manifest_of_another_owner_is_ignored():
         assert parse_manifest(PieceInfo(key, [0], 0, record), b"key") is None
 
 
+@pytest.mark.parametrize("changes", [{"is_staged": True}, {"path": "/outputs/v/a"}])
+def test_unpublished_or_foreign_manifest_does_not_get_its_path(changes):
+    manifest = UploadManifest("/outputs/u/a", 5, "adler32:00000001", True, 0.0, "u", "upload")
+    assert build_output(7, manifest).path == manifest.path
+    output = build_output(7, replace(manifest, **changes))
+    assert (output.path, output.is_complete) == (f"/outputs/u/recovered-{7:016x}-a", "is_staged" not in changes)
+
+
 def test_recovery_finds_blocks_in_known_and_unknown_layouts_and_skips_unfinished_replicas():
     known, unknown = (build_layout(count, "a", dict.fromkeys("stuvw"[:count], 100)) for count in (3, 5))
     size = 9 * BLOCK_SIZE
@@ -275,10 +284,11 @@ def test_recovery_finds_blocks_in_known_and_unknown_layouts_and_skips_unfinished
             name: set(numbers) for name, numbers in layout.map_blocks(7, size).items() if name not in missing_servers
         }
 
-    assert find_layout([known], "a", 7, size, place_blocks(known)) is known
-    assert find_layout([known], "a", 7, size, place_blocks(known, "s")) is known
-    assert find_layout([known], "a", 7, size, place_blocks(known, "st")) is None
-    observed = find_layout([known], "a", 7, size, place_blocks(unknown))
+    assert find_layout([known], 7, size, place_blocks(known)) is known
+    assert find_layout([known], 7, size, place_blocks(known, "s")) is known
+    assert find_layout([known], 7, size, place_blocks(known, "st")) is None
+    assert find_layout([known], 7, size, place_blocks(unknown)) is None
+    ((observed, _),) = infer_holdings("a", 7, size, place_blocks(unknown))
     assert [observed.get_server(7, number) for number in range(9)] == [
         unknown.get_server(7, number) for number in range(9)
     ]

@@ -7,11 +7,13 @@ import msgspec
 from costage.blockserver.copier import Copier
 from costage.blockserver.disk import Disk
 from costage.blockserver.dispatcher import MIN_SEND_SIZE, Dispatcher
+from costage.blockserver.labels import LabelStore
 from costage.model.errors import ProtocolError
 from costage.protocol import block_admin
 from costage.protocol.block import MAX_MESSAGE_SIZE, DiskError, PieceKey
 from costage.protocol.block_admin import MAX_PIECES_PER_REQUEST, InventoryPage, PieceInfo, ServerStatus
 
+_MAX_TOMBSTONE_COUNT = 20_000
 _decoder: msgspec.msgpack.Decoder[block_admin.ManagementRequest] = msgspec.msgpack.Decoder(
     block_admin.ManagementRequest
 )
@@ -21,6 +23,7 @@ class Manager:
     def __init__(self, disk: Disk, dispatcher: Dispatcher, copier: Copier) -> None:
         self._disk = disk
         self._store = disk.store
+        self._labels = LabelStore(disk.store.directory)
         self._dispatcher = dispatcher
         self._copier = copier
 
@@ -41,6 +44,13 @@ class Manager:
                 return await self._disk.run(lambda: list(filter(None, map(self._store.describe_piece, keys))))
             case block_admin.DeletePieces(keys):
                 await self._disk.run(self._store.delete_pieces, keys)
+                await self._disk.run(self._labels.delete_labels, keys)
+            case block_admin.ListTombstones(after_key):
+                return await self._disk.run(self._store.list_tombstones, after_key, _MAX_TOMBSTONE_COUNT)
+            case block_admin.WriteLabels(labels):
+                for label in labels:
+                    if label.key in self._store.inventory:
+                        await self._disk.run(self._labels.write_label, label)
             case block_admin.DeleteBlocks(pieces):
                 for key, block_numbers in pieces:
                     await self._disk.run(self._store.delete_blocks, key, block_numbers)
@@ -82,6 +92,8 @@ class Manager:
         next_key = keys[-1] if len(keys) == MAX_PIECES_PER_REQUEST else None
         encoded_size = 0
         for piece in filter(None, map(self._store.describe_piece, keys)):
+            if piece.record and (label := self._labels.read_label(piece.key)):
+                piece = msgspec.structs.replace(piece, label=label.value)
             pieces.append(piece)
             encoded_size += len(msgspec.msgpack.encode(piece))
             if encoded_size > MAX_MESSAGE_SIZE // 16:

@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import heapq
 import itertools
 import logging
 import os
@@ -263,6 +264,13 @@ class PieceStore:
         except OSError as error:
             self.read_error = str(_convert_error(error, f"read {self._label_path}"))
         return self.read_error is None
+
+    def list_tombstones(self, after_key: PieceKey | None, limit: int) -> list[PieceKey]:
+        try:
+            keys = filter(None, map(parse_piece_name, os.listdir(self._deleted_directory)))
+        except OSError as error:
+            raise _convert_error(error, "list the tombstones") from error
+        return heapq.nsmallest(limit, (key for key in keys if after_key is None or key > after_key))
 
     def expire_tombstones(self) -> None:
         with os.scandir(self._deleted_directory) as entries:

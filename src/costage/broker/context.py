@@ -10,7 +10,7 @@ from costage.model.config import ClusterConfig
 from costage.model.identity import Identity
 from costage.model.layout import Layout
 from costage.model.placement import ServerIndex
-from costage.model.records import FileInfo, Removal, Replica, ReplicaState, Upload, UserPolicy
+from costage.model.records import FileInfo, Removal, RemovedContent, Replica, ReplicaState, Upload, UserPolicy
 from costage.model.state import Change, ClusterState
 from costage.protocol.service_api import REPORT_INTERVAL, AgentReport
 from costage.store.namespace import Namespace
@@ -97,6 +97,8 @@ class BrokerContext:
     def delete_replicas(self, file_id: int) -> None:
         for replica in self.state.files.list_replicas(file_id):
             self.set_replica_state(replica, ReplicaState.DELETING)
+            if replica.is_durable and self.state.is_generation_under_recovery(replica.generation):
+                self.apply(RemovedContent(replica.content_id))
 
     def get_user_policy(self, user: str) -> UserPolicy:
         """Return the user's policy, with the configuration's quotas in place of unset ones."""

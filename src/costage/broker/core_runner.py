@@ -92,6 +92,8 @@ class CoreRunner:
             if not identity.is_service:
                 await self._gate.wait_for_turn()
             self.require_leadership()
+            if not identity.is_privileged and self.follower.state.is_searching_outputs:
+                raise UnavailableError("the broker is searching the block servers for outputs that its state lacks")
             try:
                 reply = self._call_core(identity, request)
             except CostageError:

@@ -10,7 +10,7 @@ from costage.broker.core import BrokerCore
 from costage.broker.core_runner import CoreRunner
 from costage.broker.election import Election
 from costage.broker.indexes import StateIndexes
-from costage.broker.output_recovery import recover_outputs
+from costage.broker.recovery.search import run_recovery
 from costage.broker.tape.clock import LeaderClock, extend_recall_windows
 from costage.model.jobs import JobState, JobStatus
 from costage.model.state import Change
@@ -110,7 +110,7 @@ class Term:
             _logger.info("active in epoch %d at delta %d", self._writer.epoch, state.sequence)
             async with asyncio.TaskGroup() as tasks:
                 archiver = tasks.create_task(run_archiver(self.runner))
-                recovery = tasks.create_task(recover_outputs(self.runner, follower.process.site, self._content_key))
+                recovery = tasks.create_task(run_recovery(self.runner, follower.process.site, self._content_key))
                 await self.runner.run(self._commit_changes)
                 archiver.cancel()
                 recovery.cancel()

@@ -193,6 +193,11 @@ class Output(Record, frozen=True):
     attempt: int = 0
     task_index: int | None = None
     """None if the writer does not know it, as a job's mount does not."""
+    renamed_at: float = 0.0
+
+    @property
+    def named_at(self) -> float:
+        return max(self.saved_at, self.renamed_at)
 
 
 class Upload(Record, frozen=True):
@@ -234,7 +239,7 @@ class UploadManifest(msgspec.Struct, frozen=True):
 
 
 class Recovery(Record, frozen=True):
-    """Committed deltas may be missing before this one. Until the record is removed, no unknown piece is deleted."""
+    """Committed deltas may be missing before this one. Until its removal, no earlier unknown piece is deleted."""
 
     epoch: int
     started_at: float
@@ -244,6 +249,13 @@ class Recovery(Record, frozen=True):
     next_job_id: int
     next_layout_id: int
     """The three counters skip every value that the missing deltas may have used."""
+    pending_servers: tuple[str, ...] | None = None
+    """The block servers that have yet to be listed; None until those that answer are accounted for."""
+
+    def follows_generation(self, generation: int) -> bool:
+        if generation < PROVISIONAL_GENERATION_BASE:
+            return generation < self.next_generation
+        return generation < compute_provisional_generation(self.started_at)
 
     def covers_generation(self, generation: int) -> bool:
         """Return whether a missing delta may have committed a replica of `generation`."""
@@ -251,6 +263,12 @@ class Recovery(Record, frozen=True):
             return self.first_lost_generation <= generation < self.next_generation
         first_generation = PROVISIONAL_GENERATION_BASE + int(self.lost_since)
         return first_generation <= generation < compute_provisional_generation(self.started_at)
+
+
+class RemovedContent(Record, frozen=True):
+    """An output that was removed during a recovery. A server that returns with its pieces must not bring it back."""
+
+    content_id: int
 
 
 class Receipt(Record, frozen=True):

@@ -21,6 +21,7 @@ from costage.model.records import (
     Receipt,
     Recovery,
     Removal,
+    RemovedContent,
     Replica,
     ReplicaRemoval,
     Restripe,
@@ -49,6 +50,7 @@ Change = (
     | Receipt
     | Recovery
     | Removal
+    | RemovedContent
     | Replica
     | ReplicaRemoval
     | Restripe
@@ -70,6 +72,8 @@ COUNTER_NAMES = (
     "next_layout_id",
     "next_generation",
     "next_segment_index",
+    "emptied_at",
+    "recovered_at",
 )
 
 
@@ -101,6 +105,10 @@ class ClusterState:
         self.next_layout_id = 1
         self.next_generation = 1
         self.next_segment_index = 0
+        self.emptied_at = 0.0
+        """When a broker started without any state."""
+        self.recovered_at = 0.0
+        """When a broker last continued from an earlier state."""
         self.files = FileTable()
         self.segments: dict[str, CatalogSegment] = {}
         self.datasets: dict[str, Dataset] = {}
@@ -115,6 +123,7 @@ class ClusterState:
         self.uploads: dict[int, Upload] = {}
         self.receipts: dict[int, Receipt] = {}
         self.recoveries: dict[int, Recovery] = {}
+        self.removed_contents: dict[int, RemovedContent] = {}
         self.outputs: dict[str, Output] = {}
         self.user_policies: dict[str, UserPolicy] = {}
         self.jobs: dict[int, Job] = {}
@@ -137,6 +146,7 @@ class ClusterState:
             "Upload": self.uploads,
             "Receipt": self.receipts,
             "Recovery": self.recoveries,
+            "RemovedContent": self.removed_contents,
             "Output": self.outputs,
             "OutputTombstone": self.output_tombstones,
             "UserPolicy": self.user_policies,
@@ -217,15 +227,32 @@ class ClusterState:
             case Upload() | Output():
                 self.next_file_id = max(self.next_file_id, change.file_id + 1)
             case Recovery():
+                if change.lost_since:
+                    self.recovered_at = max(self.recovered_at, change.started_at)
+                else:
+                    self.emptied_at = change.started_at
                 for name in ("next_generation", "next_job_id", "next_layout_id"):
                     setattr(self, name, max(getattr(self, name), getattr(change, name)))
+
+    @property
+    def is_searching_outputs(self) -> bool:
+        """Whether output names may still lack changes that the reachable block servers know of."""
+        return any(recovery.pending_servers is None for recovery in self.recoveries.values())
+
+    @property
+    def may_await_restore(self) -> bool:
+        """Whether a backup may yet bring the catalog that the cached pieces belong to."""
+        return bool(self.emptied_at) and not any(segment.file_count for segment in self.segments.values())
+
+    def is_generation_under_recovery(self, generation: int) -> bool:
+        return any(recovery.follows_generation(generation) for recovery in self.recoveries.values())
 
     def is_generation_settled(self, generation: int) -> bool:
         """Return whether no later delta can create a replica of `generation`.
 
         A piece of a settled generation that has no replica was tombstoned, or its upload can never commit.
         """
-        if self.recoveries:
+        if self.is_generation_under_recovery(generation):
             return False
         if generation >= PROVISIONAL_GENERATION_BASE:
             return self.time >= generation - PROVISIONAL_GENERATION_BASE

@@ -51,6 +51,14 @@ class PieceInfo(msgspec.Struct, frozen=True, array_like=True):
     stored_bytes: int
     record: bytes
     """The opaque record of an output; empty for cached files."""
+    label: bytes = b""
+    """The value of the piece's `Label`. Only an inventory has it."""
+
+
+class Label(msgspec.Struct, frozen=True, array_like=True):
+    key: PieceKey
+    version: float
+    value: bytes
 
 
 class InventoryPage(msgspec.Struct, frozen=True):
@@ -90,6 +98,18 @@ class GetStatus(_Request, frozen=True):
 
 class ListInventory(_Request, frozen=True):
     after_key: PieceKey | None = None
+
+
+class ListTombstones(_Request, frozen=True):
+    """The reply has the next keys, in ascending order, that `DeletePieces` has named recently."""
+
+    after_key: PieceKey | None = None
+
+
+class WriteLabels(_Request, frozen=True):
+    """Durably label those of the pieces that the server holds."""
+
+    labels: Annotated[list[Label], msgspec.Meta(max_length=MAX_PIECES_PER_REQUEST)]
 
 
 class DescribePieces(_Request, frozen=True):
@@ -135,5 +155,14 @@ class CopyFile(_Request, frozen=True):
 
 
 ManagementRequest = (
-    GetStatus | ListInventory | DescribePieces | DeletePieces | DeleteBlocks | VerifyPiece | SetLinkRates | CopyFile
+    GetStatus
+    | ListInventory
+    | DescribePieces
+    | DeletePieces
+    | DeleteBlocks
+    | VerifyPiece
+    | SetLinkRates
+    | CopyFile
+    | ListTombstones
+    | WriteLabels
 )

@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import time
 import zipfile
 from collections.abc import Collection, Iterable
 from pathlib import Path
@@ -14,7 +15,7 @@ from costage.model.durable import open_atomically
 from costage.model.errors import ConflictError, IntegrityError, ProtocolError, UnavailableError, UsageError
 from costage.model.jobs import JobState
 from costage.model.placement import OUTPUT_SITE_COUNT
-from costage.model.records import Removal
+from costage.model.records import Removal, ReplicaRemoval, ReplicaState, Server, ServerState
 from costage.model.segments import Segment
 from costage.model.state import ClusterState
 from costage.protocol.store_api import WriteSegment
@@ -35,6 +36,8 @@ class BackupSummary(msgspec.Struct, frozen=True):
     time: float
     archive_file_count: int
     unfinished_job_count: int
+    pending_servers: tuple[str, ...] = ()
+    """The block servers that the recovery after a restore still awaits."""
 
 
 def _summarize_state(state: ClusterState) -> BackupSummary:
@@ -81,6 +84,25 @@ def fail_unfinished_jobs(state: ClusterState) -> None:
             state.apply(
                 replace(status, state=JobState.FAILED, reason_code="restored", reason=reason, ended_at=state.time)
             )
+
+
+def forget_transfers(state: ClusterState) -> None:
+    """Recalls and fills may have finished after the backup, and their cancellation would delete the replicas."""
+    for file_id in list(state.recalls):
+        state.apply(Removal("Recall", file_id))
+    for columns in state.files.iterate_columns():
+        is_unfinished = (columns["state"] == ReplicaState.FILLING.value) & ~columns["is_durable"]
+        file_ids, site_numbers = (columns[name][is_unfinished].tolist() for name in ("file_id", "site_number"))
+        for file_id, site_number in zip(file_ids, site_numbers, strict=True):
+            state.apply(ReplicaRemoval(file_id, columns.sites[site_number]))
+
+
+def add_new_servers(state: ClusterState, config: ClusterConfig) -> None:
+    """The recovery must also await the servers that were added after the backup."""
+    for server in config.servers:
+        if server.name not in state.servers:
+            fields = server.name, server.site, server.address, server.capacity, server.rate
+            state.apply(Server(*fields, disk_id="", state=ServerState.UNREACHABLE))
 
 
 class _RemoteSegments:
@@ -131,14 +153,20 @@ async def _replace_state(
     await writer.resign(None)
 
 
+async def _read_state(etcd: EtcdClient) -> ClusterState:
+    return log.load_image(await log.read_image(etcd, await log.read_log_status(etcd, DEFAULT_TIMEOUT))).state
+
+
 async def restore_backup(
     config: ClusterConfig, path: Path, report_progress: ProgressCallback, *, may_replace: bool
 ) -> BackupSummary:
     logged = load_backup(path)
     summary = _summarize_state(logged.state)
     fail_unfinished_jobs(logged.state)
+    forget_transfers(logged.state)
+    add_new_servers(logged.state, config)
     async with connect_etcd(config, "") as etcd, connect_peers(config) as peers:
-        current = log.load_image(await log.read_image(etcd, await log.read_log_status(etcd, DEFAULT_TIMEOUT))).state
+        current = await _read_state(etcd)
         statuses = await peers.collect_statuses()
         positions = [status.position for status in statuses.values()]
         is_used = current.segments or current.jobs if current.sequence else any(each.sequence for each in positions)
@@ -152,4 +180,11 @@ async def restore_backup(
         min_epoch = 1 + max(each.epoch for each in [logged.position, *positions])
         await _replace_state(config, etcd, logged, min_epoch, segments)
         await wait_for_catalogs(peers, logged.position.sequence, len(logged.state.segments), report_progress)
-    return summary
+        started_at = time.monotonic()
+        while (current := await _read_state(etcd)).is_searching_outputs:
+            if (await peers.collect_statuses()).keys().isdisjoint(config.brokers):
+                return replace(summary, pending_servers=tuple(current.servers))
+            report_progress("Searching", 0, 1)
+            await asyncio.sleep(0.2 + (time.monotonic() - started_at) / 10)
+    names = {name for recovery in current.recoveries.values() for name in recovery.pending_servers or ()}
+    return replace(summary, pending_servers=tuple(sorted(names)))

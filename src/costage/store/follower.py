@@ -136,7 +136,7 @@ class StateFollower:
     def resume_following(self) -> None:
         self._follow_task = self._tasks.create_task(self._follow_log())
 
-    async def synchronize(self, timeout: float) -> None:
+    async def synchronize(self, timeout: float, *, with_outputs: bool = True) -> None:
         """Return once the state and the catalog have everything that was committed before the call."""
         # Callers share a read only until it is sent, because an earlier read may miss their commit.
         self._next_head_read = self._next_head_read or asyncio.create_task(self._read_head())
@@ -145,6 +145,7 @@ class StateFollower:
                 if head := await asyncio.shield(self._next_head_read):
                     await self.wait_until(lambda: not self.logged.position.precedes(head))
                     await self.wait_until(lambda: not self.namespace.get_stale_kinds())
+                    await self.wait_until(lambda: not (with_outputs and self.state.is_searching_outputs))
                     return
         raise UnavailableError(f"{self.process.name} cannot confirm within {timeout:g} s that its state is current")
 
@@ -154,7 +155,7 @@ class StateFollower:
         That takes every agent: any that does not answer may be the only one with a registration.
         """
         if self.is_etcd_reachable:
-            return await self.synchronize(timeout)
+            return await self.synchronize(timeout, with_outputs=False)
         versions = await asyncio.gather(*map(self._fetch_catalog_version, self.peers.peers))
         own = self._build_catalog_version()
         for peer, version in zip(self.peers.peers, versions, strict=True):

@@ -35,6 +35,12 @@ class ServerAdmin:
     async def list_inventory(self, after_key: PieceKey | None = None) -> block_admin.InventoryPage:
         return await self._send_request(block_admin.ListInventory(after_key), block_admin.InventoryPage)
 
+    async def list_tombstones(self, after_key: PieceKey | None = None) -> list[PieceKey]:
+        return await self._send_request(block_admin.ListTombstones(after_key), list[PieceKey])
+
+    async def write_labels(self, labels: list[block_admin.Label]) -> None:
+        await self._send_request(block_admin.WriteLabels(labels), type(None))
+
     async def describe_pieces(self, keys: Sequence[PieceKey]) -> list[PieceInfo]:
         """Return those of `keys` that the server holds."""
         pieces = []

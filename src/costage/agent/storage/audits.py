@@ -107,7 +107,8 @@ class Auditor:
         name, replica = audit.server.endpoint.name, self._index.find_replica(piece.key)
         if replica is None:
             state, generation = self._index.state, piece.key.generation
-            if state.is_generation_settled(generation) and generation not in state.restripes:
+            may_be_needed = generation in state.restripes or (state.may_await_restore and not piece.record)
+            if state.is_generation_settled(generation) and not may_be_needed:
                 self._deleter.delete_piece(name, piece.key)
         elif replica.state is ReplicaState.DELETING:
             self._deleter.delete_piece(name, piece.key)

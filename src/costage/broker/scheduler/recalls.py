@@ -125,7 +125,17 @@ class RecallDispatcher:
         for recall in [recall for recall in self._recalls.values() if recall.mover == mover and not recall.cause]:
             self._context.apply(replace(recall, cause=RecallCause.COPIES_LOST))
 
+    def _may_find_replicas(self) -> bool:
+        """Return whether a recovery has yet to list a server that is not lost."""
+        return any(
+            recovery.pending_servers is None or not self._context.servers.lost.issuperset(recovery.pending_servers)
+            for recovery in self._context.state.recoveries.values()
+            if recovery.lost_since
+        )
+
     def _assign_recalls(self, now: float, report: MoverReport) -> None:
+        if self._may_find_replicas():
+            return
         mover, config = report.mover, self._context.config.tape
         queues = self._resources.tape.list_queues()
         drives = self._resources.tape.get_drives(now)
@@ -167,9 +177,13 @@ class RecallDispatcher:
         )
 
     def _assign_queue(self, mover: str, queue: CartridgeQueue) -> None:
+        recovered_at = self._context.state.recovered_at
         for file_id in list(queue.files):
             if (recall := self._recalls[file_id]).mover is None:
-                self._context.apply(replace(recall, mover=mover))
+                # The state may lack an earlier recall, of which the recovery has then found no replica.
+                may_repeat = recall.requested_at < recovered_at + self._context.config.recall_window
+                cause = recall.cause or (RecallCause.COPIES_LOST if recovered_at and may_repeat else None)
+                self._context.apply(replace(recall, mover=mover, cause=cause))
 
     def _build_order(self, recall: Recall, file: FileInfo) -> RecallOrder:
         replica = self._resources.stager.get_destination(recall)

@@ -52,7 +52,7 @@ class OutputNames:
         self._move_output(now, output, path)
 
     def _move_output(self, now: float, output: Output, new_path: str) -> None:
-        self._context.apply(replace(output, path=new_path))
+        self._context.apply(replace(output, path=new_path, renamed_at=now))
         self._context.remove_record(Output, output.path)
 
     def retire_output(self, now: float, identity: Identity, output: Output) -> None:

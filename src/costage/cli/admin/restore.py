@@ -27,3 +27,6 @@ def command(file: Path, config_path: Path, force: bool) -> None:
     if summary.unfinished_job_count:
         jobs = format_count(summary.unfinished_job_count, "unfinished job")
         click.echo(f"Marked {jobs} as failed; `costage retry` runs one again.")
+    if summary.pending_servers:
+        names = ", ".join(summary.pending_servers)
+        click.echo(f"Outputs may be missing until the broker has searched {names}, which it does when they answer.")

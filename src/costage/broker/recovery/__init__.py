@@ -1,0 +1,1 @@
+"""Rebuilds from the block servers what the control state has lost."""

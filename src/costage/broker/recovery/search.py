@@ -1,0 +1,394 @@
+"""Replays from the block servers what missing deltas did: new replicas, deletions and renames."""
+
+import asyncio
+import contextlib
+import itertools
+import logging
+import random
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Container, Iterable
+from dataclasses import dataclass, field
+from typing import TypeVar
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from costage.broker.core_runner import CoreRunner
+from costage.broker.recovery.labels import LabelWriter
+from costage.broker.recovery.layouts import HeldBlocks, find_layout, infer_holdings, is_piece_in_layout
+from costage.broker.recovery.names import assign_name, build_output, find_output, parse_manifest
+from costage.model.errors import CostageError, UnavailableError
+from costage.model.file_table import FileTable, ReplicaColumns
+from costage.model.health import Holding, is_recoverable
+from costage.model.id_sets import ContentIndex, Integers
+from costage.model.layout import Layout
+from costage.model.records import (
+    FileInfo,
+    Output,
+    RecallCompletion,
+    Removal,
+    Replica,
+    ReplicaState,
+    Server,
+    ServerState,
+    UploadManifest,
+)
+from costage.model.segments import SegmentKind
+from costage.model.state import Change
+from costage.protocol.block import PieceKey
+from costage.protocol.block_admin import CopyFile, CopyReplica, CopyServer, PieceInfo
+from costage.protocol.capabilities import RequestClass, load_authority
+from costage.protocol.tls import create_client_context
+from costage.store.catalog import Catalog
+from costage.transfer.admin import ServerAdmin
+from costage.transfer.pool import ConnectionPool
+
+_SERVER_CONCURRENCY = 128
+_FILE_CONCURRENCY = 32
+_CATALOG_BATCH_SIZE = 10_000
+_RETRY_INTERVAL = 1.0
+
+_logger = logging.getLogger(__name__)
+
+_Item = TypeVar("_Item")
+_Source = tuple[int, str]
+"""The generation and the site of a replica."""
+
+
+@dataclass
+class _Candidate:
+    """A file with pieces that the state does not expect."""
+
+    holders: defaultdict[_Source, set[str]] = field(default_factory=lambda: defaultdict(set))
+    manifest: UploadManifest | None = None
+    archive_file: FileInfo | None = None
+
+
+def _index_contents(files: FileTable) -> ContentIndex:
+    def select_files(columns: ReplicaColumns) -> tuple[Integers, Integers]:
+        file_ids, positions = np.unique(columns["file_id"], return_index=True)
+        return columns["content_id"][positions].view(np.int64), file_ids
+
+    return ContentIndex(map(select_files, files.iterate_columns()))
+
+
+def _find_archive_files(catalog: Catalog, file_count: int, content_ids: Container[int]) -> list[FileInfo]:
+    batches = (range(start, start + _CATALOG_BATCH_SIZE) for start in range(0, file_count, _CATALOG_BATCH_SIZE))
+    return [file for batch in batches for file in catalog.get_files(batch) if file.content_id in content_ids]
+
+
+async def _run_concurrently(action: Callable[[_Item], Awaitable[None]], items: Iterable[_Item], limit: int) -> None:
+    """An item whose action fails is left for the next pass."""
+    remaining_items = iter(list(items))
+
+    async def run_actions() -> None:
+        for item in remaining_items:
+            try:
+                await action(item)
+            except CostageError as error:
+                _logger.debug("postponing %s: %s", item, error)
+            await asyncio.sleep(0)
+
+    await asyncio.gather(*(run_actions() for _ in range(limit)))
+
+
+class PieceSearch:
+    """Every step is idempotent, so a new leader starts again from the first server."""
+
+    def __init__(self, runner: CoreRunner, content_key: bytes, pool: ConnectionPool) -> None:
+        self._runner = runner
+        self._context = runner.core.context
+        self._state = state = runner.follower.state
+        self._content_key = content_key
+        self._pool = pool
+        self._initial_files = state.files.take_snapshot(state.files.list_page_indexes())
+        self._initial_layouts = dict(state.layouts)
+        """The broker removes a layout that no recorded replica uses."""
+        self._initial_index: ContentIndex | None = None
+        self._recovered_file_ids: dict[int, int] = {}
+        self._listed_servers: set[str] = set()
+        self._candidates: defaultdict[int, _Candidate] = defaultdict(_Candidate)
+        self._pending_ids: set[int] = set()
+        """The content ids of the candidates that have pieces which were not yet examined."""
+        self._tombstones: set[tuple[int, int, str]] = set()
+        self._tombstoned_ids: set[int] = set()
+        self._shrunk_file_ids: set[int] = set()
+        """The outputs of which a tombstone has removed a replica."""
+        self._labels: dict[int, Output] = {}
+        """By content id, the latest label that has not been applied."""
+
+    def observe_change(self, old: Change | None, new: Change | None) -> None:
+        match new:
+            case Replica(state=ReplicaState.DELETING) if self._state.is_generation_under_recovery(new.generation):
+                self._tombstones.add((new.content_id, new.generation, new.site))
+
+    async def run_pass(self) -> None:
+        """Account for the pieces of each server that answers, and end the recovery once no server or output is left."""
+        # With millions of files, this takes longer than the leader's lease.
+        self._initial_index = self._initial_index or await asyncio.to_thread(_index_contents, self._initial_files)
+        await _run_concurrently(self._list_server, self._list_pending_servers(), _SERVER_CONCURRENCY)
+        for kind in (SegmentKind.FILES, SegmentKind.OUTPUTS):
+            self._context.namespace.require_segments(kind)
+        await self._identify_archive_files()
+        known_ids = [content_id for content_id in self._pending_ids if self._find_file_id(content_id) is not None]
+        await _run_concurrently(self._recover_file, known_ids, _FILE_CONCURRENCY)
+        await _run_concurrently(self._remove_erased_output, self._shrunk_file_ids, 1)
+        await _run_concurrently(self._apply_label, self._labels, 1)
+        versions: defaultdict[str, list[int]] = defaultdict(list)
+        new_outputs = map(self._describe_output, self._pending_ids.difference(known_ids))
+        for output in sorted(new_outputs, key=lambda output: -output.named_at):
+            versions[output.path].append(output.content_id)
+        await _run_concurrently(self._recover_versions, versions.values(), _FILE_CONCURRENCY)
+        self._record_progress()
+
+    def _list_pending_servers(self) -> list[Server]:
+        """An operator gives up a lost server by draining it."""
+        return [
+            server
+            for name, server in sorted(self._state.servers.items())
+            if name not in self._listed_servers and not (server.state is ServerState.LOST and server.is_draining)
+        ]
+
+    def _record_progress(self) -> None:
+        names = tuple(server.name for server in self._list_pending_servers())
+        output_count = sum(self._candidates[content_id].manifest is not None for content_id in self._pending_ids)
+        for recovery in list(self._state.recoveries.values()):
+            if not (names or output_count or self._shrunk_file_ids):
+                self._runner.apply_changes([Removal("RemovedContent", key) for key in self._state.removed_contents])
+                self._runner.apply_changes([Removal("Recovery", recovery.epoch)])
+            elif names != recovery.pending_servers:
+                _logger.warning("the search for outputs awaits %d copies and the servers %s", output_count, names)
+                self._runner.apply_changes([replace(recovery, pending_servers=names)])
+
+    def _find_file_id(self, content_id: int) -> int | None:
+        assert self._initial_index
+        if content_id in self._recovered_file_ids:
+            return self._recovered_file_ids[content_id]
+        for file_id in self._initial_index.list_candidates(content_id):
+            if self._initial_files.list_replicas(file_id)[0].content_id == content_id:
+                return file_id
+        return None
+
+    def _find_replica(self, key: PieceKey, site: str) -> Replica | None:
+        file_id = self._find_file_id(key.content_id)
+        replica = None if file_id is None else self._state.files.get_replica(file_id, site)
+        return replica if replica and replica.generation == key.generation else None
+
+    async def _list_server(self, server: Server) -> None:
+        admin, after_key = ServerAdmin(self._pool, server), None
+        while True:
+            page = await admin.list_inventory(after_key)
+            for piece in page.pieces:
+                if self._state.is_generation_under_recovery(piece.key.generation):
+                    self._examine_piece(server, piece)
+            if (after_key := page.next_key) is None:
+                break
+        while keys := await admin.list_tombstones(after_key):
+            for key in keys:
+                if self._state.is_generation_under_recovery(key.generation):
+                    self._examine_tombstone(server.site, key)
+            after_key = keys[-1]
+        self._listed_servers.add(server.name)
+
+    def _examine_piece(self, server: Server, piece: PieceInfo) -> None:
+        content_id, generation = piece.key
+        if piece.label:
+            label = msgspec.msgpack.decode(piece.label, type=Output)
+            if label.renamed_at >= self._labels.get(content_id, label).renamed_at:
+                self._labels[content_id] = label
+        if replica := self._find_replica(piece.key, server.site):
+            layout = self._state.layouts[replica.layout_id]
+            is_deleted = replica.state is ReplicaState.DELETING
+            if is_deleted or is_piece_in_layout(layout, content_id, server.name, piece.block_numbers):
+                return
+        candidate = self._candidates[content_id]
+        candidate.holders[generation, server.site].update([server.name], layout.servers if replica else ())
+        candidate.manifest = candidate.manifest or parse_manifest(piece, self._content_key)
+        self._pending_ids.add(content_id)
+
+    def _examine_tombstone(self, site: str, key: PieceKey) -> None:
+        self._tombstones.add((*key, site))
+        self._tombstoned_ids.add(key.content_id)
+        if (replica := self._find_replica(key, site)) and replica.state is not ReplicaState.DELETING:
+            self._runner.apply_changes([replace(replica, state=ReplicaState.DELETING)])
+            if replica.is_durable:
+                self._shrunk_file_ids.add(replica.file_id)
+
+    async def _identify_archive_files(self) -> None:
+        candidates = {content_id: self._candidates[content_id] for content_id in self._pending_ids}
+        if unknown_ids := {key for key, each in candidates.items() if not (each.manifest or each.archive_file)}:
+            catalog, file_count = self._runner.follower.catalog, self._state.next_file_id
+            for file in await asyncio.to_thread(_find_archive_files, catalog, file_count, unknown_ids):
+                candidates[file.content_id].archive_file = file
+                self._recovered_file_ids[file.content_id] = file.file_id
+                unknown_ids.remove(file.content_id)
+            self._pending_ids -= unknown_ids
+
+    def _list_live_replicas(self, file_id: int | None) -> list[Replica]:
+        replicas = [] if file_id is None else self._state.files.list_replicas(file_id)
+        return [replica for replica in replicas if replica.state is not ReplicaState.DELETING]
+
+    async def _remove_erased_output(self, file_id: int) -> None:
+        output = find_output(self._context.namespace, file_id)
+        replicas = self._list_live_replicas(file_id)
+        if output and output.content_id in self._pending_ids:
+            return
+        # A repair may have started between the tombstones of the two replicas.
+        if output and not any(replica.is_readable for replica in replicas):
+            self._runner.apply_changes(replace(replica, state=ReplicaState.DELETING) for replica in replicas)
+            self._runner.apply_changes([Removal("Output", output.path)])
+        self._shrunk_file_ids.remove(file_id)
+
+    async def _apply_label(self, content_id: int) -> None:
+        file_id, label = self._find_file_id(content_id), self._labels[content_id]
+        if file_id is not None and (output := find_output(self._context.namespace, file_id)):
+            if label.renamed_at >= output.renamed_at and label.path != output.path:
+                self._assign_name(replace(label, file_id=file_id))
+            del self._labels[content_id]
+
+    def _assign_name(self, output: Output) -> None:
+        def may_displace(holder: Output) -> bool:
+            label = self._labels.get(holder.content_id, holder)
+            # Without a tombstone of the holder, the newer output may be an upload whose commit was refused.
+            is_replaced = holder.content_id in self._tombstoned_ids and holder.named_at < output.named_at
+            return is_replaced or (label.renamed_at > holder.renamed_at and label.path != holder.path)
+
+        assign_name(self._runner, output, may_displace)
+
+    def _describe_output(self, content_id: int) -> Output:
+        manifest = self._candidates[content_id].manifest
+        assert manifest
+        return self._labels.get(content_id) or build_output(content_id, manifest)
+
+    async def _recover_versions(self, content_ids: list[int]) -> None:
+        """The newest version of a path comes first, and gets the name."""
+        for content_id in content_ids:
+            await self._recover_file(content_id)
+
+    def _may_be_needed(self, content_id: int) -> bool:
+        state, candidate, file_id = self._state, self._candidates[content_id], self._find_file_id(content_id)
+        if file_id is not None and self._context.namespace.get_files([file_id]):
+            return True
+        pairs = itertools.product(state.recoveries.values(), candidate.holders)
+        return (
+            candidate.manifest is not None
+            and not (content_id in state.uploads or content_id in state.removed_contents)
+            and any(recovery.covers_generation(generation) for recovery, (generation, _) in pairs)
+        )
+
+    async def _recover_file(self, content_id: int) -> None:
+        candidate = self._candidates[content_id]
+        replicas = await self._recover_replicas(content_id, candidate) if self._may_be_needed(content_id) else []
+        # A user may have removed the file meanwhile.
+        if replicas and self._may_be_needed(content_id):
+            if (file_id := self._find_file_id(content_id)) is None:
+                file_id = self._state.next_file_id
+            if not self._context.namespace.get_files([file_id]):
+                self._assign_name(replace(self._describe_output(content_id), file_id=file_id))
+            self._recovered_file_ids[content_id] = file_id
+            self._runner.apply_changes(self._list_adoptions(file_id, replicas))
+        self._pending_ids.remove(content_id)
+
+    def _list_adoptions(self, file_id: int, replicas: list[tuple[Replica, Layout]]) -> list[Change]:
+        changes: list[Change] = []
+        sealed = {each.site: each for each in self._list_live_replicas(file_id) if each.state is ReplicaState.SEALED}
+        if not (sealed or replicas[0][0].is_durable):
+            changes.append(RecallCompletion(file_id, max(each.started_at for each in self._state.recoveries.values())))
+        for replica, layout in replicas:
+            present = sealed.get(replica.site)
+            if present is None or self._state.is_generation_under_recovery(present.generation):
+                changes += [layout] * (layout.layout_id not in self._state.layouts)
+                changes.append(replace(replica, file_id=file_id))
+        return changes
+
+    async def _query_blocks(self, key: PieceKey, names: set[str]) -> HeldBlocks:
+        servers = [self._state.servers[name] for name in names & self._listed_servers]
+
+        async def query_server(server: Server) -> list[PieceInfo]:
+            try:
+                return await ServerAdmin(self._pool, server).describe_pieces([key])
+            except CostageError:
+                self._listed_servers.discard(server.name)
+                raise
+
+        pairs = zip(servers, await asyncio.gather(*map(query_server, servers)), strict=True)
+        return {server.name: set(piece.block_numbers) for server, pieces in pairs for piece in pieces}
+
+    async def _recover_replicas(self, content_id: int, candidate: _Candidate) -> list[tuple[Replica, Layout]]:
+        """Return a sealed replica, without a file id, for each site that has the whole file or has now received it."""
+        file, is_output = candidate.manifest or candidate.archive_file, candidate.manifest is not None
+        assert file
+        found: dict[str, tuple[int, Layout]] = {}
+        unmatched: dict[_Source, list[Holding]] = {}
+        for (generation, site), names in sorted(candidate.holders.items()):
+            if (content_id, generation, site) not in self._tombstones:
+                held = await self._query_blocks(PieceKey(content_id, generation), names)
+                all_layouts = (self._initial_layouts | self._state.layouts).values()
+                layouts = [each for each in all_layouts if each.site == site]
+                if is_output:
+                    layouts = [each for each in layouts if each.parity_count or len(each.servers) == 1]
+                if layout := find_layout(layouts, content_id, file.size, held):
+                    found[site] = generation, layout
+                elif holdings := infer_holdings(site, content_id, file.size, held):
+                    unmatched[generation, site] = holdings
+        # Sites are combined only if none has the whole file.
+        for sources in [*itertools.combinations(unmatched, 1), *itertools.combinations(unmatched, 2)]:
+            if (site := sources[0][1]) not in found and (len(sources) == 1 or not found):
+                guesses = itertools.product(*(unmatched[source] for source in sources))
+                if viable_guesses := [guess for guess in guesses if is_recoverable(file.size, guess)]:
+                    # A wrong stripe width fails the copy, and the next pass guesses again.
+                    pairs = zip(sources, random.choice(viable_guesses), strict=True)
+                    copy_sources = [CopyReplica(generation, holding.layout) for (generation, _), holding in pairs]
+                    found[site] = await self._copy_file(content_id, file, copy_sources, site)
+        return [
+            (Replica(0, site, ReplicaState.SEALED, generation, each.layout_id, file.size, content_id, is_output), each)
+            for site, (generation, each) in found.items()
+            if (content_id, generation, site) not in self._tombstones
+        ]
+
+    async def _copy_file(
+        self, content_id: int, file: UploadManifest | FileInfo, sources: list[CopyReplica], site: str
+    ) -> tuple[int, Layout]:
+        """Copy blocks whose layout is unknown into an active layout of `site`; return the generation and the layout."""
+        index = self._context.servers
+        layouts = [
+            layout
+            for layout in index.list_active_layouts(site)
+            if len(set(layout.servers) - self._listed_servers) <= layout.parity_count
+        ]
+        if not layouts:
+            raise UnavailableError(f"site {site} has no layout that accepts the content {content_id:016x}")
+        # Another generation, because the parity blocks of the old one may belong to other stripes.
+        generation = max(recovery.next_generation for recovery in self._state.recoveries.values()) - 1
+        layout = layouts[content_id % len(layouts)]
+        generation -= layout.layout_id
+        sites, listed = {source.layout.site for source in sources}, map(self._state.servers.get, self._listed_servers)
+        servers = [CopyServer(each.name, each.site, each.address) for each in listed if each and each.site in sites]
+        record = file.encode() if isinstance(file, UploadManifest) else b""
+        destination = CopyReplica(generation, layout)
+        request = CopyFile(content_id, file.size, sources, destination, servers, RequestClass.REPAIR, record)
+        await ServerAdmin(self._pool, random.choice([each for each in servers if each.site == site])).copy_file(request)
+        return generation, layout
+
+
+async def run_recovery(runner: CoreRunner, site: str, content_key: bytes) -> None:
+    """Finish the state's recoveries, and keep the labels current for the next one."""
+    state, security_directory = runner.follower.state, runner.core.context.config.security_directory
+    capability = load_authority(security_directory).issue_service_capability("broker", RequestClass.REPAIR)
+    with contextlib.closing(ConnectionPool(site, capability, create_client_context(security_directory))) as pool:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(LabelWriter(runner, pool).run_forever())
+            if state.recoveries:
+                await _finish_recoveries(runner, PieceSearch(runner, content_key, pool))
+
+
+async def _finish_recoveries(runner: CoreRunner, search: PieceSearch) -> None:
+    state = runner.follower.state
+    state.observers.append(search.observe_change)
+    while state.recoveries:
+        with contextlib.suppress(UnavailableError):
+            await search.run_pass()
+        await asyncio.sleep(_RETRY_INTERVAL)
+    state.observers.remove(search.observe_change)
+    _logger.info("finished the search for outputs on the block servers")

@@ -1,0 +1,171 @@
+"""A restore keeps what happened on the block servers after the backup."""
+
+import time
+from pathlib import Path
+
+import pytest
+
+import costage
+from costage.model.records import ServerState
+from costage.testbed import ArchiveFile, Server, Site, Tape, Topology, wait_until
+from costage.testbed.tape_content import generate_content
+from tests.output_load import count_sites_by_content, load_state, save_outputs
+
+FILE_SIZE = 3 * 2**20
+LATE_SERVERS = [f"server-{site}-{index}" for site in ("east", "west") for index in (0, 1)]
+
+
+@pytest.fixture(scope="module")
+def topology():
+    sites = tuple(Site(name, servers=(Server(count=4),)) for name in ("east", "west"))
+    return Topology(sites=sites, tape=Tape(drives=2, mount_time=0.1, seek_time=0.01), server_lost_timeout=3.0)
+
+
+def run_admin_command(testbed, *arguments):
+    result = testbed.run_command("east", ["costage", "admin", *arguments], user="admin", timeout=90)
+    assert result.returncode == 0, result.stderr
+    return result.stdout
+
+
+def wait_for_state(testbed, condition):
+    config = testbed.config
+    testbed.run_function("east", wait_until, lambda: condition(load_state(config)), timeout=60, interval=0.3)
+
+
+def write_outputs(seeds):
+    for name, seed in seeds.items():
+        with costage.open(f"/outputs/demo/{name}", "wb") as file:
+            file.write(generate_content(seed, 0, FILE_SIZE))
+
+
+def check_directory(directory, expected_seeds):
+    client = costage.Client()
+    paths = [entry.path for entry in client.list_directory(f"/outputs/demo/{directory}")]
+    assert paths == sorted(f"/outputs/demo/{name}" for name in expected_seeds)
+    assert not any("recovered" in entry.path for entry in client.list_directory("/outputs/demo"))
+    for name, seed in expected_seeds.items():
+        assert client.open(f"/outputs/demo/{name}", timeout=30).read() == generate_content(seed, 0, FILE_SIZE), name
+
+
+def rename_output(name, new_name):
+    costage.Client().rename_output(f"/outputs/demo/{name}", f"/outputs/demo/{new_name}")
+
+
+def remove_output(name):
+    costage.Client().remove_output(f"/outputs/demo/{name}")
+
+
+def read_archive_files(paths):
+    for path in paths:
+        with costage.open(path, timeout=30) as file:
+            assert file.read() == generate_content(path, 0, FILE_SIZE)
+
+
+def count_tape_reads(testbed, paths):
+    return sum(event.get("length", 0) for event in testbed.read_tape_log() if event.get("path") in paths) / FILE_SIZE
+
+
+def test_renames_replacements_and_removals_after_the_backup_are_kept(testbed, tmp_path):
+    def change_names():
+        write_outputs({"names/new.tmp": "new", "names/replaced": "second version"})
+        for name, new_name in [("new.tmp", "new"), ("a", "swap"), ("b", "a"), ("swap", "b")]:
+            rename_output(f"names/{name}", f"names/{new_name}")
+        remove_output("names/removed")
+
+    testbed.run_function("east", write_outputs, {f"names/{name}": name for name in ("a", "b", "replaced", "removed")})
+    content_count = len(count_sites_by_content(testbed))
+    run_admin_command(testbed, "backup", tmp_path / "backup")
+    testbed.run_function("east", change_names)
+    wait_until(lambda: len(count_sites_by_content(testbed)) == content_count)
+    run_admin_command(testbed, "restore", "--force", tmp_path / "backup")
+    expected_seeds = {"names/a": "b", "names/b": "a", "names/new": "new", "names/replaced": "second version"}
+    testbed.run_function("west", check_directory, "names", expected_seeds)
+
+
+@pytest.mark.parametrize("is_control_state_erased", [False, True])
+def test_files_cached_after_the_backup_are_not_recalled_again(testbed, tmp_path, is_control_state_erased):
+    paths = [f"/data/cached-{is_control_state_erased}/{index}" for index in range(4)]
+    testbed.archive_files(ArchiveFile(path, FILE_SIZE) for path in paths)
+    run_admin_command(testbed, "backup", tmp_path / "backup")
+    testbed.run_function("east", read_archive_files, paths[:3])
+    kept_content_ids = set(count_sites_by_content(testbed))
+    testbed.run_function("east", read_archive_files, paths[3:])
+    (erased_content_id,) = set(count_sites_by_content(testbed)) - kept_content_ids
+    if is_control_state_erased:
+        config = testbed.config
+        for action in (testbed.faults.kill_process, testbed.faults.erase_disk, testbed.faults.restart_process):
+            for process in (*config.etcd, *config.brokers, *config.agents):
+                action(process.name)
+        testbed.wait_until_ready()
+        # Each restart causes an audit, which must leave the pieces for the restore.
+        for action in (testbed.faults.kill_process, testbed.faults.restart_process):
+            for name in LATE_SERVERS:
+                action(name)
+        testbed.wait_until_ready()
+        time.sleep(2)
+    for server in testbed.config.servers:
+        for piece_path in Path(server.data_directory, "pieces").glob(f"{erased_content_id:016x}-*"):
+            piece_path.unlink()
+    run_admin_command(testbed, "restore", "--force", tmp_path / "backup")
+    testbed.run_function("east", read_archive_files, paths)
+    assert (count_tape_reads(testbed, paths[:3]), count_tape_reads(testbed, paths[3:])) == (3, 2)
+
+
+def test_restore_finishes_when_lost_servers_return(testbed, tmp_path):
+    def stop_late_servers():
+        for name in LATE_SERVERS:
+            testbed.faults.kill_process(name)
+        wait_for_state(
+            testbed, lambda state: {state.servers[name].state for name in LATE_SERVERS} == {ServerState.LOST}
+        )
+
+    def start_late_servers():
+        for name in LATE_SERVERS:
+            testbed.faults.restart_process(name)
+        wait_for_state(testbed, lambda state: {state.servers[name].state for name in LATE_SERVERS} == {ServerState.UP})
+
+    def remove_small_outputs():
+        paths = list_small_outputs()
+        for path in paths:
+            costage.Client().remove_output(path)
+        return paths
+
+    def list_small_outputs():
+        entries = costage.Client().list_directory("/outputs/demo", recursive=True)
+        return {entry.path for entry in entries} & small_paths
+
+    # Any one server of such an output has enough to recover it.
+    small_paths = {f"/outputs/demo/small/{5 * index + 1}" for index in range(8)}
+    seeds, paths = {f"late/{index}": str(index) for index in range(6)}, ["/data/late/a"]
+    testbed.archive_files([ArchiveFile(paths[0], FILE_SIZE)])
+    stop_late_servers()
+    run_admin_command(testbed, "backup", tmp_path / "backup")
+    start_late_servers()
+    testbed.run_function("east", write_outputs, seeds)
+    testbed.run_function("east", save_outputs, small_paths)
+    testbed.run_function("east", read_archive_files, paths)
+    for name in LATE_SERVERS:
+        testbed.faults.kill_process(name)
+    output = run_admin_command(testbed, "restore", "--force", tmp_path / "backup")
+    removed_paths = testbed.run_function("east", remove_small_outputs)
+    start_late_servers()
+    wait_for_state(testbed, lambda state: not state.recoveries)
+    testbed.run_function("west", check_directory, "late", seeds)
+    testbed.run_function("east", read_archive_files, paths)
+    assert count_tape_reads(testbed, paths) == 1
+    assert all(name in output for name in LATE_SERVERS)
+    assert removed_paths and testbed.run_function("west", list_small_outputs) == small_paths - removed_paths
+
+
+def test_outputs_in_a_layout_that_the_backup_lacks_survive_lost_servers_at_each_site(testbed, tmp_path):
+    seeds = {f"layout/{index}": str(index) for index in range(6)}
+    run_admin_command(testbed, "backup", tmp_path / "backup")
+    names = {testbed.faults.add_server(site) for site in ("east", "west")}
+    wait_for_state(testbed, lambda state: names <= {name for each in state.layouts.values() for name in each.servers})
+    testbed.wait_until_ready()
+    testbed.run_function("east", write_outputs, seeds)
+    for name in ("server-east-0", "server-west-0", "server-west-1"):
+        testbed.faults.kill_process(name)
+    run_admin_command(testbed, "restore", "--force", tmp_path / "backup")
+    wait_for_state(testbed, lambda state: all(f"/outputs/demo/{name}" in state.outputs for name in seeds))
+    testbed.run_function("west", check_directory, "layout", seeds)
