@@ -1,1 +1,1 @@
-"""Jobs finished an hour: costage against XCache and against stage-then-run, on the main workload."""
+"""XCache as a peer of the main benchmark, with the tape system and the batch system that surround it at a site."""

@@ -1,147 +1,118 @@
-"""What surrounds XRootD at a real site: a tape system behind the origin, and the limits of the disks.
+"""A site's XCaches, managed better than a redirector could: files are spread evenly, pinned, and evicted by LRU.
 
-The tape system merges requests and reads each cartridge in position order, like CTA. Every disk evicts by LRU.
-XCache's own purge runs at most once a minute, which is half of a scaled run, so the benchmark purges for it.
+XCache's own purge runs at most once a minute, which is too rare for a scaled run. Space is limited for the site and not
+for each disk, because a scaled disk holds only a few whole files.
 """
 
-import math
 import threading
 import time
 from collections import Counter
-from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass, field
 
-import xxhash
+from benchmarks.comparison.origin import TapeSystem
+from benchmarks.comparison.queues import FirstFitCondition, start_thread
+from benchmarks.goodput.workload import File
+from costage.model.config import split_address
 
-from benchmarks.xrootd import XrootdServer
-from costage.tape.drive import CartridgeBusyError, DriveFailedError, TapeDrive, TapeFile
-
-
-class Disk:
-    """The caller serializes access."""
-
-    def __init__(self, server: XrootdServer, capacity: int) -> None:
-        self.server = server
-        self.capacity = capacity
-        self.pin_counts: Counter[str] = Counter()
-        self._sizes: dict[str, int] = {}
-        """Least recently used first."""
-
-    def has_file(self, file: TapeFile) -> bool:
-        path = self.server.get_local_path(file.path)
-        return path.exists() and min(path.stat().st_size, path.stat().st_blocks * 512) >= file.size
-
-    def allocate_file(self, file: TapeFile) -> None:
-        """Evict unpinned files for it. If that is not enough, the disk exceeds its limit, in the peer's favor."""
-        self._sizes.pop(file.path, None)
-        excess = sum(self._sizes.values()) + file.size - self.capacity
-        for path in list(self._sizes):
-            if excess > 0 and not self.pin_counts[path]:
-                excess -= self._sizes.pop(path)
-                for suffix in (".cinfo", ""):
-                    self.server.get_local_path(path + suffix).unlink(missing_ok=True)
-        self._sizes[file.path] = file.size
-
-    def compute_affinity(self, path: str) -> float:
-        """Weighted rendezvous hashing: a redirector with strict affinity, without its lookup time."""
-        return -self.capacity / math.log((xxhash.xxh3_64_intdigest(f"{self.server.name}{path}".encode()) + 1) / 2**64)
+CacheOperation = Callable[[str, str, str], bool]
+"""Runs `prefetch` or `evict` for an address and a path, and returns whether it succeeded."""
 
 
-class Storage:
+@dataclass
+class Entry:
+    addresses: list[str]
+    """The file's cache, and the one that replaces it if its disk fails."""
+    pin_count: int = 0
+    is_complete: threading.Event = field(default_factory=threading.Event)
+
+
+class SiteCache:
     """Thread-safe."""
 
-    def __init__(self, files: list[TapeFile], origin: Disk, caches: dict[str, list[Disk]]) -> None:
-        self._files = {file.path: file for file in files}
-        self._origin = origin
-        self._caches = caches
-        self._condition = threading.Condition()
-        self._recalls: dict[TapeFile, threading.Event] = {}
-        """In request order."""
-        self._cartridge_drives: dict[str, str] = {}
-        self._is_stopped = False
+    def __init__(self, capacities: dict[str, int], tape: TapeSystem, run_operation: CacheOperation) -> None:
+        """`capacities` is by cache address."""
+        self.unavailable_addresses: set[str] = set()
+        self._capacities = capacities
+        self._capacity = sum(capacities.values())
+        self._tape = tape
+        self._run_operation = run_operation
+        self._entries: dict[File, Entry] = {}
+        """Least recently used first."""
+        self._pinned_size = 0
+        self._condition = FirstFitCondition()
+
+    def _sum_unpinned_sizes(self, files: list[File]) -> int:
+        return sum(file.size for file in files if file not in self._entries or not self._entries[file].pin_count)
 
     @contextmanager
-    def _pin_file(self, disk: Disk, file: TapeFile) -> Iterator[None]:
+    def pin_files(self, files: list[File]) -> Iterator[dict[str, Entry]]:
+        """Wait for space, start to stage the missing files, and yield the entries by path."""
         with self._condition:
-            disk.pin_counts[file.path] += 1
+            self._condition.wait_for_turn(
+                lambda: not self._pinned_size or self._pinned_size + self._sum_unpinned_sizes(files) <= self._capacity
+            )
+            self._pinned_size += self._sum_unpinned_sizes(files)
+            for file in files:
+                self._entries[file] = self._entries.pop(file, Entry([]))
+                self._entries[file].pin_count += 1
+            self._evict_files()
+            for file in files:
+                if not self._entries[file].addresses:
+                    self._place_file(file)
+            entries = {file.path: self._entries[file] for file in files}
         try:
-            yield
+            yield entries
         finally:
             with self._condition:
-                disk.pin_counts[file.path] -= 1
+                for entry in entries.values():
+                    entry.pin_count -= 1
+                self._pinned_size -= self._sum_unpinned_sizes(files)
+                self._condition.notify_all()
 
-    def _choose_cache(self, site: str, path: str) -> Disk:
-        running = [disk for disk in self._caches[site] if disk.server.process.returncode is None]
-        return max(running, key=lambda disk: disk.compute_affinity(path))
+    def _evict_files(self) -> None:
+        excess_size = sum(file.size for file in self._entries) - self._capacity
+        evictions = []
+        for file, entry in list(self._entries.items()):
+            if excess_size > 0 and not entry.pin_count and entry.addresses[0] not in self.unavailable_addresses:
+                excess_size -= file.size
+                del self._entries[file]
+                evictions.append(start_thread(self._run_operation, "evict", entry.addresses[0], file.path))
+        for eviction in evictions:
+            eviction.result()
 
-    @contextmanager
-    def pin_in_cache(self, site: str, paths: list[str]) -> Iterator[None]:
-        with ExitStack() as stack:
-            for path in paths:
-                stack.enter_context(self._pin_file(self._choose_cache(site, path), self._files[path]))
-            yield
-
-    @contextmanager
-    def locate_file(self, site: str, path: str, needs_origin: bool) -> Iterator[str]:
-        """Yield the address of the file's cache once that cache or the origin has the file, and keep it there."""
-        file, cache = self._files[path], self._choose_cache(site, path)
-        with self._pin_file(cache, file), self._pin_file(self._origin, file):
-            if needs_origin or not cache.has_file(file):
-                self._wait_for_origin(file)
-            with self._condition:
-                cache.allocate_file(file)
-            yield cache.server.address
-
-    def _wait_for_origin(self, file: TapeFile) -> None:
-        with self._condition:
-            if file not in self._recalls and self._origin.has_file(file):
-                self._origin.allocate_file(file)
-                return
-            recalled = self._recalls.setdefault(file, threading.Event())
-            self._condition.notify_all()
-        recalled.wait()
-
-    def _choose_recall(self, drive: str, previous: TapeFile | None) -> TapeFile | None:
-        files = [file for file in self._recalls if self._cartridge_drives.get(file.cartridge, drive) == drive]
-        if previous and (mounted := [file for file in files if file.cartridge == previous.cartridge]):
-            return min(mounted, key=lambda file: (file.position < previous.position, file.position))
-        return min(
-            (file for file in files if file.cartridge == files[0].cartridge),
-            key=lambda file: file.position,
-            default=None,
+    def _place_file(self, file: File) -> None:
+        used_sizes: Counter[str] = Counter()
+        for other, entry in self._entries.items():
+            used_sizes.update(dict.fromkeys(entry.addresses[:1], other.size))
+        first, *others = sorted(
+            self._capacities,
+            key=lambda address: (
+                address in self.unavailable_addresses,
+                used_sizes[address] / self._capacities[address],
+            ),
         )
+        second = min(others, key=lambda address: split_address(address)[0] == split_address(first)[0])
+        self._entries[file].addresses = [first, second]
+        start_thread(self._stage_file, file, self._entries[file])
 
-    def _assign_cartridge(self, drive: str, cartridge: str) -> None:
-        self._cartridge_drives = {name: owner for name, owner in self._cartridge_drives.items() if owner != drive}
-        self._cartridge_drives[cartridge] = drive
-        self._condition.notify_all()
+    def _stage_file(self, file: File, entry: Entry) -> None:
+        with self._tape.pin_file(file):
+            while not self._run_operation("prefetch", entry.addresses[0], file.path):
+                time.sleep(0.2)
+        entry.is_complete.set()
 
-    def run_drive(self, drive: TapeDrive) -> None:
-        previous = None
-        while not self._is_stopped:
-            try:
-                drive.check_health()
-                with self._condition:
-                    if (file := self._choose_recall(drive.name, previous)) is None:
-                        self._condition.wait(0.2)
-                        continue
-                    self._assign_cartridge(drive.name, file.cartridge)
-                    self._origin.allocate_file(file)
-                self._recall_file(drive, file)
-                previous = file
-            except (DriveFailedError, CartridgeBusyError):
-                with self._condition:
-                    self._assign_cartridge(drive.name, "")
-                time.sleep(0.05)
-
-    def _recall_file(self, drive: TapeDrive, file: TapeFile) -> None:
-        drive.mount_cartridge(file.cartridge)
-        path = self._origin.server.get_local_path(file.path)
-        path.parent.mkdir(parents=True, exist_ok=True)
-        with path.open("wb") as output:
-            drive.read_file(file, 0, output.write)
+    def remove_cache(self, address: str) -> None:
+        """Give up a failed disk, and stage its pinned files again."""
         with self._condition:
-            self._recalls.pop(file).set()
-
-    def stop_drives(self) -> None:
-        self._is_stopped = True
+            self._capacity -= self._capacities.pop(address)
+            for file, entry in list(self._entries.items()):
+                if entry.addresses[0] != address:
+                    continue
+                entry.addresses = entry.addresses[1:]
+                if not entry.pin_count:
+                    del self._entries[file]
+                else:
+                    entry.is_complete.clear()
+                    start_thread(self._stage_file, file, entry)

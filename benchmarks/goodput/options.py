@@ -28,6 +28,10 @@ def add_workload_options(parser: argparse.ArgumentParser, default_scale: str = "
     )
 
 
+def add_timeout_option(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--timeout", type=float, help="the seconds after which unfinished jobs are given up")
+
+
 def build_workload(parser: argparse.ArgumentParser, options: argparse.Namespace) -> Workload:
     values = msgspec.structs.asdict(SCALES[options.scale])
     values |= {name: value for name, value in vars(options).items() if name in values and value is not None}

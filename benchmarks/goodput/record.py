@@ -7,6 +7,7 @@ import msgspec
 
 from benchmarks.goodput.worker import WorkerResult
 from benchmarks.goodput.workload import Workload
+from costage.testbed.hard_disk import DiskCounters
 
 
 class JobResult(msgspec.Struct):
@@ -37,7 +38,15 @@ class Sample(msgspec.Struct, frozen=True):
     cache_sizes: dict[str, int]
     """By site, the bytes on its cache disks."""
     cpu_fraction: float = 0.0
-    """The machine's processor use since the previous sample."""
+    """The busiest machine's processor use since the previous sample."""
+    cpu_times: dict[str, float] = {}
+    """By role, the processor seconds so far."""
+    link_sizes: dict[str, int] = {}
+    """By `SOURCE DESTINATION`, the bytes that the link's shaper has delivered so far."""
+    interface_sizes: dict[str, int] = {}
+    """By `HOST sent` and `HOST received`, the bytes so far."""
+    disks: dict[str, DiskCounters] = {}
+    """By server."""
 
 
 class RunRecord(msgspec.Struct, frozen=True):
@@ -49,7 +58,7 @@ class RunRecord(msgspec.Struct, frozen=True):
     tape_events: list[dict[str, Any]]
     """As `TapeLibrary.read_log` returns them."""
     samples: list[Sample] = []
-    version: int = 1
+    version: int = 2
 
 
 def save_record(record: RunRecord, path: Path) -> None:

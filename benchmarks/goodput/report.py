@@ -1,13 +1,17 @@
 """The figures of a run, computed from its raw events alone."""
 
+import itertools
 import math
 from collections import Counter
 from collections.abc import Sequence
 
 import msgspec
 
+from benchmarks.goodput import usage
 from benchmarks.goodput.bound import Bound, compute_bound, compute_tight_bound
 from benchmarks.goodput.record import JobResult, RunRecord
+from benchmarks.goodput.worker import WorkerResult
+from benchmarks.goodput.workload import Job
 from costage.model.units import format_size
 from costage.testbed.tape_log import TapeSummary, summarize_tape_log
 
@@ -38,6 +42,10 @@ class Report(msgspec.Struct, frozen=True):
     admitted_estimate_errors: list[float]
     violations: list[str]
     """Wrong data, missing outputs and repeated recalls. Any of them invalidates the run."""
+    idle_fraction: float
+    """The part of the makespan with drives and slots both idle."""
+    usage_rows: usage.Rows
+    figure: str
 
     @property
     def jobs_per_hour(self) -> float:
@@ -53,19 +61,44 @@ def get_percentile(values: Sequence[float], percent: float) -> float:
     return sorted(values)[math.ceil(len(values) * percent / 100) - 1] if values else math.nan
 
 
-def get_wait_fraction(job: JobResult) -> float:
-    return max((worker.wait_fraction for worker in job.workers), default=math.inf)
+def _merge_tasks(tasks: list[WorkerResult]) -> list[WorkerResult]:
+    """Return a result for each worker: a sequence of tasks that do not overlap.
+
+    The time between two tasks in one Slurm slot counts as waiting. Without Slurm, a held slot cannot be observed.
+    """
+    sequences: list[list[WorkerResult]] = []
+    for task in sorted(tasks, key=lambda task: task.start_time):
+        free_sequences = [sequence for sequence in sequences if sequence[-1].end_time <= task.start_time]
+        if free_sequences:
+            min(free_sequences, key=lambda each: (each[-1].slot != task.slot, each[-1].end_time)).append(task)
+        else:
+            sequences.append([task])
+    workers = []
+    for sequence in sequences:
+        pairs = [(first, second) for first, second in itertools.pairwise(sequence) if "" != first.slot == second.slot]
+        held_time = sum(second.start_time - first.end_time for first, second in pairs)
+        duration, wait_time = sum(task.duration for task in sequence), sum(task.wait_time for task in sequence)
+        workers.append(WorkerResult(sequence[0].start_time, duration + held_time, wait_time + held_time))
+    return workers
 
 
-def is_on_rate(job: JobResult) -> bool:
-    return job.state == "completed" and job.are_outputs_saved and get_wait_fraction(job) <= MAX_WAIT_FRACTION
+def get_wait_fraction(job: Job, result: JobResult) -> float:
+    workers = _merge_tasks(result.workers) if job.files_per_task else result.workers
+    return max((worker.wait_fraction for worker in workers), default=math.inf)
+
+
+def is_on_rate(job: Job, result: JobResult) -> bool:
+    is_complete = result.state == "completed" and result.are_outputs_saved
+    return is_complete and get_wait_fraction(job, result) <= MAX_WAIT_FRACTION
 
 
 def _list_violations(record: RunRecord, tape: TapeSummary) -> list[str]:
     violations = []
     for job, result in zip(record.workload.jobs, record.jobs, strict=True):
         expected_size = record.workload.get_requested_size(job)
-        verified_size = sum(worker.verified_size for worker in result.workers)
+        # A task that ran twice counts once.
+        tasks = {worker.first_path or index: worker for index, worker in enumerate(result.workers) if not worker.error}
+        verified_size = sum(task.verified_size for task in tasks.values())
         errors = [worker.error for worker in result.workers if worker.error]
         if any(worker.wrong_range_count for worker in result.workers):
             violations.append(f"{job.name} read wrong data")
@@ -86,7 +119,7 @@ def _list_violations(record: RunRecord, tape: TapeSummary) -> list[str]:
 def build_report(record: RunRecord) -> Report:
     workload, topology = record.workload, record.workload.topology
     makespan = max(result.end_time for result in record.jobs) - record.start_time
-    on_rate_jobs = [job for job, result in zip(workload.jobs, record.jobs, strict=True) if is_on_rate(result)]
+    on_rate_jobs = [job for job, result in zip(workload.jobs, record.jobs, strict=True) if is_on_rate(job, result)]
     tape = summarize_tape_log(record.tape_events, topology.recall_window)
     tape_end_time = max((event["time"] for event in record.tape_events), default=math.inf)
     drive_time = topology.tape.drives * (tape_end_time - record.start_time)
@@ -109,7 +142,11 @@ def build_report(record: RunRecord) -> Report:
         streaming_use=tape.streaming_time / drive_time,
         drive_times={activity: time / topology.tape.drives for activity, time in total_times.items()},
         turnarounds=[job.end_time - job.submit_time for job in record.jobs],
-        wait_fractions=[get_wait_fraction(job) for job, _ in starts],
+        wait_fractions=[
+            get_wait_fraction(job, result)
+            for job, result in zip(workload.jobs, record.jobs, strict=True)
+            if result.workers
+        ],
         first_estimate_errors=[
             abs(start - job.first_estimated_start) for job, start in starts if job.first_estimated_start is not None
         ],
@@ -119,6 +156,11 @@ def build_report(record: RunRecord) -> Report:
             if job.admitted_estimated_start is not None
         ],
         violations=_list_violations(record, tape),
+        idle_fraction=usage.compute_idle_time(record) / makespan,
+        usage_rows=usage.describe_hardware(record, makespan)
+        | usage.describe_slots(record, makespan)
+        | usage.describe_jobs(record),
+        figure=workload.parameters.figure,
     )
 
 
@@ -149,9 +191,16 @@ def format_report(report: Report) -> str:
         "mounts": f"{tape.mount_count} of {tape.cartridge_count} cartridges, {tape.seek_count} seeks",
         "drive use": f"{report.drive_use:.0%} until the last read, {report.streaming_use:.0%} streaming",
         "a drive's time": ", ".join(f"{activity} {time:.1f} s" for activity, time in report.drive_times.items()),
-        "violations": "; ".join(report.violations[:5]) or "none",
+        **report.usage_rows,
+        "drives and slots both idle": f"{report.idle_fraction:.1%}",
+        "violations": f"{len(report.violations)}, such as: {report.violations[0]}" if report.violations else "none",
         "bound": f"{bound.goodput / 1e6:.1f} MB/s ({bound.resource})",
         "fraction of the bound": f"{report.bound_fraction:.1%}",
     }
     lines = [f"{label + ':':<30}{value}" for label, value in rows.items()]
-    return "\n".join([*lines, f"on-rate goodput: {report.goodput / 1e6:.1f} MB/s"])
+    figures = {
+        "goodput": f"on-rate goodput: {report.goodput / 1e6:.1f} MB/s",
+        "turnaround": f"turnaround over the larger of tape time and run time: {report.makespan / bound.makespan:.2f}",
+        "idle": f"time with drives and slots both idle: {report.idle_fraction:.1%}",
+    }
+    return "\n".join([*lines, figures[report.figure]])

@@ -5,8 +5,10 @@ import sys
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass
-from pathlib import Path
+from pathlib import Path, PurePosixPath
+from typing import Any
 
 import msgspec
 
@@ -14,11 +16,15 @@ import costage
 from benchmarks.goodput import worker
 from benchmarks.goodput.record import JobResult
 from benchmarks.goodput.workload import Job, Workload
-from costage.model.errors import CostageError
+from costage.client.jobs import Job as JobHandle
+from costage.testbed.tape_content import matches_content
 
 SOURCE_DIRECTORY = Path(__file__).parents[2]
+WORKER_COMMAND = (sys.executable, "-m", worker.__name__)
 TIMEOUT_FACTOR = 8
-"""A job that is unfinished after this many nominal durations of the workload invalidates the run."""
+"""The default timeout of a run, in nominal durations of its workload."""
+_OUTPUT_READ_TIMEOUT = 120.0
+_MIN_OUTPUT_RESERVATION = 100_000
 
 
 @dataclass(frozen=True)
@@ -26,95 +32,118 @@ class Run:
     workload: Workload
     tokens: dict[str, str]
     """By user."""
-    job_directory: Path
-    """Shared with the workers."""
     start_time: float
+    timeout: float | None = None
+    """A job that is unfinished after this time is a violation."""
 
     @property
     def deadline(self) -> float:
-        return self.start_time + TIMEOUT_FACTOR * self.workload.parameters.nominal_duration
+        return self.start_time + (self.timeout or TIMEOUT_FACTOR * self.workload.parameters.nominal_duration)
 
-    def get_job_path(self, job: Job) -> Path:
-        return self.job_directory / f"{job.name}.json"
-
-    def prepare_command(self, job: Job, **options: object) -> list[str]:
-        """Write the job's `JobFile`, with `options`, and return the command of its processes."""
-        sizes = {file.path: file.size for file in self.workload.list_files(job)}
-        options = {"request_size": self.workload.parameters.request_size} | options
-        job_file = msgspec.structs.replace(worker.JobFile(job.pattern, job.rate, sizes), **options)
-        self.get_job_path(job).write_bytes(msgspec.json.encode(job_file))
-        return [sys.executable, "-m", worker.__name__, str(self.get_job_path(job))]
+    def build_job_file(self, job: Job) -> worker.JobFile:
+        return worker.JobFile(
+            job.pattern,
+            job.rate,
+            {file.path: file.size for file in self.workload.list_files(job)},
+            f"{worker.__name__}:{'load_mount' if job.uses_mount else 'load_api'}",
+            self.workload.parameters.request_size,
+            job.coverage,
+            job.scan_count,
+            job.uses_mount,
+            job.output_fraction,
+        )
 
     def wait_for_arrival(self, job: Job) -> JobResult:
         arrival_time = self.start_time + job.arrival_time
         time.sleep(max(arrival_time - time.time(), 0))
         return JobResult(job.name, arrival_time, self.deadline, "unfinished")
 
-    def collect_workers(self, job: Job, result: JobResult) -> list[bytes]:
-        """Add the workers' measurements to `result`, and return the expected output of each process."""
-        paths = [worker.get_result_path(self.get_job_path(job), index) for index in range(job.process_count)]
-        outputs = [path.read_bytes() if path.exists() else b"" for path in paths]
-        for output in filter(None, outputs):
-            result.workers += msgspec.json.decode(output, type=list[worker.WorkerResult])
-        return outputs
+
+def build_worker_environment(job_file: worker.JobFile) -> dict[str, str]:
+    return {"PYTHONPATH": str(SOURCE_DIRECTORY), worker.JOB_VARIABLE: msgspec.json.encode(job_file).decode()}
 
 
-def run_job(run: Run, job: Job, result: JobResult) -> None:
-    """Submit the job, and follow it to its end."""
-    handle = costage.Client(token=run.tokens[job.user]).submit(
-        [file.path for file in run.workload.list_files(job)],
-        run.prepare_command(job),
-        name=job.name,
-        site=job.site,
-        workers=job.worker_count,
-        processes=job.process_count,
-        rate=f"{job.rate:f}B/s",
-        time=f"{job.time_limit:f}s",
-        output=worker.OUTPUT_NAME,
-        output_size="100kB",
+def submit_workers(client: costage.Client, job_file: worker.JobFile, **options: Any) -> JobHandle:
+    """`options` are those of `Client.submit`."""
+    return client.submit(
+        list(job_file.sizes),
+        [*WORKER_COMMAND, *["{files}"] * job_file.client.endswith(":load_mount")],
+        rate=f"{job_file.rate:f}B/s",
+        output=f"*{worker.OUTPUT_SUFFIX}",
+        output_size=f"{max(job_file.compute_output_size(job_file.sizes), _MIN_OUTPUT_RESERVATION)}B",
+        environment=os.environ | build_worker_environment(job_file),
+        **options,
     )
-    result.job_id = handle.id
-    for status in handle.watch_status(run.deadline - time.time(), interval=2.0):
-        result.first_estimated_start = result.first_estimated_start or status.estimated_start
-        if status.state != "queued" and result.admit_time is None:
-            result.admit_time, result.admitted_estimated_start = time.time(), status.estimated_start
-        if status.state == "running":
-            result.launch_time = status.started_at
-            result.remote_fraction = 1 - status.source_sizes.get(job.site, 0) / status.total_size
-        result.state, result.reason = status.state.value, status.reason
 
 
-def submit_jobs(run: Run, run_one: Callable[[Run, Job, JobResult], None] = run_job) -> list[JobResult]:
-    """Call `run_one` at each job's arrival time. When all jobs have ended, read their outputs back."""
-    os.environ["PYTHONPATH"] = str(SOURCE_DIRECTORY)
+def collect_workers(handle: JobHandle) -> list[worker.WorkerResult]:
+    """Return what the workers have printed. Those of a revoked job may do so after its end."""
+    chunks = handle.read_logs(follow=handle.last_status.state.is_final)
+    ordered_chunks = sorted((chunk for chunk in chunks if chunk.stream == "stdout"), key=lambda chunk: chunk.log_name)
+    return worker.parse_results(b"".join(chunk.data for chunk in ordered_chunks))
 
-    def follow_job(job: Job) -> JobResult:
-        result = run.wait_for_arrival(job)
-        try:
-            run_one(run, job, result)
-        except CostageError as error:
-            result.reason = repr(error)
-        result.end_time = time.time()
-        return result
 
-    def check_outputs(job: Job, result: JobResult) -> JobResult:
-        expected_outputs = run.collect_workers(job, result)
+def _watch_job(run: Run, job: Job, handle: JobHandle, result: JobResult) -> None:
+    with suppress(costage.CostageTimeoutError):
+        for status in handle.watch_status(run.deadline - time.time(), interval=2.0):
+            result.first_estimated_start = result.first_estimated_start or status.estimated_start
+            if status.state != "queued" and result.admit_time is None:
+                result.admit_time, result.admitted_estimated_start = time.time(), status.estimated_start
+            if status.state == "running":
+                result.launch_time = status.started_at
+                result.remote_fraction = 1 - status.source_sizes.get(job.site, 0) / status.total_size
+            result.state, result.reason = status.state.value, status.reason
+    result.end_time = time.time()
+
+
+def _verify_output(client: costage.Client, path: str) -> int:
+    """Return the number of the output's bytes that are correct."""
+    verified_size = 0
+    with client.open(path, timeout=_OUTPUT_READ_TIMEOUT) as file:
+        while chunk := file.read(worker.OUTPUT_CHUNK_SIZE):
+            verified_size += len(chunk) * matches_content(PurePosixPath(path).name, verified_size, chunk)
+    return verified_size
+
+
+def _fetch_outputs(client: costage.Client, directory: str, expected_size: int) -> bool:
+    """Return whether the outputs are complete and correct, and remove them.
+
+    Kept for a whole run, they would take a third of the scaled-down caches.
+    """
+    entries = client.list_directory(directory, recursive=True)
+    sizes = {entry.path: entry.size for entry in entries if entry.path.endswith(worker.OUTPUT_SUFFIX)}
+    verified_size = sum(_verify_output(client, path) for path in sizes)
+    for path in sizes:
+        client.remove_output(path)
+    return verified_size == sum(sizes.values()) == expected_size
+
+
+def _run_job(run: Run, job: Job) -> JobResult:
+    """Submit the job at its arrival time, follow it to its end, and check its outputs."""
+    client, job_file = costage.Client(token=run.tokens[job.user]), run.build_job_file(job)
+    options = {"files_per_task": job.files_per_task} if job.files_per_task else {"processes": job.process_count}
+    result = run.wait_for_arrival(job)
+    try:
+        time_limit = f"{job.time_limit:f}s"
+        handle = submit_workers(
+            client, job_file, name=job.name, site=job.site, workers=job.worker_count, time=time_limit, **options
+        )
+        result.job_id = handle.id
+        _watch_job(run, job, handle, result)
+        result.workers = collect_workers(handle)
         if result.state == "completed":
-            try:
-                result.are_outputs_saved = _read_outputs(run, job, result.job_id) == expected_outputs
-            except CostageError as error:
-                result.reason = repr(error)
+            expected_size = job_file.compute_output_size(job_file.sizes)
+            result.are_outputs_saved = _fetch_outputs(client, f"/outputs/{job.user}/{handle.id}", expected_size)
+    except costage.CostageError as error:
+        result.reason, result.end_time = repr(error), min(result.end_time, time.time())
+    return result
+
+
+def submit_jobs(run: Run, run_job: Callable[[Run, Job], JobResult] = _run_job) -> list[JobResult]:
+    def report_progress(job: Job) -> JobResult:
+        result = run_job(run, job)
+        print(f"{result.end_time - run.start_time:.0f} s: {job.name} {result.state} {result.reason}", file=sys.stderr)
         return result
 
     with ThreadPoolExecutor(len(run.workload.jobs)) as pool:
-        results = list(pool.map(follow_job, run.workload.jobs))
-        return list(pool.map(check_outputs, run.workload.jobs, results))
-
-
-def _read_outputs(run: Run, job: Job, job_id: int) -> list[bytes]:
-    client = costage.Client(token=run.tokens[job.user])
-    outputs = []
-    for index in range(job.process_count):
-        with client.open(f"/outputs/{job.user}/{job_id}/{index}/{worker.OUTPUT_NAME}", timeout=30) as file:
-            outputs.append(file.read())
-    return outputs
+        return list(pool.map(report_progress, run.workload.jobs))

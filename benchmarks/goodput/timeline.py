@@ -50,9 +50,8 @@ def _draw_sites(link_axes: Axes, cache_axes: Axes, slot_axes: Axes, record: RunR
             cache_axes.plot(times, [100 * size / capacity for size in sizes], **style)
         changes = [(record.start_time, 0)]
         for job, result in zip(record.workload.jobs, record.jobs, strict=True):
-            if job.site == site.name and result.workers:
-                start_time = min(worker.start_time for worker in result.workers)
-                changes += [(start_time, job.worker_count), (result.end_time, -job.worker_count)]
+            for worker in result.workers if job.site == site.name else ():
+                changes += [(worker.start_time, 1), (worker.end_time, -1)]
         if site.slots:
             changes.sort()
             percentages = list(itertools.accumulate(100 * change / site.slots for _, change in changes))
@@ -67,7 +66,7 @@ def _draw_jobs(axes: Axes, record: RunRecord) -> None:
     for index, job in enumerate(record.jobs):
         start_time = min((worker.start_time for worker in job.workers), default=job.end_time)
         times = (job.submit_time, min(job.admit_time or start_time, start_time), start_time, job.end_time)
-        phases = ("queued", "admitted", "on-rate" if is_on_rate(job) else "not on-rate")
+        phases = ("queued", "admitted", "on-rate" if is_on_rate(record.workload.jobs[index], job) else "not on-rate")
         ranges = [(start - record.start_time, end - start) for start, end in itertools.pairwise(times)]
         axes.broken_barh(ranges, (index - 0.4, 0.8), facecolors=[_JOB_COLORS[phase] for phase in phases])
     axes.set_ylabel("jobs, in arrival order")

@@ -13,7 +13,7 @@ from functools import partial
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from costage.model.config import (
     ClusterConfig,
@@ -59,7 +59,7 @@ def read_hosts(path: Path) -> list[Host]:
 
 
 def _assign_hosts(config: ClusterConfig, hosts: list[Host], data_directory: Path, first_port: int) -> ClusterConfig:
-    """The hosts that have a role at a site take its processes in turn."""
+    """The hosts that have a role at a site take its processes, or its groups of `disks_per_host`, in turn."""
     ports: dict[str, Iterator[int]] = defaultdict(lambda: itertools.count(first_port))
 
     def assign_role(role: str, processes: tuple[ProcessT, ...]) -> tuple[ProcessT, ...]:
@@ -68,18 +68,20 @@ def _assign_hosts(config: ClusterConfig, hosts: list[Host], data_directory: Path
             for site in config.sites
         }
         assigned = []
+        real_hosts: dict[str, str | None] = {}
         for process in processes:
-            host = next(candidates[process.site], None)
-            if host is None:
+            testbed_host = split_address(process.address)[0]
+            if testbed_host not in real_hosts:
+                real_hosts[testbed_host] = next(candidates[process.site], None)
+            if (host := real_hosts[testbed_host]) is None:
                 raise UsageError(f"no host at site {process.site!r} has the role {role}")
             keys = ("address", "peer_address") if isinstance(process, EtcdConfig) else ("address",)
             addresses = {key: f"{host}:{next(ports[host])}" for key in keys}
-            assigned.append(replace(process, data_directory=str(data_directory / process.name), **addresses))
+            fields = asdict(process) | addresses | {"data_directory": str(data_directory / process.name)}
+            fields.pop("host", None)  # It defaults to that of the new address.
+            assigned.append(type(process)(**fields))
         return tuple(assigned)
 
-    movers = assign_role("mover", config.movers)
-    if len({split_address(mover.address)[0] for mover in movers}) > 1:
-        raise UsageError("only one host may have the role mover: the simulated drives share a directory")
     return replace(
         config,
         etcd=assign_role("etcd", config.etcd),
@@ -87,18 +89,26 @@ def _assign_hosts(config: ClusterConfig, hosts: list[Host], data_directory: Path
         agents=assign_role("agent", config.agents),
         gateways=assign_role("gateway", config.gateways),
         servers=assign_role("blockserver", config.servers),
-        movers=movers,
+        movers=assign_role("mover", config.movers),
     )
 
 
 def create_deployment(
-    directory: Path, topology: Topology, hosts: list[Host], data_directory: Path, tape_directory: Path, first_port: int
+    directory: Path,
+    topology: Topology,
+    hosts: list[Host],
+    data_directory: Path,
+    tape_directory: Path,
+    first_port: int,
+    spool_size: int | None = None,
 ) -> None:
     validate_topology(topology)
     layout, tape = DirectoryLayout(directory), topology.tape
     tape_config = build_tape_config(tape_directory, tape.rate, tape.mount_time, tape.seek_time)
     config = build_config(layout, topology, tape_config, getpass.getuser())
     config = _assign_hosts(config, hosts, data_directory, first_port)
+    if spool_size:
+        config = replace(config, movers=tuple(replace(mover, spool_capacity=spool_size) for mover in config.movers))
     validate_config(config)
     layout.root.mkdir(parents=True)
     layout.config.write_text(format_toml(config))
@@ -115,12 +125,14 @@ def configure_client(directory: Path, site: str, user: str) -> ClusterConfig:
 
 
 def open_tape(config: ClusterConfig) -> TapeLibrary:
-    """Valid only on the movers' host."""
+    """Valid only on a mover's host."""
     return TapeLibrary(Path(config.tape.options["directory"]))
 
 
 def archive_files(directory: Path, files: Iterable[ArchiveFile]) -> None:
     """Write `files` to the simulated tape and register them. Call it on the movers' host."""
     config = load_config(DirectoryLayout(directory).config)
+    if len({split_address(mover.address)[0] for mover in config.movers}) > 1:
+        raise UsageError("only one host may have the role mover: the simulated drives share a directory")
     configure_client(directory, config.movers[0].site, ADMIN_USER)
     archiving.register_entries(config, archiving.write_files(open_tape(config), files))

@@ -1,81 +1,133 @@
-"""The main benchmark on a deployment. Give the same workload options to each step.
-
-topology: print the topology from which to create the deployment.
-faults: print the faults as JSON Lines, with times after --start-time. Apply them with your own tools.
-run: on the movers' host, submit the jobs and print on-rate goodput last.
-"""
+"""The main benchmark on separate machines, with its workers under Slurm. docs/hosts.md lists the steps."""
 
 import argparse
+import os
+import subprocess
 import sys
-import time
+from contextlib import ExitStack
 from pathlib import Path
+from typing import Any
+from xmlrpc.client import ServerProxy
 
 import msgspec
+from msgspec.structs import replace
 
-import costage
-from benchmarks.goodput import worker
-from benchmarks.goodput.options import add_workload_options, build_workload
-from benchmarks.goodput.record import JobResult, RunRecord, save_record
+from benchmarks.comparison import batch
+from benchmarks.goodput.options import add_timeout_option, add_workload_options, build_workload
+from benchmarks.goodput.record import RunRecord, Sample, load_record, save_record
 from benchmarks.goodput.report import build_report, format_report
+from benchmarks.goodput.sampling import merge_samples
 from benchmarks.goodput.submitter import Run, submit_jobs
-from benchmarks.goodput.workload import ARCHIVE_SITE, Job, Workload
-from benchmarks.hosts.deployment import archive_files, configure_client, open_tape
-from costage.model.config import format_toml
-from costage.testbed import ArchiveFile
+from benchmarks.goodput.workload import ARCHIVE_SITE, Workload
+from benchmarks.hosts.deployment import configure_client, create_deployment, open_tape, read_hosts
+from benchmarks.hosts.machine import SAMPLES_NAME, TAPE_EVENTS_NAME, Machine, get_drive_address
+from costage.model.units import parse_size
+from costage.testbed import archiving, wait_until
 from costage.testbed.configuration import DirectoryLayout
+from costage.testbed.readiness import wait_for_cluster
 from costage.testbed.topology import ADMIN_USER
 
-_WORKER_SCRIPT = 'printf %s "$0" >job.json; "$@" job.json; status=$?; cat job.*.json; exit $status'
+_WORKLOAD_NAME, _JOBS_NAME = "workload.json", "jobs.json"
+_START_TIMEOUT = 300.0
 
 
-class DistributedRun(Run):
-    """Without a shared directory, the job file travels in the command, and the measurements in the workers' logs."""
-
-    def prepare_command(self, job: Job, **options: object) -> list[str]:
-        *command, job_path = super().prepare_command(job, **options)
-        return ["sh", "-c", _WORKER_SCRIPT, Path(job_path).read_text(), *command]
-
-    def collect_workers(self, job: Job, result: JobResult) -> list[bytes]:
-        chunks = costage.Client(token=self.tokens[job.user]).get_job(result.job_id).read_logs() if result.job_id else ()
-        for chunk in chunks:
-            if chunk.stream == "stdout":
-                with worker.get_result_path(self.get_job_path(job), chunk.process_index).open("ab") as file:
-                    file.write(chunk.data)
-        return super().collect_workers(job, result)
-
-
-def run_workload(workload: Workload, directory: Path, start_time: float | None) -> RunRecord:
-    archive_files(
-        directory, (ArchiveFile(file.path, file.size, file.cartridge, file.position) for file in workload.files)
+def create_run(options: argparse.Namespace) -> None:
+    """Write the deployment, and print the links and their faults, which you apply with your network's tools."""
+    workload = build_workload(options.parser, options)
+    sites = tuple(
+        replace(
+            site,
+            compute_backend="slurm",
+            compute_options={"job_directory": options.job_directory, "partition": site.name},
+        )
+        if site.slots
+        else site
+        for site in workload.topology.sites
     )
-    config, layout = configure_client(directory, ARCHIVE_SITE, ADMIN_USER), DirectoryLayout(directory)
-    tokens = {path.name: path.read_text() for path in layout.tokens.iterdir()}
-    run = DistributedRun(workload, tokens, open_tape(config).directory / "jobs", start_time or time.time())
-    run.job_directory.mkdir()
-    return RunRecord("costage", workload, run.start_time, submit_jobs(run), open_tape(config).read_log())
+    directories = options.data_directory, options.data_directory / "tape"
+    topology, hosts = replace(workload.topology, sites=sites), read_hosts(options.hosts)
+    create_deployment(options.directory, topology, hosts, *directories, options.first_port, options.spool_size)
+    (options.directory / _WORKLOAD_NAME).write_bytes(msgspec.json.encode(workload))
+    link_faults = [fault for fault in workload.faults if fault.kind == "congested_link"]
+    sys.stdout.buffer.write(msgspec.json.Encoder().encode_lines([*topology.links, *link_faults]))
 
 
-def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("step", choices=["topology", "faults", "run"])
-    parser.add_argument("directory", type=Path, nargs="?", default=Path(), help="the deployment")
-    parser.add_argument("--start-time", type=float, help="the Unix time of the first arrival")
-    parser.add_argument("--events", type=Path, default=Path(".scratch/goodput.json"), help="gets the raw events")
-    add_workload_options(parser)
-    options = parser.parse_args()
-    workload = build_workload(parser, options)
-    if options.step == "topology":
-        print(format_toml(workload.topology))
-    elif options.step == "faults":
-        sys.stdout.buffer.write(msgspec.json.Encoder().encode_lines(workload.faults))
+def _load_run(options: argparse.Namespace) -> Run:
+    workload = msgspec.json.decode((options.directory / _WORKLOAD_NAME).read_bytes(), type=Workload)
+    tokens = {path.name: path.read_text() for path in DirectoryLayout(options.directory).tokens.iterdir()}
+    options.log_directory.mkdir(parents=True, exist_ok=True)
+    return Run(workload, tokens, options.start_time, options.timeout)
+
+
+def serve_host(options: argparse.Namespace) -> None:
+    """On every host, compute nodes included: run its processes, apply its faults and take samples, until SIGTERM."""
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    with ExitStack() as stack:
+        Machine(options.directory, options.host, _load_run(options), options.log_directory, stack).serve_run(
+            options.system
+        )
+
+
+def _launch_command(site: str, command: list[str], env: dict[str, str], **options: Any) -> subprocess.Popen[str]:
+    prefix = [] if site == ARCHIVE_SITE else ["srun", "--quiet", "--input=none", "--chdir=/tmp", f"--partition={site}"]
+    return subprocess.Popen([*prefix, *command], env=os.environ | env, text=True, **options)
+
+
+def run_jobs(options: argparse.Namespace) -> None:
+    """On a mover's host: submit the jobs, and follow them to their ends."""
+    run, config = _load_run(options), configure_client(options.directory, ARCHIVE_SITE, ADMIN_USER)
+    if options.system == "costage":
+        files = wait_until(open_tape(config).list_files, _START_TIMEOUT, 1.0)
+        wait_for_cluster(DirectoryLayout(options.directory).config, _START_TIMEOUT)
+        archiving.register_entries(config, files)
+        results = submit_jobs(run)
     else:
-        record = run_workload(workload, options.directory, options.start_time)
-        save_record(record, options.events)
-        report = build_report(record)
-        print(format_report(report))
-        return int(bool(report.violations))
-    return 0
+        urls = {mover.drive: "http://{}:{}".format(*get_drive_address(mover)) for mover in config.movers}
+        drives = {drive: ServerProxy(url, allow_none=True) for drive, url in urls.items()}
+        results = batch.run_jobs(options.system, config, drives, _launch_command, run)
+    save_record(
+        RunRecord(options.system, run.workload, run.start_time, results, []), options.log_directory / _JOBS_NAME
+    )
+
+
+def print_report(options: argparse.Namespace) -> None:
+    """Combine the hosts' log directories, copied below DIRECTORY, and print on-rate goodput last."""
+    [record] = map(load_record, options.directory.rglob(_JOBS_NAME))
+    decoder = msgspec.json.Decoder(Sample)
+    samples = [decoder.decode_lines(path.read_bytes()) for path in options.directory.rglob(SAMPLES_NAME)]
+    events = [
+        each for path in options.directory.rglob(TAPE_EVENTS_NAME) for each in msgspec.json.decode(path.read_bytes())
+    ]
+    events.sort(key=lambda event: event["time"])
+    record = replace(record, tape_events=events, samples=list(map(merge_samples, zip(*samples, strict=False))))
+    save_record(record, options.directory / "events.json")
+    report = build_report(record)
+    print(format_report(report))
+    sys.exit(bool(report.violations))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser("python -m benchmarks.hosts.goodput", description=__doc__)
+    subparsers, steps = parser.add_subparsers(required=True), {}
+    for name, function in {"create": create_run, "serve": serve_host, "run": run_jobs, "report": print_report}.items():
+        steps[name] = subparsers.add_parser(name, help=function.__doc__, description=function.__doc__)
+        steps[name].add_argument("directory", type=Path)
+        steps[name].set_defaults(function=function, parser=steps[name], timeout=None)
+    add_workload_options(steps["create"], "separate-machines")
+    steps["create"].add_argument("--hosts", type=Path, required=True, help="a file of lines `HOST SITE [ROLE...]`")
+    steps["create"].add_argument("--data-directory", type=Path, required=True, help="new on each host")
+    steps["create"].add_argument("--job-directory", required=True, help="shared by a site's agent and compute nodes")
+    steps["create"].add_argument("--first-port", type=int, default=7000)
+    steps["create"].add_argument("--spool-size", type=parse_size, default="18GB", help="each mover's")
+    steps["serve"].add_argument("host")
+    add_timeout_option(steps["run"])
+    for step in (steps["serve"], steps["run"]):
+        step.add_argument("--system", choices=["costage", *batch.VARIANTS], default="costage")
+        step.add_argument("--start-time", type=float, required=True, help="the Unix time of the first arrival")
+        step.add_argument("--log-directory", type=Path, required=True)
+    options = parser.parse_args()
+    options.function(options)
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    main()

@@ -14,7 +14,7 @@ from functools import partial
 from pathlib import Path
 from typing import BinaryIO
 
-from benchmarks.comparison.fifo import FifoResource, create_slot_queues
+from benchmarks.comparison.queues import SlotQueue, create_slot_queues
 from benchmarks.goodput.record import JobResult, RunRecord, Sample
 from benchmarks.goodput.worker import JobFile, run_worker
 from benchmarks.goodput.workload import Job, Workload
@@ -68,7 +68,7 @@ def _run_drive(drive: TapeDrive, recalls: Recalls) -> None:
 
 
 def _run_job(
-    workload: Workload, caches: dict[str, _LruCache], slots: dict[str, FifoResource], start_time: float, job: Job
+    workload: Workload, caches: dict[str, _LruCache], slots: dict[str, SlotQueue], start_time: float, job: Job
 ) -> JobResult:
     time.sleep(max(start_time + job.arrival_time - time.time(), 0))
     cache, sizes = caches[job.site], {file.path: file.size for file in workload.list_files(job)}

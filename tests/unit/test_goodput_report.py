@@ -88,4 +88,4 @@ def test_worker_counts_wrong_and_short_reads_and_only_the_wait_that_processing_d
 
     content = generate_content("/b", 0, 100) + generate_content("/a", 100, 2**20 - 101)
     result = run_worker(JobFile("sequential", 2**18, {"/a": 2**20}), lambda _: SlowFile(content), ["/a"])
-    assert result == WorkerResult(0.0, 4.75, 0.75, 0.25, verified_size=2**19, wrong_range_count=2)
+    assert result == WorkerResult(0.0, 4.75, 0.75, 0.25, verified_size=2**19, wrong_range_count=2, first_path="/a")
