@@ -1,0 +1,1 @@
+"""Single-figure benchmarks on modelled hard disks. See docs/disk-benchmarks.md."""
