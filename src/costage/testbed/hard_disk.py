@@ -26,7 +26,8 @@ _FORMAT_OPTIONS = ("-q", "-m0", "-Tdefault", "-b4096", "-Enodiscard,lazy_itable_
 # Removing a mount point also removes its copies in other mount namespaces.
 _DETACH_SCRIPT = 'umount --lazy --no-canonicalize "$1" "$2"; rmdir "$1"; rm "$2"'
 _DETACH_TIMEOUT = 10.0
-_DEFAULT_READ_AHEAD_SIZE = 2**17
+# What current kernels choose for a rotational disk. It also caps each POSIX_FADV_WILLNEED.
+_DEFAULT_READ_AHEAD_SIZE = 2**23
 
 
 class DiskCounters(msgspec.Struct, frozen=True):
