@@ -13,6 +13,7 @@ from costage.model.records import ReplicaState
 from costage.mover.messages import SendSucceeded
 from costage.protocol.admin_api import SetDraining
 from costage.protocol.block import PieceKey
+from costage.store.log_writer import LEASE_DURATION
 from tests.simulation.simulator.brokers import SERVICE, BrokerClient
 from tests.simulation.simulator.clients import Client
 from tests.simulation.simulator.cluster import Cluster
@@ -111,7 +112,8 @@ def test_agent_deletes_surplus_blocks_only_while_its_state_is_current(is_restart
     if is_restarted:
         agent.crash()
     else:
-        cluster.kernel.advance_time(MAX_STATE_AGE)
+        # Until its lease ends, the broker confirms that the agent's state is current.
+        cluster.kernel.advance_time(LEASE_DURATION + MAX_STATE_AGE)
     server.disk.pieces[key] = cluster.copies.list_pieces(replica.site, key)[0]
     cluster.start_process(agent)
     cluster.kernel.advance_time(2 * cluster.config.upload_timeout)

@@ -19,6 +19,7 @@ from costage.protocol import block
 from costage.protocol.block import HELLO, MAGIC, REPLY_HEADER, VERSION, ConnectionFailedError, Operation, PieceKey
 from costage.protocol.block_admin import CopyServer, DeleteBlocks, DeletePieces, ListInventory, VerifyPiece
 from costage.protocol.capabilities import CapabilityAuthority, compute_proof
+from costage.protocol.conditions import Condition
 from costage.transfer.connection import BlockConnection
 from tests.block_servers import BlockServers, create_block, read_block, write_piece
 
@@ -180,7 +181,12 @@ def test_management_request_with_negative_key_is_refused(run, cluster, key):
     async def send_request(request):
         await cluster.get_connection("a").send_request(Operation.MANAGE, [msgspec.msgpack.encode(request)])
 
-    for request in (VerifyPiece(key), ListInventory(key), DeletePieces([KEY, key]), DeleteBlocks([(key, [0])])):
+    for request in (
+        VerifyPiece(key),
+        ListInventory(key),
+        DeletePieces([KEY, key]),
+        DeleteBlocks([(key, [0])], Condition()),
+    ):
         with pytest.raises(ProtocolError, match="malformed management request"):
             run(send_request(request))
 

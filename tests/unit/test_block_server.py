@@ -42,6 +42,11 @@ def evict_from_page_cache(path):
         os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
+async def delete_blocks(admin, key, block_numbers):
+    for piece in await admin.describe_pieces([key]):
+        await admin.delete_blocks([(key, block_numbers)], piece.revision)
+
+
 async def wait_for_status(admin, predicate):
     async with asyncio.timeout(20):
         while not predicate(status := await admin.get_status()):
@@ -293,7 +298,7 @@ async def test_copy_fills_another_site_then_repairs_only_missing_blocks(cluster)
     assert (await count_received_bytes() - received_bytes) // BLOCK_SIZE == 2
     await check_destination()
 
-    await cluster.get_admin("west-2").delete_blocks([(key, destination.layout.map_blocks(content_id, size)["west-2"])])
+    await delete_blocks(cluster.get_admin("west-2"), key, destination.layout.map_blocks(content_id, size)["west-2"])
     assert (await admin.copy_file(repair)).incomplete_servers == []
     await check_destination()
 
@@ -314,8 +319,21 @@ async def test_copy_of_an_empty_file_requires_a_source_piece_and_keeps_its_recor
         await admin.copy_file(CopyFile(77, 0, [source], destination, servers))
     await write_piece(cluster.get_connection("east-1"), PieceKey(77, 0), [], record=record)
     for replica in replicas:
-        await admin.delete_blocks([(key, [])])
+        await delete_blocks(admin, key, [])
         await admin.copy_file(CopyFile(77, 0, [replica], destination, servers))
         for holder in map(cluster.get_admin, destination.layout.servers):
             await wait_for_status(holder, lambda status: status.piece_count)
             assert [piece.record for piece in await holder.describe_pieces([key])] == [record]
+
+
+@pytest.mark.parametrize(
+    "observe_piece", [lambda admin: admin.describe_pieces([KEY]), lambda admin: admin.list_inventory(None)]
+)
+async def test_late_deletion_spares_blocks_that_an_agent_has_counted_since(cluster, observe_piece):
+    admin = ServerAdmin(cluster.pool, cluster.servers["a"])
+    (piece,) = await admin.describe_pieces([KEY])
+    await observe_piece(admin)
+    await admin.delete_blocks([(KEY, [0])], piece.revision)
+    (piece,) = await admin.describe_pieces([KEY])
+    await admin.delete_blocks([(KEY, [1])], piece.revision)
+    assert (await admin.describe_pieces([KEY]))[0].block_numbers == [0, 2, 3, 4]

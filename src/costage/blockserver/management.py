@@ -1,6 +1,9 @@
 """Answers the management requests of `costage.protocol.block_admin`."""
 
 import asyncio
+import contextlib
+import secrets
+import time
 
 import msgspec
 
@@ -8,10 +11,11 @@ from costage.blockserver.copier import Copier
 from costage.blockserver.disk import Disk
 from costage.blockserver.dispatcher import MIN_SEND_SIZE, Dispatcher
 from costage.blockserver.labels import LabelStore
-from costage.model.errors import ProtocolError
+from costage.model.errors import ProtocolError, SupersededError
 from costage.protocol import block_admin
 from costage.protocol.block import MAX_MESSAGE_SIZE, DiskError, PieceKey
 from costage.protocol.block_admin import MAX_PIECES_PER_REQUEST, InventoryPage, PieceInfo, ServerStatus
+from costage.protocol.conditions import ChangeTracker, Condition, Revision
 
 _MAX_TOMBSTONE_COUNT = 20_000
 _decoder: msgspec.msgpack.Decoder[block_admin.ManagementRequest] = msgspec.msgpack.Decoder(
@@ -26,6 +30,8 @@ class Manager:
         self._labels = LabelStore(disk.store.directory)
         self._dispatcher = dispatcher
         self._copier = copier
+        self._observations = ChangeTracker(secrets.randbits(63), time.monotonic())
+        self._deletion_lock = asyncio.Lock()
 
     async def handle_request(self, body: memoryview) -> bytes:
         try:
@@ -39,9 +45,13 @@ class Manager:
             case block_admin.GetStatus(damage_cursor):
                 return self._get_status(damage_cursor)
             case block_admin.ListInventory(after_key):
-                return await self._disk.run(self._list_inventory, after_key)
+                keys = await self._disk.run(self._store.inventory.list_keys, after_key, MAX_PIECES_PER_REQUEST)
+                await self._record_observation(keys)
+                return await self._disk.run(self._list_inventory, keys)
             case block_admin.DescribePieces(keys):
-                return await self._disk.run(lambda: list(filter(None, map(self._store.describe_piece, keys))))
+                revision = await self._record_observation(keys)
+                described = await self._disk.run(lambda: list(filter(None, map(self._store.describe_piece, keys))))
+                return [msgspec.structs.replace(piece, revision=revision) for piece in described]
             case block_admin.DeletePieces(keys):
                 await self._disk.run(self._store.delete_pieces, keys)
                 await self._disk.run(self._labels.delete_labels, keys)
@@ -51,9 +61,9 @@ class Manager:
                 for label in labels:
                     if label.key in self._store.inventory:
                         await self._disk.run(self._labels.write_label, label)
-            case block_admin.DeleteBlocks(pieces):
+            case block_admin.DeleteBlocks(pieces, condition):
                 for key, block_numbers in pieces:
-                    await self._disk.run(self._store.delete_blocks, key, block_numbers)
+                    await asyncio.shield(self._delete_blocks(key, block_numbers, condition))
             case block_admin.VerifyPiece(key):
                 return await self._disk.run(self._store.verify_piece, key)
             case block_admin.CopyFile():
@@ -61,6 +71,18 @@ class Manager:
             case block_admin.SetLinkRates(rates):
                 self._dispatcher.scheduler.set_link_rates(rates, minimum_rate=MIN_SEND_SIZE)
         return None
+
+    async def _record_observation(self, keys: list[PieceKey]) -> Revision:
+        """Supersede every delayed deletion of blocks of `keys`, and wait for one that has started."""
+        async with self._deletion_lock:
+            self._observations.record_changes(now := time.monotonic(), keys)
+            return self._observations.get_revision(now)
+
+    async def _delete_blocks(self, key: PieceKey, block_numbers: list[int], condition: Condition) -> None:
+        async with self._deletion_lock:
+            with contextlib.suppress(SupersededError):
+                self._observations.check_condition(time.monotonic(), condition, [key])
+                await self._disk.run(self._store.delete_blocks, key, block_numbers)
 
     def _get_status(self, damage_cursor: int) -> ServerStatus:
         if read_error := self._disk.get_read_error():
@@ -85,9 +107,8 @@ class Manager:
             service_rate=self._dispatcher.get_service_rate(),
         )
 
-    def _list_inventory(self, after_key: PieceKey | None) -> InventoryPage:
+    def _list_inventory(self, keys: list[PieceKey]) -> InventoryPage:
         inventory = self._store.inventory
-        keys = inventory.list_keys(after_key, MAX_PIECES_PER_REQUEST)
         pieces: list[PieceInfo] = []
         next_key = keys[-1] if len(keys) == MAX_PIECES_PER_REQUEST else None
         encoded_size = 0

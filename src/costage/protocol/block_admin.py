@@ -7,6 +7,7 @@ import msgspec
 from costage.model.layout import Layout
 from costage.protocol.block import PieceKey, UInt64
 from costage.protocol.capabilities import RequestClass
+from costage.protocol.conditions import Condition, Revision
 
 MAX_PIECES_PER_REQUEST = 1000
 
@@ -53,6 +54,8 @@ class PieceInfo(msgspec.Struct, frozen=True, array_like=True):
     """The opaque record of an output; empty for cached files."""
     label: bytes = b""
     """The value of the piece's `Label`. Only an inventory has it."""
+    revision: Revision | None = None
+    """The server's, in the reply to `DescribePieces`."""
 
 
 class Label(msgspec.Struct, frozen=True, array_like=True):
@@ -123,9 +126,13 @@ class DeletePieces(_Request, frozen=True):
 
 
 class DeleteBlocks(_Request, frozen=True):
-    """Delete the listed block numbers of each piece, and a piece that has no others. They may be written again."""
+    """Delete the listed block numbers of each piece, and a piece that has no others. They may be written again.
+
+    The server skips a piece that it has described or listed since the revision in `condition`: an agent may rely on it.
+    """
 
     pieces: Annotated[list[tuple[PieceKey, list[int]]], msgspec.Meta(max_length=MAX_PIECES_PER_REQUEST)]
+    condition: Condition
 
 
 class VerifyPiece(_Request, frozen=True):

@@ -8,6 +8,7 @@ import msgspec
 from costage.protocol import block_admin
 from costage.protocol.block import Operation, PieceKey
 from costage.protocol.block_admin import MAX_PIECES_PER_REQUEST, PieceInfo
+from costage.protocol.conditions import Condition, Revision
 from costage.transfer.connection import ServerEndpoint
 from costage.transfer.pool import ConnectionPool
 
@@ -53,8 +54,8 @@ class ServerAdmin:
         for batch in _split_keys(keys):
             await self._send_request(block_admin.DeletePieces(batch), type(None))
 
-    async def delete_blocks(self, pieces: list[tuple[PieceKey, list[int]]]) -> None:
-        await self._send_request(block_admin.DeleteBlocks(pieces), type(None))
+    async def delete_blocks(self, pieces: list[tuple[PieceKey, list[int]]], revision: Revision | None) -> None:
+        await self._send_request(block_admin.DeleteBlocks(pieces, Condition(revision=revision)), type(None))
 
     async def verify_piece(self, key: PieceKey) -> list[int]:
         """Verify a piece on the disk, quarantine its corrupt blocks, and return the numbers of the intact ones."""

@@ -1,13 +1,17 @@
 """Models of the block server, with its disk, and of the replica writer."""
 
+import contextlib
 import functools
 from dataclasses import dataclass, field
 
-from costage.model.errors import CostageError, UnavailableError
+from msgspec.structs import replace
+
+from costage.model.errors import CostageError, SupersededError, UnavailableError
 from costage.model.layout import BLOCK_SIZE, get_block_extent, get_stored_size
 from costage.model.records import ServerState
 from costage.protocol import block_admin
 from costage.protocol.block import BlockMissingError, DiskError, DiskFullError, PieceDeletedError, PieceKey
+from costage.protocol.conditions import ChangeTracker
 from tests.simulation.simulator.content import StoredBlock, build_block, is_recoverable
 from tests.simulation.simulator.kernel import Future, Process
 
@@ -70,6 +74,7 @@ class BlockServer(Process):
 
     def handle_start(self):
         self._inventory_id = f"{self.name}/{self.incarnation}"
+        self._observations = ChangeTracker(self.incarnation, self.kernel.now)
         self._first_cursor = self.incarnation * 10**6
         self._damaged_keys = []
         self.call_periodically(_SCRUB_INTERVAL, self._scrub_disk)
@@ -97,12 +102,15 @@ class BlockServer(Process):
                 pieces = self._describe_pieces(keys[:_INVENTORY_PAGE_SIZE])
                 return block_admin.InventoryPage(self._inventory_id, pieces, next_key)
             case block_admin.DescribePieces():
-                return self._describe_pieces(request.keys)
+                revision = self._observations.get_revision(self.kernel.now)
+                return [replace(piece, revision=revision) for piece in self._describe_pieces(request.keys)]
             case block_admin.DeletePieces():
                 return self._delete_pieces(request.keys)
             case block_admin.DeleteBlocks():
                 for key, numbers in request.pieces:
-                    self._delete_blocks(key, numbers)
+                    with contextlib.suppress(SupersededError):
+                        self._observations.check_condition(self.kernel.now, request.condition, [key])
+                        self._delete_blocks(key, numbers)
             case block_admin.VerifyPiece():
                 return self.verify_piece(request.key)
             case block_admin.CopyFile():
@@ -129,6 +137,7 @@ class BlockServer(Process):
         )
 
     def _describe_pieces(self, keys):
+        self._observations.record_changes(self.kernel.now, keys)
         pieces = self.disk.pieces
         return [block_admin.PieceInfo(key, sorted(pieces[key]), 0, b"") for key in keys if key in pieces]
 

@@ -36,7 +36,7 @@ def _send_request(admin: ServerAdmin, request: block_admin.ManagementRequest) ->
         case block_admin.DeletePieces():
             return admin.delete_pieces(request.keys)
         case block_admin.DeleteBlocks():
-            return admin.delete_blocks(request.pieces)
+            return admin.delete_blocks(request.pieces, request.condition.revision)
         case block_admin.VerifyPiece():
             return admin.verify_piece(request.key)
         case block_admin.SetLinkRates():

@@ -24,6 +24,7 @@ from costage.model.placement import ServerIndex
 from costage.model.records import Replica, ReplicaState
 from costage.protocol.block import PieceKey
 from costage.protocol.block_admin import MAX_PIECES_PER_REQUEST, DescribePieces, PieceInfo
+from costage.protocol.conditions import Revision
 from costage.protocol.service_api import ReplicaKey
 
 MAX_BATCH_BLOCK_COUNT = 30_000
@@ -45,6 +46,7 @@ class _Batch:
     searched_ids: set[int] = field(default_factory=set)
     """The file ids about which every server of the site is asked."""
     pending_servers: set[str] = field(default_factory=set)
+    revisions: dict[str, Revision | None] = field(default_factory=dict)
     held_blocks: dict[str, dict[PieceKey, list[int]]] = field(default_factory=dict)
     """Has an entry for each server that answered."""
 
@@ -158,6 +160,7 @@ class Inspector:
         batch.pending_servers.remove(name)
         if not isinstance(pieces, CostageError):
             batch.held_blocks[name] = {piece.key: piece.block_numbers for piece in pieces}
+            batch.revisions[name] = pieces[0].revision if pieces else None
         self._finish_if_answered(now, batch)
 
     def _finish_if_answered(self, now: float, batch: _Batch) -> None:
@@ -172,7 +175,7 @@ class Inspector:
             if self.surplus.list_holders(replica.file_id):
                 held = {name: blocks.get(get_piece_key(replica)) for name, blocks in batch.held_blocks.items()}
                 self.surplus.handle_inspection(now, replica, pieces, held)
-        self.surplus.start_deletions()
+        self.surplus.start_deletions(batch.revisions)
 
     def _judge_replica(self, replica: Replica, pieces: dict[str, list[int]], batch: _Batch) -> None:
         lost: list[int] = []

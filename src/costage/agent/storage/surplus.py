@@ -10,6 +10,7 @@ from costage.agent.storage.servers import ServerPoller, SiteServer
 from costage.model.records import Replica
 from costage.model.state import ClusterState
 from costage.protocol.block_admin import DeleteBlocks
+from costage.protocol.conditions import Condition, Revision
 
 MAX_STATE_AGE = 2.0
 """A block may be surplus only in a stale layout, so deletions need a state that was current this recently."""
@@ -89,16 +90,21 @@ class SurplusCollector:
                 self._remove_holder(replica.file_id, name)
                 self._deletions[name].append((replica, sorted(numbers)))
 
-    def start_deletions(self) -> None:
+    def start_deletions(self, revisions: Mapping[str, Revision | None]) -> None:
         """Call this after each batch of inspections, whose size also bounds that of a request."""
         while self._deletions:
-            self._start_deletion(*self._deletions.popitem())
+            server_name, deletions = self._deletions.popitem()
+            self._start_deletion(server_name, deletions, Condition(revision=revisions[server_name]))
 
-    def _start_deletion(self, server_name: str, deletions: list[tuple[Replica, list[int]]]) -> None:
+    def _start_deletion(
+        self, server_name: str, deletions: list[tuple[Replica, list[int]]], condition: Condition
+    ) -> None:
         def handle_reply(now: float, reply: object) -> None:
             # The layout may have given a cell back to the server while the call was in flight.
             for replica, _ in deletions:
                 self._request_inspection(replica.file_id)
+                if reply is None:  # The server skips a deletion that is superseded.
+                    self.add_holder(replica.file_id, server_name)
 
-        request = DeleteBlocks([(get_piece_key(replica), numbers) for replica, numbers in deletions])
+        request = DeleteBlocks([(get_piece_key(replica), numbers) for replica, numbers in deletions], condition)
         self._calls.start_call(self._poller.servers[server_name].endpoint, request, handle_reply)
