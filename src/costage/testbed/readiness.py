@@ -7,7 +7,7 @@ from pathlib import Path
 from costage.model.config import ClusterConfig, load_config, split_address
 from costage.model.errors import CostageTimeoutError, UnavailableError
 from costage.protocol.admin_api import GetClusterStatus
-from costage.protocol.rpc_base import ReplyT, Request
+from costage.protocol.rpc_base import ConditionalRequest, GetRevision, ReplyT, Request
 from costage.protocol.rpc_sync import RpcClient
 from costage.protocol.token_discovery import discover_token
 from costage.protocol.user_api import StatPath
@@ -19,7 +19,10 @@ _REQUEST_TIMEOUT = 5.0
 def call_agent(config_path: Path, site: str, request: Request[ReplyT]) -> ReplyT:
     config = load_config(config_path)
     address = next(agent.address for agent in config.agents if agent.site == site)
-    return RpcClient(config.security_directory).call(address, request, token=discover_token())
+    client, token = RpcClient(config.security_directory), discover_token()
+    if isinstance(request, ConditionalRequest):
+        request.condition.renew(client.call(address, GetRevision(), token=token))
+    return client.call(address, request, token=token)
 
 
 def _check_cluster(config: ClusterConfig, client: RpcClient) -> None:
