@@ -23,6 +23,7 @@ from costage.model.layout import BLOCK_SIZE, MAX_DATA_COUNT, Layout
 from costage.model.paths import is_output_path
 from costage.model.records import ServerState
 from costage.model.units import format_duration
+from costage.protocol.tape_api import ARCHIVE_LOOKUP_LIFETIME
 from costage.protocol.user_api import LocatedFile, LocateFiles, Locations
 from costage.transfer.reader import BlockReader
 from costage.transfer.sources import SourceFile, SourceReplica
@@ -33,6 +34,7 @@ _MAX_LOCATION_AGE = 60.0
 _MAX_PROVISIONAL_LOCATION_AGE = 5.0
 _MAX_CACHED_LAYOUT_COUNT = 128
 _LOOKUP_TIMEOUT = 10.0
+_CONFIRMATION_TIMEOUT = 3.0
 _MIN_REFRESH_DELAY = 0.1
 _MAX_REFRESH_DELAY = 2.0
 _SPARE_CONNECT_DELAY = 0.3
@@ -52,7 +54,7 @@ class RemoteFile:
     source: SourceFile = field(init=False)
     is_located: bool = False
     has_answer: threading.Event = field(default_factory=threading.Event)
-    """Set once the file is located, or has an `error`."""
+    """Set once the file is located, or has an `error`. An open clears it to confirm an old lookup."""
     is_reserved: bool = True
     """Whether waits for the file count against the job's reservation."""
     error: CostageError | None = None
@@ -103,6 +105,7 @@ class Locator:
         self._layouts: dict[int, tuple[int, Layout]] = {}
         """By id, with the digest. Replaced and never changed, so that a lookup keeps the layouts that it names."""
         self._has_capability = False
+        self._unconfirmed_since = math.inf
         if locations := _read_launch_locations(session):
             self._cache_layouts(locations)
             self._publish_locations(locations)
@@ -123,7 +126,20 @@ class Locator:
             for file in files:
                 if not file.is_located:
                     self._enqueue_file(file, queue_key=files[0])
+            self._confirm_old_lookup(files[0])
         return files[0]
+
+    def _confirm_old_lookup(self, file: RemoteFile) -> None:
+        """The catalog may have replaced the file. For an input of the job, that would have ended the job."""
+        if not file.is_reserved and (now := time.monotonic()) > file.looked_up_at + ARCHIVE_LOOKUP_LIFETIME:
+            file.has_answer.clear()
+            self._unconfirmed_since = min(self._unconfirmed_since, now)
+            self._enqueue_file(file, queue_key="confirmations")
+
+    def wait_for_answer(self, file: RemoteFile, timeout: float) -> bool:
+        """Return whether an open of `file` may continue. While no agent answers, an old lookup suffices."""
+        may_use_old_lookup = file.is_located and time.monotonic() > self._unconfirmed_since + _CONFIRMATION_TIMEOUT
+        return may_use_old_lookup or file.has_answer.wait(timeout)
 
     def check_freshness(self, file: RemoteFile) -> None:
         if file.reservation_version != self._monitor.version or time.monotonic() >= file.expires_at:
@@ -190,7 +206,10 @@ class Locator:
             for file in files:
                 file.wait_reason, file.estimated_wait, file.looked_up_at = str(error), None, time.monotonic()
                 file.requires_current_state = False
+                if file.is_located:
+                    file.has_answer.set()
         except CostageError as error:
+            self._unconfirmed_since = math.inf
             if len(files) == 1:
                 is_removed = files[0].is_located and isinstance(error, PathNotFoundError)
                 _finish_lookup(files[0], _build_replacement_error(files[0]) if is_removed else error)
@@ -198,6 +217,7 @@ class Locator:
                 self._locate_files(files[: len(files) // 2])
                 self._locate_files(files[len(files) // 2 :])
         else:
+            self._unconfirmed_since = math.inf
             self._cache_layouts(locations)
             for layout_id, (_, layout) in known_layouts.items():
                 locations.cluster_map.layouts.setdefault(layout_id, layout)

@@ -18,7 +18,7 @@ from costage.client.read_context import ReadCall, ReadContext
 from costage.client.session import Session
 from costage.model.errors import ConflictError, UsageError
 from costage.model.layout import BLOCK_SIZE, PAGE_SIZE
-from costage.model.paths import normalize_path
+from costage.model.paths import is_output_path, normalize_path
 from costage.model.tags import Buffer
 
 _MAX_CONTEXT_COUNT = 64
@@ -190,7 +190,9 @@ class InputFile(io.BufferedIOBase):
         deadline = math.inf if self._timeout is None else time.monotonic() + self._timeout
         file = context.locator.start_lookup(paths, deadline)
         call = ReadCall(context, file, self._timeout)
-        call.wait_until(file.has_answer.wait)
+        call.wait_until(lambda timeout: context.locator.wait_for_answer(file, timeout))
+        if file.is_located and isinstance(file.error, ConflictError) and not is_output_path(self.name):
+            return self._attach_to_process()  # The cached version is gone, and the locator now drops it.
         if (error := file.error) is not None and not (file.is_located and file.source.replicas):
             call.raise_failure(error)
         if self.content_id not in (None, file.source.content_id):
