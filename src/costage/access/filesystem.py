@@ -113,7 +113,7 @@ def _check_collisions(moves: _Pairs) -> None:
 
 
 class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
-    """`config`, `site` and `token` are the arguments of `costage.Client`.
+    """`config`, `site`, `token` and `allow_incomplete` are the arguments of `costage.Client`.
 
     `wait_timeout` limits each wait, in seconds. `timeout` is accepted and ignored: coffea passes 60 s, which
     is shorter than a tape recall. There is no `close`, because uproot would call it when it closes any one file.
@@ -130,13 +130,18 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
         site: str | None = None,
         token: str | None = None,
         wait_timeout: float | None = None,
+        *,
+        allow_incomplete: bool = False,
         **options: Any,
     ) -> None:
         super().__init__(**options)
-        self._client = Client(config, site, token, timeout=wait_timeout)
+        self._client = Client(config, site, token, timeout=wait_timeout, allow_incomplete=allow_incomplete)
         self._wait_timeout = wait_timeout
         self._content_ids: OrderedDict[str, int] = OrderedDict()
         """The version of each output that this instance has read a range of."""
+
+    def _copy_allowing_incomplete(self) -> "CostageFileSystem":
+        return type(self)(*self.storage_args, **self.storage_options | {"allow_incomplete": True})
 
     def invalidate_cache(self, path: str | None = None) -> None:
         if path is None:
@@ -156,8 +161,16 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
     def modified(self, path: str) -> datetime:
         return datetime.fromtimestamp(get_modification_time(self._client.stat(self._strip_protocol(path))), UTC)
 
-    def ls(self, path: str, detail: bool = True, **options: Any) -> list[Any]:
-        entries = self._client.list_directory(self._strip_protocol(path))
+    def ls(
+        self, path: str, detail: bool = True, partial_entries: dict[str, Entry] | None = None, **options: Any
+    ) -> list[Any]:
+        """Refuse the directory of an unfinished job, or only record one of its entries in `partial_entries`."""
+        path = self._strip_protocol(path)
+        entries = list(self._client.list_directory(path))
+        if partial_entries is None:
+            self._client.check_selection(path, entries)
+        else:
+            partial_entries.update({entry.partial_result.directory: entry for entry in entries if entry.partial_result})
         return [_convert_entry(entry) if detail else entry.path for entry in entries]
 
     # The inherited `exists` and `isfile` report a file as missing after any error, such as an expired token.
@@ -256,7 +269,12 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
         while glob.has_magic(prefix) and not _is_literal_name(self, prefix):
             prefix = posixpath.dirname(prefix)
         suffix = pattern.removeprefix(prefix) + "/" * path.endswith("/")
-        return super().glob(glob.escape(prefix) + suffix, maxdepth, **options)
+        # fsspec also searches directories that cannot match, so only those with a match may refuse the glob.
+        partial_entries: dict[str, Entry] = {}
+        matches = super().glob(glob.escape(prefix) + suffix, maxdepth, partial_entries=partial_entries, **options)
+        for match in matches if partial_entries else ():
+            self._client.check_selection(prefix, filter(None, map(partial_entries.get, map(str, Path(match).parents))))
+        return matches
 
     def expand_path(self, path: Any, recursive: bool = False, maxdepth: int | None = None, **options: Any) -> list[str]:
         """Never expand an existing name: as a glob, `a[1]` would read, move or remove `a1`."""
@@ -290,12 +308,19 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
         """An incomplete output is refused, unless `rpath` names it or `allow_incomplete` is set."""
 
         def download_path(path: str, local_path: str, **callbacks: Any) -> None:
-            is_allowed = allow_incomplete or path in named_paths
+            is_allowed = allow_incomplete or self._client.session.allow_incomplete or path in named_paths
             self.get_file(path, local_path, allow_incomplete=is_allowed, **callbacks, **options)
 
         named_paths = set(map(self._strip_protocol, [rpath] if isinstance(rpath, str | os.PathLike) else rpath))
         pairs: _Pairs = []
-        super().get(*_resolve_target(self, rpath, LocalFileSystem(), lpath), recursive, maxdepth=maxdepth, pairs=pairs)
+        filesystem = self._copy_allowing_incomplete() if allow_incomplete else self
+        AbstractFileSystem.get(
+            filesystem,
+            *_resolve_target(self, rpath, LocalFileSystem(), lpath),
+            recursive,
+            maxdepth=maxdepth,
+            pairs=pairs,
+        )
         self._request_recalls([path for path, _ in pairs])
         _transfer_files(download_path, pairs, callback, DOWNLOAD_CANCEL_TIMEOUT)
 
@@ -397,7 +422,10 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
         self._client.remove_output(self._strip_protocol(path))
 
     def rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None) -> None:
-        entries = map_in_threads(self._client.stat, self.expand_path(path, recursive=recursive, maxdepth=maxdepth))
+        filesystem = self._copy_allowing_incomplete()
+        entries = map_in_threads(
+            self._client.stat, filesystem.expand_path(path, recursive=recursive, maxdepth=maxdepth)
+        )
         for entry in entries:
             if entry.is_directory and not recursive:
                 raise PathIsDirectoryError(f"{entry.path} is a directory: pass recursive=True to remove its files")

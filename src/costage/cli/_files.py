@@ -16,6 +16,9 @@ from costage.protocol.user_api import Entry, ListDirectory
 
 COMPLETION_TIMEOUT = 2.0
 
+allow_incomplete_option = click.option(
+    "--allow-incomplete", is_flag=True, help="Accept incomplete outputs, and the outputs of unfinished jobs."
+)
 timeout_option = click.option(
     "--timeout",
     metavar="DURATION",
@@ -28,7 +31,11 @@ def _match_glob(client: Client, pattern: str) -> list[Entry]:
     from costage.access.filesystem import CostageFileSystem  # Deferred: it imports the data path.
 
     try:
-        paths = set(CostageFileSystem(wait_timeout=client.timeout).glob(pattern))
+        paths = set(
+            CostageFileSystem(wait_timeout=client.timeout, allow_incomplete=client.session.allow_incomplete).glob(
+                pattern
+            )
+        )
     except ValueError as error:
         raise UsageError(f"{pattern}: {error}") from None
     # In a shell `[^1]` excludes 1, but in fsspec it matches 1.

@@ -6,7 +6,7 @@ from typing import Any
 import click
 
 from costage.cli._file_list import read_file_list
-from costage.cli._files import complete_path
+from costage.cli._files import allow_incomplete_option, complete_path
 from costage.cli._jobs import JobReporter, format_dataset_size, print_plan
 from costage.cli._output import print_json, print_message
 from costage.client.client import Client
@@ -39,6 +39,7 @@ add_stage_parameters = _combine_decorators(
     click.option("--site", metavar="SITE", help="A site, or 'any' to let the broker choose. Default: your own."),
     click.option("--name", help="A name, unique among your jobs. Submitting it again creates no second job."),
     click.option("--label", help="Group jobs for queue, wait, cancel and retry."),
+    allow_incomplete_option,
     click.option("--dry-run", is_flag=True, help="Print the plan and the estimated start, and submit nothing."),
 )
 add_job_parameters = _combine_decorators(

@@ -7,7 +7,7 @@ from collections.abc import Iterable
 
 import click
 
-from costage.cli._files import complete_path, expand_paths, timeout_option
+from costage.cli._files import allow_incomplete_option, complete_path, expand_paths, timeout_option
 from costage.cli._output import print_message
 from costage.client.client import Client
 from costage.client.copying import COPY_BUFFER_SIZE, describe_incomplete_output, request_recalls
@@ -24,14 +24,15 @@ def _list_entries(client: Client, path: str) -> Iterable[Entry]:
 
 @click.command("cat")
 @click.argument("paths", metavar="PATH...", nargs=-1, required=True, shell_complete=complete_path)
+@allow_incomplete_option
 @timeout_option
-def command(paths: tuple[str, ...], timeout: float | None) -> None:
+def command(paths: tuple[str, ...], allow_incomplete: bool, timeout: float | None) -> None:
     """Write files to standard output. Recalls those that are only on tape. PATH may be a quoted glob."""
-    client = Client(timeout=timeout)
+    client = Client(timeout=timeout, allow_incomplete=allow_incomplete)
     entries = [entry for path in map(normalize_path, paths) for entry in _list_entries(client, path)]
     request_recalls(client, entries)
     for entry in entries:
-        if not entry.is_complete:
+        if allow_incomplete and not entry.is_complete:
             print_message(describe_incomplete_output(entry.path))
         with client.open(entry.path) as file:
             shutil.copyfileobj(file, sys.stdout.buffer, COPY_BUFFER_SIZE)

@@ -3,19 +3,19 @@
 import click
 
 from costage.cli._copies import run_copies
-from costage.cli._files import complete_any_path, expand_paths, timeout_option
+from costage.cli._files import allow_incomplete_option, complete_any_path, expand_paths, timeout_option
 from costage.cli._output import print_message
 from costage.client.client import Client
 from costage.client.copying import describe_incomplete_output, download_file, plan_download, request_recalls
-from costage.model.errors import ConflictError
 from costage.model.paths import normalize_path
+from costage.protocol.user_api import build_incomplete_error
 
 
 @click.command("get")
 @click.argument("arguments", metavar="PATH... [LOCAL]", nargs=-1, required=True, shell_complete=complete_any_path)
 @click.option("-r", "-R", "--recursive", is_flag=True, help="Copy all files below a directory.")
 @click.option("-n", "--no-clobber", is_flag=True, help="Skip existing local files; resumes an interrupted copy.")
-@click.option("--allow-incomplete", is_flag=True, help="Copy incomplete outputs of a directory or glob too.")
+@allow_incomplete_option
 @timeout_option
 def command(
     arguments: tuple[str, ...], recursive: bool, no_clobber: bool, allow_incomplete: bool, timeout: float | None
@@ -25,14 +25,14 @@ def command(
     A local file appears, or is replaced, only when all of it has been verified. The copy of an incomplete output has
     the sticky bit, and put keeps it incomplete.
     """
-    client = Client(timeout=timeout)
+    client = Client(timeout=timeout, allow_incomplete=allow_incomplete)
     *paths, local = arguments if len(arguments) > 1 else (*arguments, ".")
     copies = plan_download(client, list(expand_paths(client, paths)), local, recursive=recursive)
     copies = [copy for copy in copies if not (no_clobber and copy.local_path.exists())]
     named_paths = set(map(normalize_path, paths))
     for path in (copy.entry.path for copy in copies if not copy.entry.is_complete):
         if not (allow_incomplete or path in named_paths):
-            raise ConflictError(f"{describe_incomplete_output(path)}; remove it, or use --allow-incomplete")
+            raise build_incomplete_error(path)
         print_message(describe_incomplete_output(path))
     request_recalls(client, [copy.entry for copy in copies])
     run_copies(

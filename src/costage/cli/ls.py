@@ -35,7 +35,7 @@ def command(paths: tuple[str, ...], recursive: bool, paths_only: bool, as_json: 
 
     PATH is a directory, a file or a quoted glob.
     """
-    client = Client(timeout=timeout)
+    client = Client(timeout=timeout, allow_incomplete=True)
     entries = (entry for path in paths or ["/"] for entry in _list_entries(client, path, recursive))
     if as_json:
         print_json(list(entries))
@@ -47,5 +47,6 @@ def command(paths: tuple[str, ...], recursive: bool, paths_only: bool, as_json: 
         if not paths_only:
             size = "-" if entry.is_directory else format_size(entry.size)
             suffix = "" if entry.is_complete else "  (incomplete)"
+            suffix += "  (unfinished job)" if entry.partial_result and entry.partial_result.job_id else ""
             line = f"{size:>8}  {format_locations(entry) or '-':<{location_width}}  {escape_controls(line)}{suffix}"
         click.echo(quote_path(line) if paths_only else line)

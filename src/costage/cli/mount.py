@@ -7,15 +7,17 @@ from typing import Any
 
 import click
 
+from costage.cli._files import allow_incomplete_option
 from costage.client.client import Client
 
 
 @click.command("mount")
 @click.argument("directory", type=click.Path(exists=True, file_okay=False, resolve_path=True))
 @click.option("--direct-io", is_flag=True, help="Bypass the page cache: faster for large reads, slower for small ones.")
+@allow_incomplete_option
 @click.option("--output-directory", "output_directories", multiple=True, hidden=True)
 @click.option("--share", "shares", type=(int, int, int), multiple=True, hidden=True)
-def command(directory: str, **options: Any) -> None:
+def command(directory: str, allow_incomplete: bool, **options: Any) -> None:
     """Show the cluster's files under DIRECTORY, until Ctrl-C or `fusermount3 -u DIRECTORY`."""
     # Deferred, because `costage --help` imports every command.
     from costage.access.mount.operations import serve_mount
@@ -24,4 +26,4 @@ def command(directory: str, **options: Any) -> None:
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with contextlib.suppress(KeyboardInterrupt):
-        serve_mount(Client(), directory, **options)
+        serve_mount(Client(allow_incomplete=allow_incomplete), directory, **options)

@@ -14,7 +14,7 @@ from costage.model.paths import normalize_path
 @click.option("-r", "-R", "--recursive", is_flag=True, help="Remove all outputs below a directory.")
 def command(paths: tuple[str, ...], recursive: bool) -> None:
     """Remove your outputs. PATH may be a quoted glob. If any PATH is invalid, nothing is removed."""
-    client = Client()
+    client = Client(allow_incomplete=True)
     identity = client.get_identity()
     file_paths = []
     for path in paths:

@@ -36,6 +36,7 @@ def command(path: str, as_json: bool, timeout: float | None) -> None:
                 "on tape": "yes" if entry.is_on_tape else "no",
                 "cached at" if entry.is_on_tape else "saved at": ", ".join(entry.sites) or "no site",
                 "survives": _describe_margin(entry),
+                "partial result": entry.partial_result and entry.partial_result.reason,
                 "owner": entry.owner,
                 "saved": format_time(entry.saved_at),
             }

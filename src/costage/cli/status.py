@@ -39,6 +39,7 @@ def command(job: str, as_json: bool) -> None:
             "start deadline": format_time(status.start_deadline) if status.state == JobState.ADMITTED else None,
             "started": format_time(status.started_at),
             "ended": format_time(status.ended_at),
+            "finished tasks": f"{status.completed_task_count} of {status.task_count}" if status.task_count else None,
             "retries": status.attempt or None,
             "failed workers": ", ".join(map(str, status.failed_worker_indexes)),
         }

@@ -1,5 +1,6 @@
 """The Python API. The data path is imported on first use, so that metadata commands start quickly."""
 
+import copy
 import os
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
@@ -16,8 +17,9 @@ from costage.client.job_spec import (
 )
 from costage.client.jobs import Job, Reservation
 from costage.client.queries import run_query
+from costage.client.reservation_monitor import get_monitor
 from costage.client.session import Session
-from costage.model.errors import UsageError
+from costage.model.errors import ConflictError, UsageError
 from costage.model.identity import Identity
 from costage.model.jobs import ANY_SITE, JobKind, JobSpec, JobState
 from costage.model.paths import normalize_path
@@ -39,6 +41,7 @@ class Client:
 
     `config` defaults to $COSTAGE_CONFIG, `site` (where this process runs) to $COSTAGE_SITE, and `token` to WLCG
     bearer token discovery. `timeout` limits each wait of a lookup, and is the default of `open`; None waits forever.
+    `allow_incomplete` permits reads of incomplete outputs, and selections of the outputs of unfinished jobs.
     """
 
     def __init__(
@@ -48,21 +51,42 @@ class Client:
         token: str | None = None,
         *,
         timeout: float | None = None,
+        allow_incomplete: bool = False,
     ) -> None:
         self.session = Session(config, site, token)
+        self.session.allow_incomplete = allow_incomplete
         self.timeout = timeout
+
+    def copy_allowing_incomplete(self) -> "Client":
+        client = copy.copy(self)
+        client.session = copy.copy(self.session)
+        client.session.allow_incomplete = True
+        return client
 
     def get_identity(self) -> Identity:
         return self.session.call(GetIdentity())
 
     @overload
-    def open(self, path: PathArgument, mode: Literal["rb"] = "rb", *, timeout: float | None = None) -> "InputFile": ...
+    def open(
+        self,
+        path: PathArgument,
+        mode: Literal["rb"] = "rb",
+        *,
+        timeout: float | None = None,
+        allow_incomplete: bool = False,
+    ) -> "InputFile": ...
 
     @overload
-    def open(self, path: PathArgument, mode: str, *, timeout: float | None = None) -> Any: ...
+    def open(
+        self, path: PathArgument, mode: str, *, timeout: float | None = None, allow_incomplete: bool = False
+    ) -> Any: ...
 
-    def open(self, path: PathArgument, mode: str = "rb", *, timeout: float | None = None) -> Any:
+    def open(
+        self, path: PathArgument, mode: str = "rb", *, timeout: float | None = None, allow_incomplete: bool = False
+    ) -> Any:
         """Open a seekable binary file. `timeout` limits each wait, in seconds; the default is to wait for the data."""
+        if allow_incomplete:
+            return self.copy_allowing_incomplete().open(path, mode, timeout=timeout)
         timeout = self.timeout if timeout is None else timeout
         if mode == "rb":
             from costage.client.reading import open_input
@@ -87,6 +111,22 @@ class Client:
             if not listing.has_more:
                 return
             start_after = listing.entries[-1].path
+
+    def list_complete_directory(self, path: PathArgument, *, recursive: bool = False) -> list[Entry]:
+        """Like `list_directory`, but raise ConflictError if the entries are only a part of a job's result."""
+        entries = list(self.list_directory(path, recursive=recursive))
+        self.check_selection(_normalize_argument(path), entries)
+        return entries
+
+    def check_selection(self, root: str, entries: Iterable[Entry]) -> None:
+        """Raise ConflictError if `entries`, which a search of `root` found, are only a part of a job's result."""
+        try:
+            for entry in () if self.session.allow_incomplete else entries:
+                if entry.partial_result:
+                    entry.partial_result.check_selection(root, self.session.job_id)
+        except ConflictError as error:
+            get_monitor(self.session).record_read_failure(root, error)
+            raise
 
     def remove_output(self, path: PathArgument) -> None:
         self.session.call(user_api.RemoveOutput(_normalize_argument(path)))

@@ -22,7 +22,7 @@ from costage.model.errors import (
     UsageError,
 )
 from costage.model.paths import is_output_path, normalize_path
-from costage.protocol.user_api import MAX_LOCATE_PATH_COUNT, Entry, LocateFiles
+from costage.protocol.user_api import MAX_LOCATE_PATH_COUNT, Entry, LocateFiles, build_incomplete_error
 
 if TYPE_CHECKING:
     from costage.client.reading import InputFile
@@ -56,7 +56,12 @@ def describe_incomplete_output(path: str) -> str:
 
 
 def _open_entry(client: Client, entry: Entry, timeout: float | None) -> "tuple[InputFile, Entry]":
-    """Open `entry.path`. Return the file with the entry of its version, which may have replaced `entry`."""
+    """Open `entry.path`. Return the file with the entry of its version, which may have replaced `entry`.
+
+    The caller must refuse an incomplete version, or mark its copy.
+    """
+    if is_output_path(entry.path):
+        client = client.copy_allowing_incomplete()
     while True:
         source = client.open(entry.path, timeout=timeout)
         if not is_output_path(entry.path) or source.content_id == entry.content_id:
@@ -85,7 +90,7 @@ def plan_download(client: Client, entries: Sequence[Entry], destination: str, *,
         target = Path(destination)
         if len(entries) > 1 or target.is_dir() or (destination.endswith("/") and not entry.is_directory):
             target /= posixpath.basename(entry.path)
-        files = client.list_directory(entry.path, recursive=True) if entry.is_directory else [entry]
+        files = client.list_complete_directory(entry.path, recursive=True) if entry.is_directory else [entry]
         copies += [Copy(file, target / Path(normalize_path(file.path)).relative_to(entry.path)) for file in files]
     return _require_distinct_targets(copies, lambda copy: (copy.entry.path, copy.local_path))
 
@@ -132,7 +137,7 @@ def download_file(
     (source, entry), local_path = _open_entry(client, copy.entry, timeout), copy.local_path
     with source:
         if not (entry.is_complete or allow_incomplete):
-            raise ConflictError(f"{describe_incomplete_output(entry.path)}; remove it, or name it as a source")
+            raise build_incomplete_error(entry.path)
         if local_path.exists() and not local_path.is_file():
             # A rename would replace a pipe, or a device such as /dev/null.
             with local_path.open("wb") as target:

@@ -31,6 +31,7 @@ class StageOptions(TypedDict, total=False):
     site: str | None
     name: str | None
     label: str | None
+    allow_incomplete: bool
 
 
 class ReserveOptions(StageOptions, total=False):
@@ -87,6 +88,7 @@ def build_job_spec(
         memory_size=_parse_optional(parse_size, options.get("memory")),
         output_globs=tuple(map(_check_output_glob, [output] if isinstance(output, str) else output)),
         on_revoke=RevokePolicy(policy),
+        allow_incomplete=bool(options.get("allow_incomplete")),
     )
     if kind != JobKind.COMPUTE:
         return spec

@@ -171,12 +171,20 @@ def upload_file(
     overwrite: bool = False,
     timeout: float | None = None,
     on_progress: Callable[[int], object] | None = None,
+    is_staged: bool = False,
 ) -> Output:
     """Save a local file at two sites. `on_progress` receives each further byte count.
 
     A file with the sticky bit, which marks an incomplete output on the mount and after a download, stays incomplete.
     """
-    uploader = Uploader(session, normalize_path(path), overwrite=overwrite, timeout=timeout, on_progress=on_progress)
+    uploader = Uploader(
+        session,
+        normalize_path(path),
+        overwrite=overwrite,
+        timeout=timeout,
+        on_progress=on_progress,
+        is_staged=is_staged,
+    )
     with open(local_path, "rb") as source:
         status = os.fstat(source.fileno())
         is_complete = not status.st_mode & stat.S_ISVTX

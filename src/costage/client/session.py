@@ -62,6 +62,9 @@ class Session:
     defaults to $COSTAGE_SITE, and None means outside every site.
     """
 
+    allow_incomplete = False
+    """Whether the user has asked for incomplete outputs, and for the outputs of unfinished jobs."""
+
     def __init__(self, config: str | Path | None = None, site: str | None = None, token: str | None = None) -> None:
         config = config or os.environ.get("COSTAGE_CONFIG")
         if not config:
@@ -88,7 +91,11 @@ class Session:
 
     def __reduce__(self) -> tuple[Any, ...]:
         # A discovered token stays out of the pickle: the receiving process discovers its own.
-        return Session, (self.config_path, self._explicit_site, self._explicit_token)
+        return (
+            Session,
+            (self.config_path, self._explicit_site, self._explicit_token),
+            {"allow_incomplete": self.allow_incomplete},
+        )
 
     def get_ssl_context(self) -> ssl.SSLContext:
         return self._cluster.rpc_client.ssl_context

@@ -16,6 +16,7 @@ from xxhash import xxh3_64_intdigest
 
 from costage.client.io_thread import get_io_loop, submit_coroutine
 from costage.client.session import LOOKUP_ATTEMPT_TIMEOUT, Session
+from costage.client.worker_share import WorkerId, current_worker
 from costage.model.checksums import Hasher
 from costage.model.errors import ConflictError, CostageError, CostageTimeoutError, UnavailableError, UploadExpiredError
 from costage.model.layout import count_blocks, get_block_extent
@@ -43,6 +44,16 @@ _RETRY_DELAY = 0.2
 
 _logger = logging.getLogger(__name__)
 _pools: dict[Hashable, tuple[ConnectionPool, StragglerSet]] = {}
+
+
+def _find_task_index(session: Session) -> int | None:
+    """Return the task for which the calling thread acts. A job's mount acts for several."""
+    if os.environ.get("COSTAGE_JOB_ID") != str(session.job_id):
+        return None
+    if isinstance(worker_id := current_worker.get(), WorkerId):
+        return worker_id.share_index
+    index_text = os.environ.get("COSTAGE_WORKER_INDEX", "")
+    return int(index_text) if index_text.isdecimal() else None
 
 
 class _Source:
@@ -85,12 +96,15 @@ class Uploader:
         overwrite: bool,
         timeout: float | None = None,
         on_progress: Callable[[int], object] | None = None,
+        is_staged: bool = False,
     ) -> None:
         self.path = path
         self._session = session
         self._overwrite = overwrite
         self._timeout = math.inf if timeout is None else timeout
         self._on_progress = on_progress
+        self._is_staged = is_staged
+        self._task_index = _find_task_index(session)
         self._reported_size = 0
         self._started_at = 0.0
         self._has_warned = False
@@ -109,6 +123,7 @@ class Uploader:
         self._resolve_commit()
         for attempt in itertools.count():
             spec = UploadSpec(secrets.token_hex(16), self.path, source.size, self._overwrite, self._session.site)
+            spec = replace(spec, task_index=self._task_index, is_staged=self._is_staged)
             try:
                 if attempt == 0 and source.size <= MAX_PROVISIONAL_UPLOAD_SIZE:
                     data = b"".join(map(source.read_data, range(count_blocks(source.size))))

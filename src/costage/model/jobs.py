@@ -62,6 +62,8 @@ class JobSpec(msgspec.Struct, frozen=True, omit_defaults=True):
     cpu_count: int | None = None
     memory_size: int | None = None
     on_revoke: RevokePolicy = RevokePolicy.STOP
+    allow_incomplete: bool = False
+    """The dataset may have incomplete outputs, and those of unfinished jobs."""
     working_directory: str = "/"
     environment: dict[str, str] = msgspec.field(default_factory=dict)
 

@@ -34,7 +34,7 @@ def select_superseded_outputs(state: ClusterState, job_id: int | None, outputs: 
 
 def _find_task_index(output: Output) -> int | None:
     job_id, directory_index = parse_job_output_path(output.path)
-    return directory_index if output.task_index is None and job_id == output.job_id else output.task_index
+    return directory_index if directory_index is not None and job_id == output.job_id else output.task_index
 
 
 def check_output_name(

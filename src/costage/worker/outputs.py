@@ -1,20 +1,15 @@
-"""The private working directory of a share with `--output`, and the saving of its matches."""
+"""The private working directory of a share with `--output`, and its matches."""
 
 import glob
 import hashlib
-import importlib
 import os
 import shutil
-import threading
 from collections.abc import Iterator, Sequence
 from fnmatch import fnmatchcase
 from pathlib import Path
 
 from costage.worker.errors import ShareError
 
-_PARALLEL_SAVE_COUNT = 8
-"""The save of a small output takes several round trips between sites."""
-_PRELOAD_DELAY = 3.0
 _HASH_CHUNK_SIZE = 2**20
 
 
@@ -115,36 +110,3 @@ def find_outputs(directory: Path, output_globs: Sequence[str]) -> list[str]:
             raise ShareError("output_missing", f"no file matches --output {pattern!r}")
         paths |= files
     return sorted(str(path.relative_to(directory)) for path in paths)
-
-
-def preload_client() -> None:
-    """Import the client once the workers have started, so that neither their start nor the job's end waits for it."""
-    timer = threading.Timer(_PRELOAD_DELAY, importlib.import_module, ["costage.client.output"])
-    timer.daemon = True
-    timer.start()
-
-
-def save_outputs(directory: Path, output_globs: Sequence[str], output_directory: str) -> None:
-    """Save each match at two sites, replacing that of an earlier attempt."""
-    from costage.client.output import upload_file
-    from costage.client.session import Session
-
-    names = find_outputs(directory, output_globs)
-    pending_names = iter(names)
-    failures: list[str] = []
-
-    def save_pending_files() -> None:
-        while not failures and (name := next(pending_names, None)):
-            try:
-                upload_file(Session(), directory / name, f"{output_directory}/{name}", overwrite=True)
-            except Exception as error:
-                failures.append(f"cannot save {directory / name}: {error}")
-
-    # An executor's threads would keep the process alive after the grace period if a save never returns.
-    threads = [threading.Thread(target=save_pending_files, daemon=True) for _ in names[:_PARALLEL_SAVE_COUNT]]
-    for thread in threads:
-        thread.start()
-    for thread in threads:
-        thread.join()
-    if failures:
-        raise ShareError("output_failed", failures[0])

@@ -27,9 +27,10 @@ from costage.worker.errors import ShareError
 from costage.worker.job_directory import STREAMS, JobDirectory, Launch, Share, ShareResult
 from costage.worker.meter import SupervisorMeter
 from costage.worker.mount import Mount
-from costage.worker.outputs import detect_overwrites, import_arguments, preload_client, save_outputs
+from costage.worker.outputs import detect_overwrites, find_outputs, import_arguments
 from costage.worker.process_tree import kill_descendants
 from costage.worker.processes import ProcessSet
+from costage.worker.publication import preload_client, publish_outputs
 from costage.worker.reaper import DRAIN_TIMEOUT, CommandRequest
 
 _POLL_INTERVAL = 0.2
@@ -177,7 +178,8 @@ class Supervisor:
         if commands := self._expand_commands(share, command):
             checked_commands = detect_overwrites(commands, private_directory, launch.output_globs)
             self._run_commands(share, checked_commands, private_directory)
-            save_outputs(private_directory, launch.output_globs, f"{launch.output_directory}/{share.index}")
+            names = find_outputs(private_directory, launch.output_globs)
+            publish_outputs(private_directory, names, launch.output_directory, share.index)
         shutil.rmtree(private_directory, ignore_errors=True)
 
     def _expand_commands(self, share: Share, command: Sequence[str]) -> list[list[str]]:

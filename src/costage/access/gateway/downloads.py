@@ -136,8 +136,7 @@ def _iterate_chunks(batch: _Batch | None, later_batches: _Batches) -> Generator[
 
 async def _stat_path(request: web.Request, path: str) -> Entry:
     """Reuse the entry of a cached archive file, since ROOT sends one request after another for the same file."""
-    request[IDENTITY].require_stat(path)
-    if path in _archive_entries:
+    if path in _archive_entries and request[IDENTITY].can_stat(path):
         return _archive_entries[path]
     entry = await run_query(lambda: request[CLIENT].stat(path))
     if entry.is_on_tape and entry.sites:
@@ -218,7 +217,7 @@ async def _wait_for_recall(client: Client, path: str) -> None:
 async def _build_index(client: Client, path: str) -> web.Response:
     links = [
         f'<li><a href="{quote(entry.path)}{suffix}">{html.escape(posixpath.basename(entry.path))}{suffix}</a></li>\n'
-        for entry in await run_query(lambda: list(client.list_directory(path)))
+        for entry in await run_query(lambda: client.list_complete_directory(path))
         for suffix in ["/" * entry.is_directory]
     ]
     page = f"<!DOCTYPE html>\n<title>{html.escape(path)}</title>\n<ul>\n{''.join(links)}</ul>\n"

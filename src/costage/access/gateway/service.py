@@ -11,7 +11,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from costage.access.gateway import tape_api, webdav
-from costage.access.gateway.context import CLIENT, IDENTITY
+from costage.access.gateway.context import CLIENT, IDENTITY, run_query
 from costage.access.gateway.downloads import handle_get
 from costage.access.gateway.listener import serve_connections
 from costage.access.gateway.stage_requests import StageRequestStore
@@ -62,12 +62,19 @@ class _Authenticator:
         # ROOT's curl client cannot send the header. XRootD and dCache accept the same query parameter.
         token = parse_bearer_header(request.headers.get("Authorization") or request.query.get("authz"))
         identity = request[IDENTITY] = self._verifier.verify_token(token)
-        request[CLIENT] = Client(self._config_path, self._site, token)
+        allow_incomplete = "true" in (
+            request.headers.get("Costage-Allow-Incomplete"),
+            request.query.get("allow_incomplete"),
+        )
+        request[CLIENT] = Client(self._config_path, self._site, token, allow_incomplete=allow_incomplete)
         slots = self._request_slots.setdefault(identity.user, threading.Semaphore(MAX_USER_REQUEST_COUNT))
         if not slots.acquire(blocking=False):
             message = f"{identity.user} is at the limit of {MAX_USER_REQUEST_COUNT} concurrent requests\n"
             raise web.HTTPTooManyRequests(text=message, headers={"Retry-After": "1"})
         try:
+            if identity.job_id is not None:
+                # Only an agent knows whether the token's attempt has ended, and some handlers answer from a cache.
+                await run_query(request[CLIENT].get_identity)
             return await handler(request)
         finally:
             slots.release()

@@ -33,7 +33,7 @@ async def handle_propfind(request: web.Request) -> web.Response:
     def build_body() -> bytes:
         entry = client.stat(path)
         root = ElementTree.Element("D:multistatus", {"xmlns:D": "DAV:"})
-        for item in [entry, *(client.list_directory(path) if entry.is_directory and depth == "1" else ())]:
+        for item in [entry, *(client.list_complete_directory(path) if entry.is_directory and depth == "1" else ())]:
             _append_response(root, item)
         body: bytes = ElementTree.tostring(root, "utf-8", xml_declaration=True)
         return body
@@ -106,7 +106,7 @@ async def handle_move_or_copy(request: web.Request) -> web.Response:
     transfer_file = Client.rename_output if request.method == "MOVE" else copy_file
     overwrite = request.headers.get("Overwrite", "T").upper() == "T"
     try:
-        for entry in await run_query(lambda: list(client.list_directory(path, recursive=True))):
+        for entry in await run_query(lambda: client.list_complete_directory(path, recursive=True)):
             target = new_path + entry.path.removeprefix(path)
             await asyncio.to_thread(transfer_file, client, entry.path, target, overwrite=overwrite)
     except PathExistsError as error:

@@ -16,6 +16,8 @@ from costage.model.errors import CostageError, ReservationRevokedError
 REVOKED_READ_DELAY = 60.0
 """After a revocation a read blocks until the job's SIGTERM. It fails after this long, in case no signal comes."""
 _READ_OPCODES = Opcode.LOOKUP, Opcode.READDIRPLUS, Opcode.GETXATTR, Opcode.OPEN, Opcode.READ
+_NAMING_OPCODES = Opcode.CREATE, Opcode.SETATTR, Opcode.RENAME, Opcode.RENAME2
+"""Like an open, they may begin an output, which belongs to the caller's task."""
 _RESOURCE_ERRORS = errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.ENOSPC, errno.EIO
 _MAX_CACHED_THREAD_COUNT = 1024
 _MAX_UNSUPERVISED_WORKER_COUNT = 256
@@ -30,7 +32,9 @@ class Callers:
 
     def wrap_handlers(self, handlers: Mapping[int, Handler]) -> dict[int, Handler]:
         return {
-            opcode: functools.partial(self._run_handler, handler) if opcode in _READ_OPCODES else handler
+            opcode: functools.partial(self._run_handler, handler)
+            if opcode in _READ_OPCODES + _NAMING_OPCODES
+            else handler
             for opcode, handler in handlers.items()
         }
 

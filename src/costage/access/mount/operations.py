@@ -171,8 +171,9 @@ class _Operations:
         handle_id, first_index, remaining_size = abi.TRANSFER_IN.unpack_from(request.body)
         directory = self._nodes.get_node(request.node_id)
         if first_index == 0 or handle_id not in self._listings:
-            entries = [Entry("."), Entry(".."), *self._tree.list_directory(directory.path)]
-            is_listing_program = get_program_name(request.thread_id) in _LISTING_PROGRAMS
+            is_listing_program = (program := get_program_name(request.thread_id)) in _LISTING_PROGRAMS
+            children = self._tree.list_directory(directory.path, allow_incomplete=is_listing_program or program == "rm")
+            entries = [Entry("."), Entry(".."), *children]
             self._listings[handle_id] = _Listing(entries, request.thread_id if is_listing_program else None)
         entries, records = self._listings[handle_id].entries, []
         for index in range(first_index, len(entries)):

@@ -72,13 +72,15 @@ class Tree:
                 raise
             return Entry(path, is_directory=True)
 
-    def list_directory(self, path: str) -> list[Entry]:
+    def list_directory(self, path: str, *, allow_incomplete: bool = False) -> list[Entry]:
         entries = [Entry(directory, is_directory=True) for directory in list(self._local_directories)]
         # Collected first: an output that is saved meanwhile would be in neither list.
         nodes = self._nodes.list_nodes(path) if is_output_path(path) else []
         unsaved_entries = [node.entry for node in nodes if node.is_being_written]
         with contextlib.suppress(PathNotFoundError):
             entries += list(self._client.list_directory(path))
+        if not allow_incomplete:
+            self._client.check_selection(path, entries)
         self._recall_predictor.record_listing(path, entries)
         children = {entry.path: entry for entry in entries + unsaved_entries if posixpath.dirname(entry.path) == path}
         return [self._input_entries.get(entry.path, entry) for entry in children.values()]
@@ -109,7 +111,7 @@ class Tree:
         self._nodes.remove_path(path)
 
     def _require_empty(self, path: str) -> None:
-        if self.list_directory(path):
+        if self.list_directory(path, allow_incomplete=True):
             raise OSError(errno.ENOTEMPTY, f"{path} is not empty")
 
     def remove_file(self, path: str) -> None:

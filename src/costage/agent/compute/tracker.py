@@ -20,7 +20,7 @@ from costage.model.jobs import (
     find_stop_notice,
 )
 from costage.model.state import Change, ClusterState
-from costage.model.tasks import count_tasks
+from costage.model.tasks import count_tasks, decode_task_set, encode_task_set
 from costage.protocol.service_api import JobReport
 from costage.worker.job_directory import ShareResult
 
@@ -45,6 +45,7 @@ class Attempt(msgspec.Struct, frozen=True):
     read_failures: dict[int, str] = msgspec.field(default_factory=dict)
     is_stopping: bool = False
     outcome: JobReport | None = None
+    finished_tasks: bytes = b""
 
     @property
     def has_workers(self) -> bool:
@@ -122,7 +123,13 @@ class JobTracker:
         return effects
 
     def _build_report(self, attempt: Attempt) -> JobReport:
-        return attempt.outcome or JobReport(attempt.job_id, attempt.attempt, JobState.RUNNING, notices=attempt.notices)
+        return attempt.outcome or JobReport(
+            attempt.job_id,
+            attempt.attempt,
+            JobState.RUNNING,
+            notices=attempt.notices,
+            finished_tasks=attempt.finished_tasks,
+        )
 
     def _save_attempt(self, attempt: Attempt) -> Attempt:
         self._attempts[attempt.job_id] = self._records[attempt.job_id] = attempt
@@ -225,10 +232,11 @@ class JobTracker:
             self._stop_workers(attempt)
 
     def handle_read_failure(self, job_id: int, share_index: int | None, message: str) -> None:
-        """Fail the share, or every share if `share_index` is unknown. The supervisor records it for another site."""
+        """Fail the share, or all running ones if `share_index` is None. The supervisor records it for another site."""
         attempt, message = self._find_running_attempt(job_id), message[:MAX_REASON_LENGTH]
         if attempt and attempt.has_workers:
-            indexes = [index for index in attempt.share_indexes if index == share_index] or attempt.share_indexes
+            indexes = [index for index in attempt.share_indexes if index == share_index]
+            indexes = indexes or sorted(set(attempt.share_indexes) - decode_task_set(attempt.finished_tasks))
             self._save_attempt(replace(attempt, read_failures=dict.fromkeys(indexes, message) | attempt.read_failures))
         elif attempt and self._state.jobs[job_id].spec.kind is JobKind.RESERVE:
             outcome = JobReport(job_id, attempt.attempt, JobState.FAILED, "read_error", message, attempt.notices)
@@ -241,6 +249,16 @@ class JobTracker:
         notice = find_stop_notice(attempt.notices, attempt.on_revoke)
         is_starved = notice and notice.reason_code == STARVATION_CODE
         return notice.reason if notice and is_starved else attempt.read_failures.get(task_index)
+
+    def handle_results(self, job_id: int, results: Iterable[ShareResult]) -> bool:
+        """Record the tasks that have succeeded while others still run. Return whether there are new ones."""
+        attempt = self._attempts[job_id]
+        indexes = {result.index for result in results if not result.reason_code}.intersection(attempt.share_indexes)
+        indexes = {index for index in indexes if not self.find_task_failure(job_id, index)}
+        finished_tasks = encode_task_set(indexes | decode_task_set(attempt.finished_tasks))
+        if has_changed := finished_tasks != attempt.finished_tasks:
+            self._save_attempt(replace(attempt, finished_tasks=finished_tasks))
+        return has_changed
 
     def handle_exit(
         self, job_id: int, results: Iterable[ShareResult], interruption: Interruption | None = None, error: str = ""
@@ -280,4 +298,7 @@ def _decide_outcome(attempt: Attempt, failures: list[ShareResult], interruption:
         reason = f"{len(failures)} of {len(attempt.share_indexes)} workers failed; "
         reason += f"worker {failures[0].index}: {failures[0].reason[:MAX_REASON_LENGTH]}"
     failed_indexes = tuple(failure.index for failure in failures)
-    return JobReport(attempt.job_id, attempt.attempt, state, reason_code, reason, notices, failed_indexes)
+    finished_tasks = encode_task_set(set(attempt.share_indexes).difference(failed_indexes))
+    return JobReport(
+        attempt.job_id, attempt.attempt, state, reason_code, reason, notices, failed_indexes, finished_tasks
+    )

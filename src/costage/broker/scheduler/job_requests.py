@@ -129,7 +129,9 @@ class JobRequests:
         if found := self._find_earlier_submission(identity.user, request):
             return self._build_view(*found)
         self._check_queue_length(identity.user)
-        files = self._context.namespace.resolve_columns(request.spec.dataset, identity)
+        files = self._context.namespace.resolve_columns(
+            request.spec.dataset, identity, allow_incomplete=request.spec.allow_incomplete
+        )
         job = build_job(now, self._resources, identity, request, files)
         self._resources.index.extend_columns(max(job.file_ids))
         self._check_access(identity, job)
