@@ -55,6 +55,7 @@ class RemoteFile:
     is_located: bool = False
     has_answer: threading.Event = field(default_factory=threading.Event)
     """Set once the file is located, or has an `error`. An open clears it to confirm an old lookup."""
+    is_complete: bool = True
     is_reserved: bool = True
     """Whether waits for the file count against the job's reservation."""
     error: CostageError | None = None
@@ -289,7 +290,7 @@ class Locator:
         lifetime = locations.capability.expires_at - time.time()
         max_age = _MAX_PROVISIONAL_LOCATION_AGE if located.is_provisional else _MAX_LOCATION_AGE
         file.expires_at = time.monotonic() + min(lifetime / 2, max_age)
-        file.is_reserved = located.is_reserved
+        file.is_complete, file.is_reserved = located.is_complete, located.is_reserved
         file.requires_current_state = time.monotonic() - file.source.blocked_at < _BLOCKED_TIME
         file.wait_reason, file.estimated_wait = located.wait_reason, located.estimated_wait
         return IntegrityError(located.failure) if located.failure else None

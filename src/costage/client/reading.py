@@ -20,6 +20,7 @@ from costage.model.errors import ConflictError, UsageError
 from costage.model.layout import BLOCK_SIZE, PAGE_SIZE
 from costage.model.paths import is_output_path, normalize_path
 from costage.model.tags import Buffer
+from costage.protocol.user_api import build_incomplete_error
 
 _MAX_CONTEXT_COUNT = 64
 _LINE_CHUNK_SIZE = 1 << 14
@@ -197,6 +198,9 @@ class InputFile(io.BufferedIOBase):
             call.raise_failure(error)
         if self.content_id not in (None, file.source.content_id):
             call.raise_failure(ConflictError(f"{self.name} was replaced after it was opened"))
+        # A job's dataset has an incomplete output only if the user asked for it.
+        if not (file.is_complete or file.is_reserved or self._session.allow_incomplete):
+            call.raise_failure(build_incomplete_error(self.name))
         file.announce_wait()
         self._context, self._file, self.content_id = context, file, file.source.content_id
         self._stream = read_ahead.open_stream(context, file)
