@@ -109,7 +109,7 @@ class OpenFiles:
             if (spool := node.spool) is None:
                 spool = Spool(self._session, node.path, not flags & os.O_EXCL, node.record_save)
                 is_placeholder = node.entry.checksum and not node.entry.size
-                if is_placeholder or not flags & os.O_TRUNC:
+                if (is_placeholder and node.is_complete) or not flags & os.O_TRUNC:
                     with self._open_source(node) as source:
                         spool.load_content(source)
                 if is_placeholder:
