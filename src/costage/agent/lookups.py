@@ -262,11 +262,15 @@ class LookupService:
             ReplicaLocation(replica.site, replica.generation, replica.layout_id)
             for replica in usable + [replica for replica in replicas if replica.is_readable and replica not in usable]
         )
+        output = self._namespace.get_output(file.path) if is_output_path(file.path) else None
+        if output and output.file_id != file.file_id:
+            raise UnavailableError(f"{file.path} was replaced during its lookup")
         grant = self._authority.issue_grant(identity.user, file.content_id)
         located = LocatedFile(
             file.path,
             file.checksum,
             FileLocation(file.content_id, file.size, grant, locations),
+            is_complete=not output or output.is_complete,
             is_reserved=is_reserved,
             reader_count=self._reader_counts[file.file_id],
             is_provisional=usable[:1] != replicas[:1],
