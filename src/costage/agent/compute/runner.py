@@ -239,6 +239,10 @@ class JobRunner:
         while True:
             await asyncio.sleep(REPORT_INTERVAL)
             await self._receive_reports(job_id, directory, watchdog)
+            with contextlib.suppress(OSError):
+                results, _ = await asyncio.to_thread(directories.read_outcome, directory)
+                if self.tracker.handle_results(job_id, results):
+                    self.has_work.set()
 
     async def _receive_reports(self, job_id: int, directory: JobDirectory, watchdog: Watchdog) -> None:
         for notice in watchdog.handle_reports(await asyncio.to_thread(directories.read_reports, directory)):
