@@ -4,6 +4,7 @@ import os
 import signal
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import fsspec
@@ -28,13 +29,26 @@ descriptors = [os.open(path, os.O_RDONLY | os.O_DIRECT) for path in sys.argv[1:]
 while True:
     os.pread(random.choice(descriptors), 2**15, random.randrange({FILE_SIZE} // 2**15) * 2**15)
 """
+HTTP_READER = """
+import contextlib, os, pathlib, urllib.error, urllib.request, costage
+session = costage.Client().session
+headers = {"Authorization": "Bearer " + pathlib.Path(os.environ["BEARER_TOKEN_FILE"]).read_text()}
+request = urllib.request.Request("https://" + session.config.gateways[0].address + "/data/huge", headers=headers)
+with contextlib.suppress(urllib.error.HTTPError):
+    urllib.request.urlopen(request, context=session.get_ssl_context())
+"""
 CAT_LOOP = f"while true; do {COSTAGE} cat {PATHS[0]} >/dev/null || exit; done"
 
 
 @pytest.fixture(scope="module")
 def topology():
     servers = (Server(3, capacity=2 * 10**8, rate=100e6),)
-    sites = Site("archive", 0, servers), Site("east", 12, servers), Site("west", 0, servers), Site("remote", 2)
+    sites = (
+        Site("archive", 0, servers),
+        Site("east", 12, servers),
+        Site("west", 0, servers, gateway=True),
+        Site("remote", 2),
+    )
     tape = Tape(drives=1, mount_time=0.1, seek_time=0.01)
     return Topology(sites, tape=tape, server_lost_timeout=600.0, grace_period=1.0)
 
@@ -101,6 +115,7 @@ def jobs(testbed, tmp_path_factory):
         "unreserved": ": {file_list}; cat $COSTAGE_MOUNT/data/friend",
         "refused_on_mount": ": {file_list}; cat $COSTAGE_MOUNT/data/huge; true",
         "refused_in_command": f"{COSTAGE} get /data/huge {directory}; true",
+        "refused_at_gateway": [sys.executable, "-c", HTTP_READER],
         "missing": f": {{file_list}}; cat $COSTAGE_MOUNT/data/missing; {COSTAGE} cat /data/missing; true",
     }
     remote_commands = {"random": [sys.executable, "-c", RANDOM_READER, "{files}"]}
@@ -113,7 +128,7 @@ def jobs(testbed, tmp_path_factory):
 
 @needs_fuse
 class TestConcurrentJobs:
-    @pytest.mark.parametrize("name", ["refused_on_mount", "refused_in_command"])
+    @pytest.mark.parametrize("name", ["refused_on_mount", "refused_in_command", "refused_at_gateway"])
     def test_refused_read_fails_a_job_that_exits_with_0(self, testbed, jobs, name):
         status = wait_for_end(testbed, jobs[name])
         assert (status.state, status.reason_code) == ("failed", "read_error")
@@ -212,6 +227,31 @@ def test_lookups_wait_without_agents_and_a_job_gets_its_notice(testbed, tmp_path
     assert (tmp_path / "command").read_bytes() == (tmp_path / "0").read_bytes() == expected
     status = wait_for_end(testbed, job_id)
     assert status.state == "revoked" and "agent" in status.reason
+
+
+def test_reservation_at_a_cut_off_site_ends_with_its_notice(testbed, tmp_path):
+    def read_in_reservation():
+        reservation = costage.Client().reserve("/data/run", site="remote", workers=1, rate="1MB/s", time="10m")
+        with pytest.raises(costage.ReservationRevokedError, match=r"0 B/s.*agent"), reservation:
+            client = costage.Client(**reservation.storage_options)
+            client.open(PATHS[0]).read(10**6)
+            time.sleep(6)
+            (tmp_path / "started").touch()
+            wait_until((tmp_path / "partitioned").exists)
+            started_at = time.monotonic()
+            client.stat(PATHS[1])
+        return time.monotonic() - started_at
+
+    call = testbed.start_function("remote", read_in_reservation)
+    wait_until((tmp_path / "started").exists)
+    testbed.faults.partition_network("remote")
+    testbed.faults.pause_process("agent-remote")
+    try:
+        (tmp_path / "partitioned").touch()
+        assert call.wait_for_result(NOTICE_TIMEOUT) < 5 + 2
+    finally:
+        testbed.faults.resume_process("agent-remote")
+        testbed.faults.heal_network()
 
 
 @pytest.mark.parametrize(("path", "source_site"), [("/data/west", "west"), ("/data/cold", "archive")])

@@ -131,7 +131,7 @@ def monitor(request, clock, notices, tmp_path, monkeypatch):
     monkeypatch.setenv("COSTAGE_JOB_ID", "1")
     reservation = Reservation(0, RATE, 2, 0.0, RevokePolicy.STOP, ())
     monkeypatch.setenv("COSTAGE_RESERVATION", msgspec.json.encode(reservation).decode())
-    session = SimpleNamespace(job_id=1, call=call_agent, token=os.urandom(8).hex())
+    session = SimpleNamespace(job_id=1, call=call_agent, token=os.urandom(8).hex(), penalty_deadlines={})
     monitor = reservation_monitor.ReservationMonitor(session)
     yield monitor
     shutil.rmtree(monitor._directory.path)
@@ -152,6 +152,19 @@ def test_worker_that_computes_after_a_stall_is_notified_without_another_read(mon
     wait_until(lambda: getattr(read_first_incident(tmp_path / "incidents"), "kind", "") == "revoked")
     with pytest.raises(ReservationRevokedError):
         monitor.check_revocation()
+
+
+def test_later_process_continues_the_measurement_and_avoids_the_same_agent(monitor, clock, notices):
+    session = monitor._session
+    session.penalty_deadlines["agent-east"] = 20.0
+    wait_for_data(monitor, clock, 60)
+    with monitor._lock:
+        for collection in (monitor._recorders, monitor._caller_recorders, monitor._meters):
+            collection.clear()
+    later_session = SimpleNamespace(**vars(session) | {"penalty_deadlines": {}})
+    wait_for_data(reservation_monitor.ReservationMonitor(later_session), clock, 45)
+    assert notices.get(timeout=30).reason_code == "starved"
+    assert later_session.penalty_deadlines == {"agent-east": 20.0}
 
 
 def test_window_that_ended_between_two_samples_is_checked():

@@ -21,6 +21,7 @@ from costage.access.entries import get_modification_time
 from costage.client.client import Client
 from costage.client.copying import Copy, copy_file, describe_incomplete_output, download_file, request_recalls
 from costage.client.output import upload_file
+from costage.client.reservation_monitor import refuse_read
 from costage.client.transfers import (
     DOWNLOAD_CANCEL_TIMEOUT,
     PARALLEL_TRANSFER_COUNT,
@@ -259,7 +260,10 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
     def _check_version(self, path: str, content_id: int) -> None:
         """uproot reads ranges by path and keeps no file open, so it would mix two versions of an output."""
         if self._content_ids.setdefault(path, content_id) != content_id:
-            raise ConflictError(f"{path} was replaced since an earlier range read: reopen it, or call invalidate_cache")
+            error = ConflictError(
+                f"{path} was replaced since an earlier range read: reopen it, or call invalidate_cache"
+            )
+            refuse_read(self._client.session, path, error)
         if len(self._content_ids) > MAX_TRACKED_OUTPUT_COUNT:
             self._content_ids.popitem(last=False)
 

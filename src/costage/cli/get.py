@@ -7,6 +7,7 @@ from costage.cli._files import allow_incomplete_option, complete_any_path, expan
 from costage.cli._output import print_message
 from costage.client.client import Client
 from costage.client.copying import describe_incomplete_output, download_file, plan_download, request_recalls
+from costage.client.reservation_monitor import refuse_read
 from costage.model.paths import normalize_path
 from costage.protocol.user_api import build_incomplete_error
 
@@ -32,7 +33,7 @@ def command(
     named_paths = set(map(normalize_path, paths))
     for path in (copy.entry.path for copy in copies if not copy.entry.is_complete):
         if not (allow_incomplete or path in named_paths):
-            raise build_incomplete_error(path)
+            refuse_read(client.session, path, build_incomplete_error(path))
         print_message(describe_incomplete_output(path))
     request_recalls(client, [copy.entry for copy in copies])
     run_copies(

@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, BinaryIO, NamedTuple
 
 from costage.client.client import Client
+from costage.client.reservation_monitor import refuse_read
 from costage.client.transfers import ProgressCallback
 from costage.model.durable import create_directory, sync_directory
 from costage.model.errors import (
@@ -137,7 +138,7 @@ def download_file(
     (source, entry), local_path = _open_entry(client, copy.entry, timeout), copy.local_path
     with source:
         if not (entry.is_complete or allow_incomplete):
-            raise build_incomplete_error(entry.path)
+            refuse_read(client.session, entry.path, build_incomplete_error(entry.path))
         if local_path.exists() and not local_path.is_file():
             # A rename would replace a pipe, or a device such as /dev/null.
             with local_path.open("wb") as target:

@@ -9,12 +9,12 @@ import shutil
 import time
 import weakref
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 
 from costage.client.starvation import HISTORY_SIZE, TOTAL_COUNT, Cause
 from costage.model.jobs import Notice
-from costage.protocol.worker_api import Reservation
 
 COUNTER_DIRECTORY_VARIABLE = "COSTAGE_COUNTER_DIRECTORY"
 MOUNT_NAME = "mount"
@@ -25,6 +25,8 @@ _UPDATED_AT, _DETAIL_AT, _DETAIL_CAUSE = range(TOTAL_COUNT, TOTAL_COUNT + 3)
 _DETAIL_OFFSET, _DETAIL_SIZE = 8 * (TOTAL_COUNT + 3), 1024
 _FILE_SIZE = _DETAIL_OFFSET + _DETAIL_SIZE + HISTORY_SIZE
 _DETAIL_LIFETIME = 10.0
+
+_ValueT = TypeVar("_ValueT")
 
 
 class Counters:
@@ -85,14 +87,14 @@ class CounterDirectory:
         with open(self.path / file_name, "r+b") as file:
             return _map_counters(file.fileno())
 
-    def save_reservation(self, reservation: Reservation) -> None:
+    def save_value(self, name: str, value: object) -> None:
         with contextlib.suppress(OSError):
-            (self.path / "reservation").write_bytes(msgspec.json.encode(reservation))
+            (self.path / name).write_bytes(msgspec.json.encode(value))
 
-    def load_reservation(self) -> Reservation | None:
-        """Return what an earlier process has learned, for a process that starts while no agent answers."""
+    def load_value(self, name: str, value_type: type[_ValueT]) -> _ValueT | None:
+        """Return what an earlier process has saved, unless another is replacing it."""
         with contextlib.suppress(OSError, msgspec.DecodeError):
-            return msgspec.json.decode((self.path / "reservation").read_bytes(), type=Reservation)
+            return msgspec.json.decode((self.path / name).read_bytes(), type=value_type)
         return None
 
     def append_notice(self, notice: Notice) -> None:

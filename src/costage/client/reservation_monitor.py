@@ -15,6 +15,7 @@ import weakref
 from collections import deque
 from collections.abc import Callable, Hashable, Iterator
 from pathlib import Path
+from typing import NoReturn
 
 import msgspec
 
@@ -81,6 +82,7 @@ class ReservationMonitor:
         self._heartbeat: Counters | None = None
         self._directory: CounterDirectory | None = None
         self._is_supervised = False
+        self._saved_penalties: dict[str, float] = {}
         if session.job_id is not None:
             self._join_job()
 
@@ -95,7 +97,11 @@ class ReservationMonitor:
         if not self._is_supervised:
             with contextlib.suppress(OSError):
                 self._directory = create_counter_directory(hashlib.sha256(self._session.token.encode()).hexdigest())
-                reservation = self._directory.load_reservation() or reservation
+                reservation = self._directory.load_value("reservation", Reservation) or reservation
+        if self._directory:
+            # If each short process waited for a mute agent before it tried the next, the worker would starve.
+            self._saved_penalties = self._directory.load_value("penalties", dict[str, float]) or {}
+            self._session.penalty_deadlines.update(self._saved_penalties | self._session.penalty_deadlines)
         if reservation:
             # An earlier process has logged and reported these.
             self._notices += [*reservation.notices, *(self._directory.read_new_notices() if self._directory else ())]
@@ -139,6 +145,9 @@ class ReservationMonitor:
             with self._lock:
                 recorder.end_wait(now := time.monotonic(), wait)
                 self._check_meters(now)  # The process may exit before the next update.
+                if self._directory and self._saved_penalties != self._session.penalty_deadlines:
+                    self._saved_penalties = self._session.penalty_deadlines.copy()
+                    self._directory.save_value("penalties", self._saved_penalties)
 
     def compute_slack(self, size: int) -> float:
         """Return the slack of the calling worker's read of `size` bytes. It is negative after recent waits."""
@@ -223,7 +232,7 @@ class ReservationMonitor:
     def _apply_reservation(self, reservation: Reservation) -> None:
         with self._lock:
             if self._directory and not self._is_supervised and self.version != reservation.version:
-                self._directory.save_reservation(reservation)
+                self._directory.save_value("reservation", reservation)
             self.version = reservation.version
             self.round_trip = max(reservation.round_trip, MIN_ROUND_TRIP)
             self._policy = reservation.on_revoke
@@ -320,3 +329,8 @@ def get_monitor(session: Session) -> ReservationMonitor:
             monitor = monitors.by_session[session.key] = ReservationMonitor(session)
             monitors.newest.append(monitor)
         return monitor
+
+
+def refuse_read(session: Session, path: str, error: CostageError) -> NoReturn:
+    get_monitor(session).record_read_failure(path, error)
+    raise error

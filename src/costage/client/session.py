@@ -76,6 +76,8 @@ class Session:
         except OSError as error:
             raise UsageError(f"cannot read the configuration file {config}: {error.strerror}") from None
         self.config = self._cluster.config
+        self.penalty_deadlines = self._cluster.penalty_deadlines
+        """By address, the monotonic time until which an agent is tried last."""
         self.site = site or os.environ.get("COSTAGE_SITE") or None
         if self.site is not None:
             self.config.get_site(self.site)

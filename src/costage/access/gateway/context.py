@@ -1,6 +1,7 @@
 """What every handler needs: the caller's client, and the request's path."""
 
 import asyncio
+import contextvars
 import logging
 import threading
 import weakref
@@ -11,6 +12,7 @@ from urllib.parse import unquote
 from aiohttp import web
 
 from costage.client.client import Client
+from costage.client.session import current_caller_check
 from costage.model.errors import UnavailableError
 from costage.model.identity import Identity
 from costage.model.paths import normalize_path
@@ -46,8 +48,19 @@ def get_path(request: web.Request) -> str:
 
 async def run_query(query: Callable[[], _ResultT]) -> _ResultT:
     """Run a blocking call that changes nothing, and repeat it during an outage for as long as the caller waits."""
+    is_abandoned = False
+
+    def check_caller() -> None:
+        if is_abandoned:
+            raise ConnectionResetError("the caller has disconnected")
+
+    context = contextvars.copy_context()
+    context.run(current_caller_check.set, check_caller)
     while True:
         try:
-            return await asyncio.to_thread(query)
+            return await asyncio.to_thread(context.run, query)
+        except asyncio.CancelledError:
+            is_abandoned = True
+            raise
         except UnavailableError as error:
             _logger.warning("still waiting: %s", error)

@@ -80,7 +80,8 @@ async def handle_get(request: web.Request) -> web.StreamResponse:
         parts, trailer = _plan_body(response, _select_ranges(request, entry), entry.size)
         if request.method == "HEAD":
             return response
-        if not entry.sites:
+        # A job waits in the read instead, which counts the wait and records a refusal.
+        if not entry.sites and client.session.job_id is None:
             await _wait_for_recall(client, path)
         # The headers wait for the first batch, so that an unreadable file gets an error status.
         if (body := await run_query(partial(_open_body, client, entry, parts))) is not None:
