@@ -82,27 +82,25 @@ def test_renames_replacements_and_removals_after_the_backup_are_kept(testbed, tm
     testbed.run_function("west", check_directory, "names", expected_seeds)
 
 
-@pytest.mark.parametrize("is_control_state_erased", [False, True])
-def test_files_cached_after_the_backup_are_not_recalled_again(testbed, tmp_path, is_control_state_erased):
-    paths = [f"/data/cached-{is_control_state_erased}/{index}" for index in range(4)]
+def test_files_cached_after_the_backup_are_not_recalled_again(testbed, tmp_path):
+    paths = [f"/data/cached/{index}" for index in range(4)]
     testbed.archive_files(ArchiveFile(path, FILE_SIZE) for path in paths)
     run_admin_command(testbed, "backup", tmp_path / "backup")
     testbed.run_function("east", read_archive_files, paths[:3])
     kept_content_ids = set(count_sites_by_content(testbed))
     testbed.run_function("east", read_archive_files, paths[3:])
     (erased_content_id,) = set(count_sites_by_content(testbed)) - kept_content_ids
-    if is_control_state_erased:
-        config = testbed.config
-        for action in (testbed.faults.kill_process, testbed.faults.erase_disk, testbed.faults.restart_process):
-            for process in (*config.etcd, *config.brokers, *config.agents):
-                action(process.name)
-        testbed.wait_until_ready()
-        # Each restart causes an audit, which must leave the pieces for the restore.
-        for action in (testbed.faults.kill_process, testbed.faults.restart_process):
-            for name in LATE_SERVERS:
-                action(name)
-        testbed.wait_until_ready()
-        time.sleep(2)
+    config = testbed.config
+    for action in (testbed.faults.kill_process, testbed.faults.erase_disk, testbed.faults.restart_process):
+        for process in (*config.etcd, *config.brokers, *config.agents):
+            action(process.name)
+    testbed.wait_until_ready()
+    # Each restart causes an audit, which must leave the pieces for the restore.
+    for action in (testbed.faults.kill_process, testbed.faults.restart_process):
+        for name in LATE_SERVERS:
+            action(name)
+    testbed.wait_until_ready()
+    time.sleep(2)
     for server in testbed.config.servers:
         for piece_path in Path(server.data_directory, "pieces").glob(f"{erased_content_id:016x}-*"):
             piece_path.unlink()

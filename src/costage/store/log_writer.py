@@ -19,6 +19,7 @@ from costage.store.codec import decode_value, encode_value
 from costage.store.etcd import (
     MAX_FRAGMENT_COUNT,
     MAX_REQUEST_SIZE,
+    CompactedError,
     EtcdClient,
     Operation,
     TransactionReply,
@@ -229,7 +230,7 @@ class LogWriter:
                 deletions += [build_delete(start, end)] if entries else []
                 if len(deletions) == _MAX_DELETED_GROUP_COUNT:
                     break
-        except (UnavailableError, IntegrityError) as error:
+        except (UnavailableError, CompactedError, IntegrityError) as error:
             _logger.warning("leaving file pages in etcd until the next checkpoint: %s", error)
         return replace(checkpoint, page_segments=segment_ids), deletions
 

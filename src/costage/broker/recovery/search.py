@@ -48,6 +48,7 @@ _SERVER_CONCURRENCY = 128
 _FILE_CONCURRENCY = 32
 _CATALOG_BATCH_SIZE = 10_000
 _RETRY_INTERVAL = 1.0
+_MAX_GUESSING_ROUNDS = 3
 
 _logger = logging.getLogger(__name__)
 
@@ -63,6 +64,7 @@ class _Candidate:
     holders: defaultdict[_Source, set[str]] = field(default_factory=lambda: defaultdict(set))
     manifest: UploadManifest | None = None
     archive_file: FileInfo | None = None
+    failed_round_count: int = 0
 
 
 def _index_contents(files: FileTable) -> ContentIndex:
@@ -332,44 +334,74 @@ class PieceSearch:
                     found[site] = generation, layout
                 elif holdings := infer_holdings(site, content_id, file.size, held):
                     unmatched[generation, site] = holdings
-        # Sites are combined only if none has the whole file.
-        for sources in [*itertools.combinations(unmatched, 1), *itertools.combinations(unmatched, 2)]:
-            if (site := sources[0][1]) not in found and (len(sources) == 1 or not found):
-                guesses = itertools.product(*(unmatched[source] for source in sources))
-                if viable_guesses := [guess for guess in guesses if is_recoverable(file.size, guess)]:
-                    # A wrong stripe width fails the copy, and the next pass guesses again.
-                    pairs = zip(sources, random.choice(viable_guesses), strict=True)
-                    copy_sources = [CopyReplica(generation, holding.layout) for (generation, _), holding in pairs]
-                    found[site] = await self._copy_file(content_id, file, copy_sources, site)
+        # One whole replica suffices: repair gives an output its second one.
+        if not found and (copy := await self._copy_with_guessed_layouts(content_id, file, unmatched)):
+            found[copy[1].site] = copy
         return [
             (Replica(0, site, ReplicaState.SEALED, generation, each.layout_id, file.size, content_id, is_output), each)
             for site, (generation, each) in found.items()
             if (content_id, generation, site) not in self._tombstones
         ]
 
-    async def _copy_file(
-        self, content_id: int, file: UploadManifest | FileInfo, sources: list[CopyReplica], site: str
-    ) -> tuple[int, Layout]:
-        """Copy blocks whose layout is unknown into an active layout of `site`; return the generation and the layout."""
+    async def _copy_with_guessed_layouts(
+        self, content_id: int, file: UploadManifest | FileInfo, holdings: dict[_Source, list[Holding]]
+    ) -> tuple[int, Layout] | None:
+        """Copy from one or two replicas with each combination of stripe widths, those of known layouts first."""
+        layouts = (self._initial_layouts | self._state.layouts).values()
+        known_widths = {(layout.site, layout.data_count) for layout in layouts if layout.parity_count}
+
+        def count_unknown_widths(sources: list[CopyReplica]) -> int:
+            widths = {(each.layout.site, each.layout.data_count) for each in sources if each.layout.parity_count}
+            return len(widths - known_widths)
+
+        guesses = [
+            [CopyReplica(generation, each.layout) for (generation, _), each in zip(group, guess, strict=True)]
+            for group in [*itertools.combinations(holdings, 1), *itertools.permutations(holdings, 2)]
+            for guess in itertools.product(*(holdings[source] for source in group))
+            if is_recoverable(file.size, guess)
+        ]
+        # A copy with a wrong width ends only by a timeout, so unknown widths wait until no server can bring the blocks.
+        is_last_resort = not self._list_pending_servers()
+        failure_count = 0
+        for sources in sorted(guesses, key=count_unknown_widths):
+            layout = self._choose_destination(content_id, sources[0].layout.site)
+            if layout and (is_last_resort or not count_unknown_widths(sources)):
+                try:
+                    return await self._copy_file(content_id, file, sources, layout), layout
+                except CostageError as error:
+                    _logger.debug("cannot copy the content %016x: %s", content_id, error)
+                    failure_count += bool(count_unknown_widths(sources))
+        # The pieces of an abandoned upload fail every guess, and must not keep the recovery open.
+        candidate = self._candidates[content_id]
+        candidate.failed_round_count += 0 < failure_count == len(guesses)
+        if guesses and candidate.failed_round_count < _MAX_GUESSING_ROUNDS:
+            raise UnavailableError(f"no copy of the content {content_id:016x} has succeeded")
+        return None
+
+    def _choose_destination(self, content_id: int, site: str) -> Layout | None:
         index = self._context.servers
         layouts = [
             layout
             for layout in index.list_active_layouts(site)
             if len(set(layout.servers) - self._listed_servers) <= layout.parity_count
         ]
-        if not layouts:
-            raise UnavailableError(f"site {site} has no layout that accepts the content {content_id:016x}")
+        return layouts[content_id % len(layouts)] if layouts else None
+
+    async def _copy_file(
+        self, content_id: int, file: UploadManifest | FileInfo, sources: list[CopyReplica], layout: Layout
+    ) -> int:
+        """Return the generation of the new replica."""
         # Another generation, because the parity blocks of the old one may belong to other stripes.
         generation = max(recovery.next_generation for recovery in self._state.recoveries.values()) - 1
-        layout = layouts[content_id % len(layouts)]
         generation -= layout.layout_id
         sites, listed = {source.layout.site for source in sources}, map(self._state.servers.get, self._listed_servers)
         servers = [CopyServer(each.name, each.site, each.address) for each in listed if each and each.site in sites]
         record = file.encode() if isinstance(file, UploadManifest) else b""
         destination = CopyReplica(generation, layout)
         request = CopyFile(content_id, file.size, sources, destination, servers, RequestClass.REPAIR, record)
-        await ServerAdmin(self._pool, random.choice([each for each in servers if each.site == site])).copy_file(request)
-        return generation, layout
+        copier = random.choice([each for each in servers if each.site == layout.site])
+        await ServerAdmin(self._pool, copier).copy_file(request)
+        return generation
 
 
 async def run_recovery(runner: CoreRunner, site: str, content_key: bytes) -> None:
