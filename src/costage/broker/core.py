@@ -168,6 +168,7 @@ class BrokerCore:
             pending_recall_count=len(state.recalls),
             under_replicated_output_count=len(self._repairer.under_replicated_file_ids),
             endangered_outputs=self._repairer.list_endangered_outputs(),
+            unsearched_servers=state.list_unsearched_servers() if state.recoveries else None,
             user_policies=list(state.user_policies.values()),
             output_sizes={user: context.namespace.get_output_size(user) for user in users},
         )

@@ -244,6 +244,9 @@ class ClusterState:
         """Whether a backup may yet bring the catalog that the cached pieces belong to."""
         return bool(self.emptied_at) and not any(segment.file_count for segment in self.segments.values())
 
+    def list_unsearched_servers(self) -> tuple[str, ...]:
+        return tuple(sorted({name for recovery in self.recoveries.values() for name in recovery.pending_servers or ()}))
+
     def is_generation_under_recovery(self, generation: int) -> bool:
         return any(recovery.follows_generation(generation) for recovery in self.recoveries.values())
 

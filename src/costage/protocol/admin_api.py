@@ -43,6 +43,8 @@ class ClusterStatus(msgspec.Struct, frozen=True):
     user_policies: list[UserPolicy]
     output_sizes: dict[str, int]
     """By owner."""
+    unsearched_servers: tuple[str, ...] | None = None
+    """The servers that a recovery awaits, or None if there is no recovery."""
 
 
 class GetClusterStatus(BrokerRequest[ClusterStatus], frozen=True):

@@ -186,5 +186,4 @@ async def restore_backup(
                 return replace(summary, pending_servers=tuple(current.servers))
             report_progress("Searching", 0, 1)
             await asyncio.sleep(0.2 + (time.monotonic() - started_at) / 10)
-    names = {name for recovery in current.recoveries.values() for name in recovery.pending_servers or ()}
-    return replace(summary, pending_servers=tuple(sorted(names)))
+    return replace(summary, pending_servers=current.list_unsearched_servers())

@@ -334,9 +334,14 @@ class PieceSearch:
                     found[site] = generation, layout
                 elif holdings := infer_holdings(site, content_id, file.size, held):
                     unmatched[generation, site] = holdings
-        # One whole replica suffices: repair gives an output its second one.
         if not found and (copy := await self._copy_with_guessed_layouts(content_id, file, unmatched)):
             found[copy[1].site] = copy
+        if is_output and len(found) == 1:
+            # If this fails, a repair gives the output its second replica.
+            with contextlib.suppress(UnavailableError):
+                unmatched = {source: holdings for source, holdings in unmatched.items() if source[1] not in found}
+                if copy := await self._copy_with_guessed_layouts(content_id, file, unmatched):
+                    found[copy[1].site] = copy
         return [
             (Replica(0, site, ReplicaState.SEALED, generation, each.layout_id, file.size, content_id, is_output), each)
             for site, (generation, each) in found.items()

@@ -25,6 +25,10 @@ def _find_warnings(config: ClusterConfig, status: ClusterStatus) -> Iterator[str
         yield f"{name} is not in the configuration, but does not yet count as lost"
     yield from (f"{server.name} has never reported" for server in config.servers if server.name not in known_names)
     yield from (f"{mover.name} is unavailable" for mover in config.movers if mover.name not in status.reachable_movers)
+    if status.unsearched_servers is not None:
+        yield "the broker is searching the block servers for outputs that its state lacks"
+        for name in status.unsearched_servers:
+            yield f"the search awaits {name}; if it never returns, run `costage admin drain {name}`"
     if status.under_replicated_output_count:
         yield f"{format_count(status.under_replicated_output_count, 'output')} at fewer than two sites"
     for output in status.endangered_outputs:
