@@ -234,8 +234,12 @@ def test_repair_that_waits_for_a_crashed_server_is_repeated_from_another_site(mo
     assert key in data_server.disk.pieces
 
 
-@pytest.mark.parametrize("outage_factor", [0.0, 3.0], ids=["restarted", "lost"])
-def test_mover_that_loses_its_disk_before_it_reports_a_sent_file_causes_no_second_read(monkeypatch, outage_factor):
+@pytest.mark.parametrize(
+    ("outage_factor", "is_agent_down"), [(0.0, False), (3.0, False), (0.0, True)], ids=["restarted", "lost", "no agent"]
+)
+def test_mover_that_loses_its_disk_before_it_reports_a_sent_file_causes_no_second_read(
+    monkeypatch, outage_factor, is_agent_down
+):
     cluster, senders, read_paths = Cluster(0, is_idle=True), [], []
     cluster.wait_for_convergence()
     handle_event, read_file = Mover._handle_event, Mover._read_file
@@ -261,5 +265,10 @@ def test_mover_that_loses_its_disk_before_it_reports_a_sent_file_causes_no_secon
     senders[0].replace_disk(senders[0].create_disk())
     cluster.kernel.advance_time(outage_factor * cluster.config.server_lost_timeout)
     cluster.start_process(senders[0])
+    if is_agent_down:
+        (site,) = {recall.site for recall in cluster.state.recalls.values()}
+        (agent := next(each for each in cluster.agents if each.site == site)).crash()
+        cluster.kernel.advance_time(0.6 * cluster.config.server_lost_timeout)
+        cluster.start_process(agent)
     cluster.wait_for_convergence()
     assert read_paths == [path]

@@ -67,6 +67,9 @@ class ServerConfig(ProcessConfig, frozen=True):
 class MoverConfig(ProcessConfig, frozen=True):
     drive: str
     spool_capacity: Size = 100 * 10**9
+    spool_sync_interval: Duration = 0.1
+    """With one fsync, it bounds what a power loss makes the drive read again. Raise it on a host with backup power and
+    a slow spool disk: without fsyncs, such a mover staged 12% faster (journal/second-recalls.md)."""
 
 
 class SiteConfig(Section, frozen=True):

@@ -43,8 +43,6 @@ REPORT_INTERVAL_PER_ORDER = 0.001
 """Each reply lists all orders, so a mover with many reports less often, which bounds its load on the broker."""
 REPORT_TIMEOUT = 3.0
 LEDGER_SYNC_INTERVAL = 0.1
-SPOOL_SYNC_INTERVAL = 0.1
-"""With the time of one fsync, it bounds what a power loss makes the drive read again."""
 MAINTENANCE_INTERVAL = 10.0
 GIL_SWITCH_INTERVAL = 0.0001
 """The drive's thread may wait this long for the event loop after each of its system calls."""
@@ -65,6 +63,7 @@ class Mover:
         fetch_blocks: BlockSource | None = None,
     ) -> None:
         self._config = config
+        self._spool_sync_interval = mover.spool_sync_interval
         self._pool = pool
         self._send_report = send_report
         self._send_rates = send_rates
@@ -106,7 +105,9 @@ class Mover:
                     _sync_periodically(self._ledger.flush, LEDGER_SYNC_INTERVAL, lambda: self._ledger.is_dirty)
                 )
                 self._tasks.create_task(
-                    _sync_periodically(self.spool.sync_changed_files, SPOOL_SYNC_INTERVAL, self.spool.has_changed_files)
+                    _sync_periodically(
+                        self.spool.sync_changed_files, self._spool_sync_interval, self.spool.has_changed_files
+                    )
                 )
                 while True:
                     self._drive_runner.detect_stall()

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from costage.broker.registrar import build_removal, build_segment
 from costage.broker.tape.clock import LeaderClock, extend_recall_windows
+from costage.model.errors import UnavailableError
 from costage.model.identity import Identity
 from costage.model.records import FileFailure
 from costage.model.segments import ArchiveFile, CatalogSegment
@@ -81,6 +82,15 @@ def test_retry_fails_while_an_input_is_removed(create_model, path):
     commit_segment(model, build_removal(get_catalog(model), path)[0])
     model.call(RetryJob(str(job_id)), Identity("demo"))
     assert model.wait_for_state(job_id, "failed").reason_code == "input_removed"
+
+
+def test_only_the_removed_files_wait_while_their_segment_is_indexed(create_model):
+    context = create_model({"a": 5}).core.context
+    context.apply(CatalogSegment("removal", 5, 0, removed_id_range=(3, 4)))
+    for look_up in (lambda: context.namespace.get_file(PATH), lambda: context.namespace.get_files([3])):
+        with pytest.raises(UnavailableError):
+            look_up()
+    assert list(context.namespace.get_files([2, 4])) == [2, 4]
 
 
 def test_repack_redirects_a_pending_recall_and_clears_a_failure(recalling_model):
