@@ -72,7 +72,7 @@ class HistoryGenerator:
         dataset_index = 5 * generator.randrange(self._scale.cached_dataset_count)
         spec = JobSpec((get_dataset_path(dataset_index),), ("analysis", "{files}"), environment=self._environment)
         file_ids = tuple(range(dataset_index * FILES_PER_DATASET, (dataset_index + 1) * FILES_PER_DATASET))
-        job = Job(job_id, user, str(job_id), spec, SITES[site_index], WORKERS_PER_JOB, 50e6, 1800.0, file_ids, 0, now)
+        job = Job(job_id, user, spec, SITES[site_index], WORKERS_PER_JOB, 50e6, 1800.0, file_ids, 0, now)
         self._apply_changes(job, JobStatus(job_id, JobState.COMPLETED, ended_at=now))
         mean_size = generator.lognormvariate(15, 1.5)
         for index in range(WORKERS_PER_JOB):

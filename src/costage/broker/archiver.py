@@ -14,7 +14,7 @@ from costage.store.catalog import Catalog
 JOBS_PER_SEGMENT = 500
 OUTPUTS_PER_SEGMENT = 10_000
 JOB_ARCHIVAL_DELAY = 3600.0
-"""A finished job stays in the state for at least this long, which outlasts every retry of its submission."""
+"""A finished job stays in the state for at least this long."""
 JOB_HISTORY_RETENTION = 400 * 86400.0
 _MAX_OUTPUT_AMPLIFICATION = 3
 _CHECK_INTERVAL = 2.0
@@ -28,6 +28,7 @@ def select_jobs(state: ClusterState) -> Segment | None:
         for job_id, status in state.job_statuses.items()
         if status.state.is_final
         and job_id not in state.job_plans
+        and not state.jobs[job_id].spec.environment  # A job of format 1 waits for its migration.
         and state.time - (status.ended_at or 0.0) >= JOB_ARCHIVAL_DELAY
     )
     jobs = tuple(itertools.islice(finished_jobs, JOBS_PER_SEGMENT))

@@ -8,11 +8,13 @@ from msgspec.structs import replace
 from costage.broker.storage.space import SpaceLedger
 from costage.model.config import ClusterConfig
 from costage.model.identity import Identity
+from costage.model.jobs import Job
 from costage.model.layout import Layout
 from costage.model.placement import ServerIndex
 from costage.model.records import FileInfo, Removal, RemovedContent, Replica, ReplicaState, Upload, UserPolicy
 from costage.model.state import Change, ClusterState
 from costage.protocol.service_api import REPORT_INTERVAL, AgentReport
+from costage.store.environments import EnvironmentCipher
 from costage.store.namespace import Namespace
 
 SILENCE_TIMEOUT = 6 * REPORT_INTERVAL
@@ -29,6 +31,9 @@ class SpaceRequest(NamedTuple):
 
 
 class BrokerContext:
+    environment_cipher: EnvironmentCipher
+    """Set by the core, since a standby does not need it."""
+
     def __init__(self, config: ClusterConfig, state: ClusterState, namespace: Namespace, now: float) -> None:
         self.config = config
         self.state = state
@@ -56,12 +61,24 @@ class BrokerContext:
         """By the id of a requeued job, the last path that was searched for the files of earlier attempts."""
         self.changes: list[Change] = []
         self.is_read_only = False
+        self.unsaved_environments: dict[bytes, bytes] = {}
+        """The etcd entries to commit with `changes`."""
 
     def apply(self, change: Change) -> None:
         if self.is_read_only:
             raise TypeError(f"only the handler of a ChangeRequest may apply a {type(change).__name__}")
         self.state.apply(change)
         self.changes.append(change)
+
+    def detach_environment(self, job: Job) -> Job:
+        """Return the form of `job` that may enter the state."""
+        job, entries = self.environment_cipher.detach_environment(job)
+        self.unsaved_environments |= entries
+        return job
+
+    def take_environments(self) -> dict[bytes, bytes]:
+        entries, self.unsaved_environments = self.unsaved_environments, {}
+        return entries
 
     def remove_record(self, record_type: type, key: int | str) -> None:
         self.apply(Removal(record_type.__name__, key))

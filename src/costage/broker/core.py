@@ -38,6 +38,7 @@ from costage.protocol.monitoring_api import GetOverview
 from costage.protocol.mover_api import MoverOrders, MoverReport
 from costage.protocol.rpc_base import BrokerRequest, GetRevision
 from costage.protocol.service_api import AgentReply, AgentReport
+from costage.store.environments import EnvironmentCipher
 from costage.store.namespace import Namespace
 
 ReplyT = TypeVar("ReplyT")
@@ -58,6 +59,7 @@ class BrokerCore:
         indexes = indexes or StateIndexes(config, state, namespace, now)
         indexes.begin_term(now)
         self.context = context = indexes.context
+        context.environment_cipher = EnvironmentCipher(content_key)
         self.guard = RequestGuard(context, content_key)
         self._servers = ServerMonitor(context)
         self._layouts = LayoutManager(context)

@@ -9,6 +9,7 @@ from costage.broker.archiver import run_archiver
 from costage.broker.core import BrokerCore
 from costage.broker.core_runner import CoreRunner
 from costage.broker.election import Election
+from costage.broker.environments import EnvironmentCollector
 from costage.broker.indexes import StateIndexes
 from costage.broker.recovery.search import run_recovery
 from costage.broker.tape.clock import LeaderClock, extend_recall_windows
@@ -111,7 +112,9 @@ class Term:
             async with asyncio.TaskGroup() as tasks:
                 archiver = tasks.create_task(run_archiver(self.runner))
                 recovery = tasks.create_task(run_recovery(self.runner, follower.process.site, self._content_key))
+                collector = tasks.create_task(EnvironmentCollector(self.runner, self._writer).run_forever())
                 await self.runner.run(self._commit_changes)
+                collector.cancel()
                 archiver.cancel()
                 recovery.cancel()
         finally:
@@ -124,7 +127,7 @@ class Term:
         is_idle = self._checkpoint_task is None or self._checkpoint_task.done()
         # At this moment the state has no uncommitted change other than `changes`.
         checkpoint = is_idle and self._follower.logged.is_checkpoint_due() and self._writer.prepare_checkpoint()
-        await self._writer.commit_changes(changes, now)
+        await self._writer.commit_changes(changes, now, self._indexes.context.take_environments())
         self._follower.handle_commit()
         if checkpoint:
             self._checkpoint_task = self._tasks.create_task(self._writer.write_checkpoint(*checkpoint))

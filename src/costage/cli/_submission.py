@@ -94,6 +94,8 @@ def submit_job(dataset: Sequence[str], files_from: str | None, worker_command: l
 
 
 def report_submission(status: JobView, options: dict[str, Any]) -> None:
+    if status.repetition_note:
+        return  # The client has logged the note.
     values = {"site": status.site}
     if status.kind == JobKind.COMPUTE:
         values["workers"] = str(status.worker_count)

@@ -1,6 +1,7 @@
 """The Python API. The data path is imported on first use, so that metadata commands start quickly."""
 
 import copy
+import logging
 import os
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
@@ -188,7 +189,10 @@ class Client:
     def _submit_spec(self, spec: JobSpec, dry_run: bool = False) -> job_api.JobView:
         if spec.site is not None and spec.site != ANY_SITE:
             self.session.config.get_site(spec.site)
-        return self.session.call(job_api.SubmitJob(spec, self.session.site, dry_run))
+        status = self.session.call(job_api.SubmitJob(spec, self.session.site, dry_run))
+        if status.repetition_note:
+            logging.getLogger(__name__).warning("costage: %s", status.repetition_note)
+        return status
 
 
 def open(path: PathArgument, mode: str = "rb", *, timeout: float | None = None, **storage_options: Any) -> Any:

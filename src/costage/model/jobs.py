@@ -73,7 +73,6 @@ class Job(Record, frozen=True):
 
     job_id: int
     user: str
-    submission_id: str
     spec: JobSpec
     site: str
     """A site's name, or `ANY_SITE`."""
@@ -89,6 +88,10 @@ class Job(Record, frozen=True):
     """The scopes of the submitter's token, which bound those of the job's token."""
     slots_per_worker: int = 1
     """More than 1 if a worker needs more CPUs or memory than a slot has."""
+    has_environment: bool = False
+    """The environment is stored apart from the state, and `spec` lacks it."""
+    environment_digests: dict[int, int] = msgspec.field(default_factory=dict)
+    """For a job with a name: by the keyed hash of each variable's name, that of its value."""
 
     @property
     def slot_count(self) -> int:
@@ -181,7 +184,7 @@ class JobStatus(Record, frozen=True):
     is_launched: bool = False
     """The agent has reported that this attempt runs."""
     retry_id: str = ""
-    """The `submission_id` of the latest retry."""
+    """The request id of the latest retry."""
     finished_tasks: bytes = b""
     """A bitmap, over all attempts. Use `list_unfinished_tasks`, since a record of release 0.1 has none."""
 

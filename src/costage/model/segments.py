@@ -87,6 +87,17 @@ class OutputTombstone(Record, frozen=True):
     path: str
 
 
+class Purge(Record, frozen=True):
+    """Ends a migration that removed secrets. Each copy of the state takes a checkpoint, which drops earlier deltas."""
+
+    name: str
+    segment_ids: tuple[str, ...]
+    """Replaced segments, whose files are deleted without the usual retention."""
+    checkpoint_count: int = 0
+    committed_at: float = 0.0
+    """The time of the latest of those checkpoints."""
+
+
 class Archival(Record, frozen=True):
     """Removes a record from the state because a segment now holds it."""
 

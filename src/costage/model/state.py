@@ -29,7 +29,7 @@ from costage.model.records import (
     Upload,
     UserPolicy,
 )
-from costage.model.segments import Archival, CatalogSegment, OutputTombstone
+from costage.model.segments import Archival, CatalogSegment, OutputTombstone, Purge
 
 Change = (
     Archival
@@ -43,6 +43,7 @@ Change = (
     | Layout
     | Output
     | OutputTombstone
+    | Purge
     | Recall
     | RecallCharge
     | RecallCompletion
@@ -130,10 +131,12 @@ class ClusterState:
         self.job_statuses: dict[int, JobStatus] = {}
         self.job_plans: dict[int, JobPlan] = {}
         self.output_tombstones: dict[str, OutputTombstone] = {}
+        self.purges: dict[str, Purge] = {}
         self.observers: list[Observer] = []
         # By record class name. A record refers only to records of earlier tables.
         self.tables: dict[str, dict[Any, Any]] = {
             "CatalogSegment": self.segments,
+            "Purge": self.purges,
             "Dataset": self.datasets,
             "Server": self.servers,
             "Layout": self.layouts,

@@ -42,6 +42,8 @@ class JobView(msgspec.Struct, frozen=True, kw_only=True):
     recall_size: int = 0
     notices: tuple[Notice, ...] = ()
     failed_worker_indexes: tuple[int, ...] = ()
+    repetition_note: str = ""
+    """Set in the reply to a submission that created no job, because one had its name already."""
 
 
 class SubmitJob(ChangeRequest[JobView], frozen=True):

@@ -1,4 +1,4 @@
-"""Backups of the control state and the catalog: ZIP files with the members `state` and `segments/ID`."""
+"""Backups of the control state and the catalog: ZIP files with `state`, `environments`, `segments/ID`."""
 
 import asyncio
 import functools
@@ -21,6 +21,7 @@ from costage.model.state import ClusterState
 from costage.protocol.store_api import WriteSegment
 from costage.store import log
 from costage.store.codec import decode_value, encode_value
+from costage.store.environments import may_run_again, parse_job_id, scan_environments
 from costage.store.etcd import DEFAULT_TIMEOUT, EtcdClient, build_put, connect_etcd
 from costage.store.log_writer import LEASE_DURATION, LogWriter
 from costage.store.peers import TRANSFER_TIMEOUT, PeerClient, connect_peers
@@ -28,6 +29,7 @@ from costage.store.registration import ProgressCallback, wait_for_catalogs
 from costage.store.segment_store import compute_segment_id, fetch_segment
 
 _STATE_MEMBER = "state"
+_ENVIRONMENTS_MEMBER = "environments"
 _SEGMENT_PREFIX = "segments/"
 _LEADER_NAME = "admin restore"
 
@@ -53,12 +55,23 @@ async def create_backup(config: ClusterConfig, path: Path, report_progress: Prog
         state = log.load_image(image).state
         if not state.sequence:
             raise UnavailableError("etcd holds no control state: no broker has run yet")
+        # The broker deletes an environment only after it has committed the job's completion.
+        ended_ids = {job_id for job_id, each in state.job_statuses.items() if not may_run_again(state.time, each)}
+        entries = await scan_environments(etcd, status.revision)
+        environments = {key: value for key, value in entries.items() if parse_job_id(key) not in ended_ids}
         with open_atomically(path) as file, zipfile.ZipFile(file, "w") as archive:
             archive.writestr(_STATE_MEMBER, encode_value(image))
+            archive.writestr(_ENVIRONMENTS_MEMBER, encode_value(environments))
             for index, segment_id in enumerate(state.segments):
                 report_progress("Copying", index, len(state.segments))
                 archive.writestr(_SEGMENT_PREFIX + segment_id, await fetch_segment(peers, segment_id))
     return _summarize_state(state)
+
+
+def _read_environments(archive: zipfile.ZipFile) -> dict[bytes, bytes]:
+    """A backup of format 1 has the environments in its jobs instead."""
+    has_member = _ENVIRONMENTS_MEMBER in archive.namelist()
+    return decode_value(archive.read(_ENVIRONMENTS_MEMBER), dict[bytes, bytes]) if has_member else {}
 
 
 def load_backup(path: Path) -> log.LoggedState:
@@ -66,6 +79,7 @@ def load_backup(path: Path) -> log.LoggedState:
     try:
         with zipfile.ZipFile(path) as archive:
             logged = log.load_image(decode_value(archive.read(_STATE_MEMBER), log.Image))
+            _read_environments(archive)
             for segment_id in logged.state.segments:
                 if compute_segment_id(archive.read(_SEGMENT_PREFIX + segment_id)) != segment_id:
                     raise IntegrityError(f"segment {segment_id} is corrupt")
@@ -132,7 +146,12 @@ class _RemoteSegments:
 
 
 async def _replace_state(
-    config: ClusterConfig, etcd: EtcdClient, logged: log.LoggedState, min_epoch: int, segments: _RemoteSegments
+    config: ClusterConfig,
+    etcd: EtcdClient,
+    logged: log.LoggedState,
+    min_epoch: int,
+    segments: _RemoteSegments,
+    environments: dict[bytes, bytes],
 ) -> None:
     """Take the leadership from the brokers, if any runs, for as long as the rewrite takes."""
     previous_epoch = (await log.read_log_status(etcd, DEFAULT_TIMEOUT)).leader.epoch
@@ -143,6 +162,7 @@ async def _replace_state(
 
     async def rewrite_after_lease() -> None:
         await asyncio.sleep(LEASE_DURATION)
+        await writer.write_entries(environments)
         await writer.rewrite_state()
 
     rewrite = asyncio.create_task(rewrite_after_lease())
@@ -174,11 +194,12 @@ async def restore_backup(
             raise ConflictError("the cluster still has a catalog or jobs: --force replaces them with the backup's")
         segments = _RemoteSegments(peers, statuses)
         with zipfile.ZipFile(path) as archive:
+            environments = _read_environments(archive)
             for index, segment_id in enumerate(logged.state.segments):
                 report_progress("Copying", index, len(logged.state.segments))
                 await segments.write_segment(archive.read(_SEGMENT_PREFIX + segment_id))
         min_epoch = 1 + max(each.epoch for each in [logged.position, *positions])
-        await _replace_state(config, etcd, logged, min_epoch, segments)
+        await _replace_state(config, etcd, logged, min_epoch, segments, environments)
         await wait_for_catalogs(peers, logged.position.sequence, len(logged.state.segments), report_progress)
         started_at = time.monotonic()
         while (current := await _read_state(etcd)).is_searching_outputs:

@@ -59,9 +59,15 @@ def open_database(path: Path | None, schema: str) -> sqlite3.Connection:
     """Open a database that survives a crash intact, but may lose its last transactions in a power failure."""
     connection = sqlite3.connect(path or ":memory:", timeout=60, check_same_thread=False)
     connection.executescript(
+        "PRAGMA secure_delete=ON;"
         f"PRAGMA journal_mode=WAL; PRAGMA synchronous=NORMAL; PRAGMA journal_size_limit={64 << 20}; {schema}"
     )
     return connection
+
+
+def erase_deleted_rows(connection: sqlite3.Connection) -> None:
+    """Empty the write-ahead log, which has earlier versions of pages."""
+    connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
 
 
 def remove_database(path: Path) -> None:
@@ -164,6 +170,7 @@ class Catalog:
         except sqlite3.Error:
             self.segments = previous_segments
             raise
+        erase_deleted_rows(connection)
 
     def _select_files(self, condition: str, *parameters: object) -> list[FileInfo]:
         return list(itertools.starmap(FileInfo, self._run_query(f"SELECT * FROM files WHERE {condition}", *parameters)))

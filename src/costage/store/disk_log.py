@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from costage.model.errors import CostageError
-from costage.store.catalog import open_database, remove_database
+from costage.store.catalog import erase_deleted_rows, open_database, remove_database
 from costage.store.codec import decode_value, encode_value
 from costage.store.log import Checkpoint, Image, LoggedState, load_image
 from costage.store.pages import Snapshot
@@ -91,6 +91,8 @@ class DiskLog:
             pages, index = snapshot.encode_pages(index, max_count=1024, max_size=2**24)
             connection.executemany("DELETE FROM pages WHERE name = ?", ((name,) for name in pages))
             connection.executemany("INSERT INTO pages VALUES (?,?)", (page for page in pages.items() if page[1]))
+        connection.commit()
+        erase_deleted_rows(connection)
 
     def _run_transaction(self, write: Callable[[], object], is_full: bool = False) -> None:
         # After a failure the copy lacks an entry, so only a full checkpoint may follow.

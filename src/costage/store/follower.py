@@ -83,12 +83,12 @@ class StateFollower:
         async with contextlib.AsyncExitStack() as stack:
             self.peers = await stack.enter_async_context(connect_peers(config, process))
             create_directory(directory)
-            # The state includes each job's environment.
+            # The state includes each job's command.
             directory.chmod(0o700)
             disk_marker.remove_marker_if_restored(directory)
             self.segments = SegmentStore(directory / "segments", process.site, self.peers)
             self.catalog = open_catalog(directory)
-            self._etcd = await stack.enter_async_context(connect_etcd(config, process.site))
+            self.etcd = await stack.enter_async_context(connect_etcd(config, process.site))
             if process in config.agents:
                 self._disk = stack.enter_context(contextlib.closing(DiskLog(directory / "state-v1.sqlite")))
             self.logged = await self._disk.load() if self._disk else LoggedState()
@@ -189,7 +189,7 @@ class StateFollower:
         await asyncio.sleep(max(0.0, self._head_read_at + _HEAD_READ_INTERVAL - time.monotonic()))
         self._next_head_read, self._head_read_at = None, time.monotonic()
         try:
-            entries = (await self._etcd.read_keys([log.HEAD_KEY], 2 * _ETCD_TIMEOUT)).list_entries()
+            entries = (await self.etcd.read_keys([log.HEAD_KEY], 2 * _ETCD_TIMEOUT)).list_entries()
         except UnavailableError:
             return None
         head: Position = decode_value(entries[0].value, Position) if entries else Position()
@@ -249,16 +249,16 @@ class StateFollower:
             self._disk.append_entry(self.logged, data)
 
     async def _catch_up(self) -> None:
-        status = await log.read_log_status(self._etcd, _ETCD_TIMEOUT)
+        status = await log.read_log_status(self.etcd, _ETCD_TIMEOUT)
         read_at = time.monotonic()
         if self.logged.position.precedes(status.head):
             with contextlib.suppress(LogGapError):
-                for data in await log.read_entries(self._etcd, status, self.logged.position.sequence):
+                for data in await log.read_entries(self.etcd, status, self.logged.position.sequence):
                     self._apply_entry(data)
                     await asyncio.sleep(0)
         if status.head != self.logged.position and not status.head.precedes(self.logged.position):
             _logger.info("loading the control state at delta %d from etcd", status.head.sequence)
-            await self._replace_state(await log.read_image(self._etcd, status, self.segments.ensure_segment))
+            await self._replace_state(await log.read_image(self.etcd, status, self.segments.ensure_segment))
         if (status.leader, status.heartbeat_revision) != (self.status.leader, self.status.heartbeat_revision):
             self.leader_seen_at = read_at
         self.status, self._confirmed_at = status, read_at
@@ -280,7 +280,7 @@ class StateFollower:
                 _logger.info("following the log again: %s", error)
 
     async def _watch_log(self) -> None:
-        watch = self._etcd.watch(log.LOG_PREFIX, self.status.revision + 1, _WATCH_IDLE_TIMEOUT)
+        watch = self.etcd.watch(log.LOG_PREFIX, self.status.revision + 1, _WATCH_IDLE_TIMEOUT)
         async with contextlib.aclosing(watch):
             async for puts in watch:
                 position = self.logged.position

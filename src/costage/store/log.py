@@ -9,7 +9,7 @@ import xxhash
 
 from costage.model.errors import IntegrityError, UnavailableError
 from costage.model.file_table import FileTable
-from costage.model.segments import Segment
+from costage.model.segments import Purge, Segment
 from costage.model.state import COUNTER_NAMES, ClusterState, Delta
 from costage.protocol.store_api import Position
 from costage.store.codec import decode_value
@@ -129,6 +129,8 @@ class LoggedState:
         self.position = compute_position(delta, data)
         self._page_sequences |= dict.fromkeys(find_changed_pages(delta.changes), delta.sequence)
         self._delta_count += 1
+        if any(type(change) is Purge for change in delta.changes):
+            self._delta_count = CHECKPOINT_DELTA_COUNT
         self._change_count += len(delta.changes)
         self._log_size += len(data)
 

@@ -5,7 +5,7 @@ import contextlib
 import logging
 import os
 import time
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from typing import Protocol
 
 from msgspec.structs import replace
@@ -150,8 +150,11 @@ class LogWriter:
         with contextlib.suppress(UnavailableError):
             await self._etcd.transact([self._fence], [put_leader], timeout=0.5)
 
-    async def commit_changes(self, changes: list[Change], now: float) -> None:
-        """Append the changes that were applied to the state since the previous commit, as one delta."""
+    async def commit_changes(self, changes: list[Change], now: float, entries: Mapping[bytes, bytes] = {}) -> None:
+        """Append the changes that were applied to the state since the previous commit, as one delta.
+
+        `entries` are keys outside the log that the changes need. They take no further round trip if they fit.
+        """
         delta = Delta(self.head.sequence + 1, self.epoch, now, changes)
         data = encode_value(log.Entry(self.head.digest, delta))
         if len(data) > MAX_DELTA_SIZE:
@@ -160,9 +163,25 @@ class LogWriter:
         position = log.compute_position(delta, data)
         conditions = [self._fence, compare_value(log.HEAD_KEY, encode_value(self.head))]
         writes = build_large_write(log.get_delta_key(position.sequence), data)
+        if len(entries) < _MAX_PAGE_COUNT and len(data) + sum(map(len, entries.values())) <= MAX_DELTA_SIZE:
+            writes += [build_put(key, value) for key, value in entries.items()]
+        else:
+            await self.write_entries(entries)
         await self._put_once(log.HEAD_KEY, encode_value(position), conditions, writes)
         self.head = position
         self._logged.advance_position(delta, data)
+
+    async def write_entries(self, entries: Mapping[bytes, bytes]) -> None:
+        """Put keys outside the log, and delete those whose value is empty."""
+        pending = list(entries.items())
+        while pending:
+            writes, size = list[Operation](), 0
+            while pending and len(writes) < _MAX_PAGE_COUNT and size < _MAX_PAGE_BATCH_SIZE:
+                key, value = pending.pop()
+                writes += build_large_write(key, value)
+                size += len(value)
+            if not (await self._run_transaction([self._fence], writes)).succeeded:
+                raise self._end_term(f"etcd refused its write of {key.decode()}")
 
     def can_extend_checkpoint(self) -> bool:
         """A state from a peer does not tell which pages changed between etcd's checkpoint and its own position."""

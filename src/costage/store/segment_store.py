@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from costage.model.durable import create_directory, write_file
 from costage.model.errors import IntegrityError, UnavailableError, UsageError
-from costage.model.segments import Segment
+from costage.model.segments import Purge, Segment
 from costage.model.state import ClusterState
 from costage.protocol.store_api import ReadSegment, WriteSegment
 from costage.store.catalog import Catalog, find_obsolete_segments
@@ -102,6 +102,7 @@ class SegmentStore:
 
     async def maintain_catalog(self, catalog: Catalog, state: ClusterState, notify: Callable[[], None]) -> None:
         """Load each committed segment, and call `notify` when the catalog matches the state."""
+        state.observers.append(lambda old, new: self.request_update() if isinstance(new, Purge) else None)
         while True:
             self._is_changed.clear()
             try:
@@ -126,6 +127,11 @@ class SegmentStore:
             (self._directory / record.segment_id).touch()
         if obsolete_records:
             await asyncio.to_thread(catalog.unload_segments, obsolete_records)
+        for purge in state.purges.values():
+            for path in map(self._directory.joinpath, purge.segment_ids):
+                # A later file is from the restore of a backup that precedes the purge.
+                if path.exists() and path.stat().st_mtime <= purge.committed_at:
+                    path.unlink()
         for record in records:
             if record.segment_id not in catalog.segments:
                 segment = await asyncio.to_thread(decode_value, await self.ensure_segment(record.segment_id), Segment)

@@ -130,9 +130,17 @@ def read_reports(directory: JobDirectory) -> dict[str, SupervisorReport]:
     return reports
 
 
+def remove_secrets(directory: JobDirectory) -> None:
+    """Remove the environment of an attempt that has ended."""
+    with contextlib.suppress(OSError):
+        directory.launch_path.with_suffix(".new").unlink(missing_ok=True)
+        directory.launch_path.unlink()
+
+
 def remove_expired_directories(paths: Iterable[Path]) -> None:
     now, total_size = time.time(), 0
     for modified_at, path in sorted(((path.stat().st_mtime, path) for path in paths), reverse=True):
+        remove_secrets(JobDirectory(path))
         total_size += measure_directory_size(path)
         if now - modified_at > RETENTION_TIME or total_size > RETENTION_SIZE:
             shutil.rmtree(path, ignore_errors=True)

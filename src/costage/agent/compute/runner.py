@@ -33,7 +33,7 @@ from costage.agent.compute.watchdog import Watchdog
 from costage.agent.monitoring.job_rates import JobRates
 from costage.agent.reservations import Reservations
 from costage.model.config import ClusterConfig, ProcessConfig, SiteConfig, convert_section
-from costage.model.errors import CostageError, UsageError
+from costage.model.errors import CostageError, UnavailableError, UsageError
 from costage.model.identity import Identity
 from costage.model.jobs import Job, JobState
 from costage.protocol.capabilities import Claims, RequestClass, load_authority
@@ -41,6 +41,8 @@ from costage.protocol.service_api import JobReport
 from costage.protocol.tls import create_client_context
 from costage.protocol.tokens import DEFAULT_LIFETIME, TokenIssuer
 from costage.protocol.user_api import Locations
+from costage.store.environments import fetch_environment
+from costage.store.etcd import CompactedError
 from costage.store.follower import StateFollower
 from costage.transfer.pool import ConnectionPool
 from costage.worker.job_directory import JobDirectory
@@ -226,6 +228,7 @@ class JobRunner:
             interruption = self._scratch_interruptions.get(job_id, interruption)
             report_task.cancel()
             await self._receive_reports(job_id, directory, watchdog)
+        await asyncio.to_thread(directories.remove_secrets, directory)
         results, supervisor_error = await asyncio.to_thread(directories.read_outcome, directory)
         fields = {"job_id": job_id, "reason": interruption.reason if interruption else supervisor_error}
         _logger.info("attempt %d has ended with %d results", attempt.attempt, len(results), extra=fields)
@@ -253,13 +256,22 @@ class JobRunner:
         if usages := watchdog.list_usages():
             self.job_rates.record_progress(time.time(), job_id, 0, sum(usage.read_size for usage in usages))
 
+    async def _fetch_job(self, attempt: Attempt) -> Job | None:
+        """Return the job with its environment, or None if the attempt has ended."""
+        while self.tracker.is_desired(attempt):
+            job = self._follower.state.jobs[attempt.job_id]
+            try:
+                return await fetch_environment(self._follower.etcd, self.config.security_directory, job)
+            except (UnavailableError, CompactedError) as error:
+                _logger.warning("cannot fetch the job's environment: %s", error, extra={"job_id": job.job_id})
+        return None
+
     async def _launch_workers(self, attempt: Attempt, directory: JobDirectory) -> None:
         follower = self._follower
         await follower.has_caught_up.wait()
         await follower.wait_until(lambda: not follower.namespace.get_stale_kinds())
-        if not self.tracker.is_desired(attempt):
+        if not (job := await self._fetch_job(attempt)) or not self.tracker.is_desired(attempt):
             return
-        job = follower.state.jobs[attempt.job_id]
         shares = build_shares(job, attempt, follower.namespace)
         variables = {
             "COSTAGE_CONFIG": str(self._config_path),

@@ -12,11 +12,12 @@ from costage.broker.scheduler.job_specs import MAX_NAME_LENGTH, build_job, check
 from costage.broker.scheduler.lifecycle import JobLifecycle
 from costage.broker.scheduler.queue_planner import QueuePlanner
 from costage.broker.scheduler.reasons import Assessment, Reason
+from costage.broker.scheduler.repetitions import check_repetition
 from costage.broker.scheduler.resources import Resources
 from costage.broker.tape.catalog_changes import update_replaced_inputs
 from costage.model.errors import AccessDeniedError, ConflictError, JobNotFoundError, QuotaExceededError, UsageError
 from costage.model.identity import Identity
-from costage.model.jobs import Job, JobKind, JobSpec, JobState, JobStatus
+from costage.model.jobs import Job, JobKind, JobState, JobStatus
 from costage.model.paths import is_output_path
 from costage.model.records import FileFailure
 from costage.model.segments import SegmentKind
@@ -24,6 +25,7 @@ from costage.model.state import Change
 from costage.model.tasks import count_tasks, list_unfinished_tasks
 from costage.protocol.admin_api import SetJobPriority
 from costage.protocol.job_api import CancelJob, GetJob, JobView, ListJobs, ReleaseReservation, RetryJob, SubmitJob
+from costage.store.environments import RETRY_WINDOW, may_run_again
 
 MAX_QUEUED_JOB_COUNT = 20_000
 MAX_QUEUED_JOB_COUNT_PER_USER = 5_000
@@ -76,18 +78,6 @@ class JobRequests:
             return found
         raise JobNotFoundError(f"no such job: {reference[:MAX_NAME_LENGTH]!r}")
 
-    def _find_earlier_submission(self, user: str, request: SubmitJob) -> tuple[Job, JobStatus] | None:
-        if not request.spec.name or not (found := self._find_job(user, request.spec.name)):
-            return None
-        # Two shells never have the same environment, so it is not an argument.
-        for field in JobSpec.__struct_fields__:
-            if field != "environment" and getattr(found[0].spec, field) != getattr(request.spec, field):
-                raise ConflictError(
-                    f"the name {request.spec.name!r} already belongs to job {found[0].job_id}, "
-                    f"which has a different {field.replace('_', ' ')}"
-                )
-        return found
-
     def _check_access(self, identity: Identity, job: Job) -> None:
         namespace, kind, end_ids = self._context.namespace, job.spec.kind, {job.file_ids[0], job.file_ids[-1]}
         # A scope that covers the directory of all files covers each. Outputs may have been renamed or removed.
@@ -126,8 +116,9 @@ class JobRequests:
         if request.spec.kind is not JobKind.STAGE:
             identity.require_jobs("create")
         validate_spec(request.spec)
-        if found := self._find_earlier_submission(identity.user, request):
-            return self._build_view(*found)
+        if request.spec.name and (found := self._find_job(identity.user, request.spec.name)):
+            note = check_repetition(self._context, identity, request.spec, *found)
+            return replace(self._build_view(*found), repetition_note=note)
         self._check_queue_length(identity.user)
         files = self._context.namespace.resolve_columns(
             request.spec.dataset, identity, allow_incomplete=request.spec.allow_incomplete
@@ -136,10 +127,12 @@ class JobRequests:
         self._resources.index.extend_columns(max(job.file_ids))
         self._check_access(identity, job)
         check_output_size(self._resources, job)
+        job, environment_entries = self._context.environment_cipher.detach_environment(job)
         job_input = JobInput(job, files)
         assessment = self._assess_submission(now, job_input, request.is_dry_run)
         status = JobStatus(job.job_id, JobState.QUEUED, *assessment.reason)
         if not request.is_dry_run:
+            self._context.unsaved_environments |= environment_entries
             self._context.apply(job)
             self._context.apply(status)
             self._resources.inputs.add_input(job_input)
@@ -212,6 +205,11 @@ class JobRequests:
             )
         if job.job_id in self._state.job_plans:
             raise ConflictError(f"the workers of job {job.job_id} are still stopping: retry it when they have exited")
+        if (job.has_environment or job.spec.environment) and not may_run_again(now, status):
+            raise ConflictError(
+                f"job {job.job_id} ended more than {RETRY_WINDOW / 86400:g} days ago, "
+                "so its environment is deleted: submit it again"
+            )
         self._check_queue_length(job.user)
         job, status = update_replaced_inputs(self._context.namespace, job, status)
         self._resources.index.extend_columns(max(job.file_ids))

@@ -94,7 +94,6 @@ def build_job(now: float, resources: Resources, identity: Identity, request: Sub
         job_id=0 if request.is_dry_run else resources.context.state.next_job_id,
         user=identity.user,
         scopes=identity.scopes,
-        submission_id=request.condition.request_id,
         spec=spec,
         site=site,
         worker_count=worker_count,

@@ -1,0 +1,49 @@
+"""Decides whether a submission repeats the one that created the job of the same name."""
+
+import contextlib
+import re
+
+from costage.broker.context import BrokerContext
+from costage.model.errors import ConflictError, PathNotFoundError
+from costage.model.identity import Identity
+from costage.model.jobs import Job, JobSpec, JobStatus
+
+_SESSION_VARIABLE = re.compile(
+    r"_|SHLVL|(OLD)?PWD|DISPLAY|XAUTHORITY|WINDOW(ID)?|STY|COLUMNS|LINES|GPG_TTY|KRB5CCNAME|COSTAGE_(CONFIG|SITE)"
+    r"|(TERM|TMUX|SSH_|XDG_|DBUS_|VSCODE_|SLURM_|BEARER_TOKEN).*"
+)
+"""These differ between two logins of one user."""
+_MAX_LISTED_VARIABLE_COUNT = 10
+
+
+def check_repetition(context: BrokerContext, identity: Identity, spec: JobSpec, job: Job, status: JobStatus) -> str:
+    """Raise ConflictError if `spec` asks for other work than `job` does. Return the note for the submitter."""
+    conflict = f"the name {spec.name!r} already belongs to job {job.job_id}, which has"
+    for field in JobSpec.__struct_fields__:
+        if field != "environment" and getattr(job.spec, field) != getattr(spec, field):
+            raise ConflictError(f"{conflict} a different {field.replace('_', ' ')}")
+    # A script may have removed the inputs of a finished step before it is run again.
+    with contextlib.suppress(PathNotFoundError):
+        files = context.namespace.resolve_columns(spec.dataset, identity, allow_incomplete=spec.allow_incomplete)
+        file_ids = files.rows["file_id"].tolist()
+        if set(file_ids) != set(job.file_ids):
+            new_count, lost_count = len(set(file_ids) - set(job.file_ids)), len(set(job.file_ids) - set(file_ids))
+            raise ConflictError(
+                f"{conflict} different input files: the dataset has since gained {new_count} and lost {lost_count}"
+            )
+    cipher = context.environment_cipher
+    old_digests = job.environment_digests or cipher.compute_digests(job.spec.environment)
+    changed_digests = {digest for digest, _ in old_digests.items() ^ cipher.compute_digests(spec.environment).items()}
+    command_words = set(re.findall(r"\w+", " ".join(spec.command)))
+    changed_names = [
+        name
+        for name in sorted(command_words.union(spec.environment))
+        if not _SESSION_VARIABLE.fullmatch(name) and cipher.compute_digest(name) in changed_digests
+    ]
+    # Two shells never have the same environment, so only a variable that the command names counts as an argument.
+    if used_names := command_words.intersection(changed_names):
+        raise ConflictError(f"{conflict} a different value of the environment variable {min(used_names)}")
+    note = f"job {job.job_id} already has the name {spec.name!r} and is {status.state}: no new job was created"
+    if changed_names:
+        note += f"; its earlier environment differs in {', '.join(changed_names[:_MAX_LISTED_VARIABLE_COUNT])}"
+    return note

@@ -1,0 +1,85 @@
+"""Jobs' environments, which may hold passwords. Each is encrypted, in its own etcd key, which no follower copies."""
+
+import hmac
+import os
+from collections.abc import Mapping
+from pathlib import Path
+
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+from msgspec.structs import replace
+
+from costage.model.errors import IntegrityError
+from costage.model.jobs import Job, JobState, JobStatus
+from costage.protocol.tls import CAPABILITY_KEY_FILE
+from costage.store.codec import decode_value, encode_value
+from costage.store.etcd import EtcdClient, RangeReply, get_prefix_end
+
+ENVIRONMENT_PREFIX = b"/costage/environment/"
+RETRY_WINDOW = 30 * 86400.0
+"""How long a job that ended without success keeps its environment, and so can be retried."""
+_NONCE_SIZE = 12
+
+
+def may_run_again(now: float, status: JobStatus) -> bool:
+    return status.state is not JobState.COMPLETED and (
+        not status.state.is_final or now - (status.ended_at or now) < RETRY_WINDOW
+    )
+
+
+def get_environment_key(job: Job) -> bytes:
+    # A job id is used again after a submission that was not committed, and after a restore.
+    return ENVIRONMENT_PREFIX + b"%d-%r" % (job.job_id, job.submitted_at)
+
+
+def parse_job_id(key: bytes) -> int:
+    return int(key.removeprefix(ENVIRONMENT_PREFIX).partition(b"-")[0])
+
+
+class EnvironmentCipher:
+    def __init__(self, cluster_key: bytes) -> None:
+        self._cipher = AESGCM(hmac.digest(cluster_key, b"environment encryption", "sha256"))
+        self._digest_key = hmac.digest(cluster_key, b"environment digest", "sha256")
+
+    def compute_digest(self, text: str) -> int:
+        return int.from_bytes(hmac.digest(self._digest_key, text.encode(), "sha256")[:8])
+
+    def compute_digests(self, environment: Mapping[str, str]) -> dict[int, int]:
+        """Return `Job.environment_digests`."""
+        return {self.compute_digest(name): self.compute_digest(f"{name}={text}") for name, text in environment.items()}
+
+    def detach_environment(self, job: Job) -> tuple[Job, dict[bytes, bytes]]:
+        """Return the job without its environment, and the etcd entries to store before that job is committed."""
+        if not (environment := job.spec.environment):
+            return job, {}
+        key, nonce = get_environment_key(job), os.urandom(_NONCE_SIZE)
+        digests = self.compute_digests(environment) if job.spec.name else {}
+        job = replace(job, spec=replace(job.spec, environment={}), has_environment=True, environment_digests=digests)
+        return job, {key: nonce + self._cipher.encrypt(nonce, encode_value(environment), key)}
+
+    def attach_environment(self, job: Job, value: bytes) -> Job:
+        try:
+            data = self._cipher.decrypt(value[:_NONCE_SIZE], value[_NONCE_SIZE:], get_environment_key(job))
+        except InvalidTag:
+            raise IntegrityError(
+                f"the environment of job {job.job_id} was encrypted with another {CAPABILITY_KEY_FILE}: submit it again"
+            ) from None
+        return replace(job, spec=replace(job.spec, environment=decode_value(data, dict[str, str])))
+
+
+async def fetch_environment(etcd: EtcdClient, security_directory: str, job: Job) -> Job:
+    """Return `job` with the environment in its specification."""
+    if not job.has_environment:
+        return job
+    key = get_environment_key(job)
+    # The value never changes, so the nearest member's copy saves a round trip to etcd's leader.
+    entries = list((await etcd.call("kv/range", {"key": key, "serializable": True}, RangeReply)).kvs)
+    if not (entries := entries or await etcd.scan(key, key + b"\0")):
+        raise IntegrityError(f"etcd has lost the environment of job {job.job_id}: submit it again")
+    cipher = EnvironmentCipher(Path(security_directory, CAPABILITY_KEY_FILE).read_bytes())
+    return cipher.attach_environment(job, entries[0].value)
+
+
+async def scan_environments(etcd: EtcdClient, revision: int = 0, *, keys_only: bool = False) -> dict[bytes, bytes]:
+    entries = await etcd.scan(ENVIRONMENT_PREFIX, get_prefix_end(ENVIRONMENT_PREFIX), revision, keys_only=keys_only)
+    return {entry.key: entry.value for entry in entries}
