@@ -14,8 +14,9 @@ import psutil
 import uvloop
 
 from costage.model.config import ServerConfig
-from costage.model.layout import BLOCK_SIZE, build_layout
-from costage.model.tags import TaggedBlock, tag_block, verify_block
+from costage.model.striping.domains import build_layout
+from costage.model.striping.geometry import BLOCK_SIZE
+from costage.model.striping.tags import TaggedBlock, tag_block, verify_block
 from costage.protocol import tls
 from costage.protocol.block import ConnectionFailedError, PieceKey
 from costage.protocol.block_admin import CopyFile, CopyReplica, CopyServer

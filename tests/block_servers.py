@@ -10,8 +10,8 @@ import time
 from costage.blockserver.piece import PieceFile
 from costage.blockserver.service import run_server
 from costage.model.config import ServerConfig, split_address
-from costage.model.layout import BLOCK_SIZE
-from costage.model.tags import TaggedBlock, tag_block
+from costage.model.striping.geometry import BLOCK_SIZE
+from costage.model.striping.tags import TaggedBlock, tag_block
 from costage.protocol import pki, tls
 from costage.protocol.capabilities import Claims, load_authority
 from costage.transfer.admin import ServerAdmin

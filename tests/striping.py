@@ -1,7 +1,8 @@
 """Splits test content into the tagged blocks of a replica."""
 
-from costage.model.layout import get_block_size
-from costage.model.tags import compute_parity, tag_block
+from costage.model.striping.codes import compute_parities
+from costage.model.striping.geometry import get_block_size
+from costage.model.striping.tags import tag_block
 
 
 def stripe_content(layout, content_id, content):
@@ -12,8 +13,7 @@ def stripe_content(layout, content_id, content):
             tag_block(content_id, number, memoryview(content)[number * block_size : (number + 1) * block_size])
             for number in layout.get_data_blocks(len(content), stripe_index)
         ]
-        if layout.parity_count:
-            blocks.append(compute_parity(content_id, stripe_index, blocks))
+        blocks += compute_parities(content_id, stripe_index, blocks, layout.parity_count)
         for block in blocks:
             pieces.setdefault(layout.get_server(content_id, block.number), {})[block.number] = block
     return pieces

@@ -10,8 +10,8 @@ import timeit
 from xxhash import xxh3_128_digest
 
 from costage.blockserver.reply import is_cached
-from costage.model.layout import BLOCK_SIZE, PAGE_SIZE
-from costage.model.tags import TAG_SIZE, tag_block, verify_block, verify_pages
+from costage.model.striping.geometry import BLOCK_SIZE, PAGE_SIZE
+from costage.model.striping.tags import TAG_SIZE, tag_block, verify_block, verify_pages
 from costage.testbed.tape_content import generate_content
 from costage.transfer.buffers import allocate_bytes
 

@@ -9,11 +9,11 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Any
 
-from costage.broker.storage.space import compute_parity_sizes
 from costage.model.config import ClusterConfig, MoverConfig, TapeConfig
 from costage.model.jobs import JobKind, JobPlan, JobState, NoticeKind, find_stop_notice
 from costage.model.records import Replica, ReplicaLocation, ReplicaState
 from costage.model.state import Change, ClusterState
+from costage.model.striping.bulk import compute_parity_sizes
 from costage.protocol.mover_api import MoverReport, RecallOrder, RecallResult
 from costage.protocol.service_api import AgentReport, JobReport, ReplicaKey, ServerHeartbeat
 

@@ -10,7 +10,7 @@ import pytest
 
 import costage
 from benchmarks.reading.cluster import DATASET, stage_dataset
-from costage.model.layout import BLOCK_SIZE
+from costage.model.striping.geometry import BLOCK_SIZE
 from costage.testbed import Topology, wait_until
 from costage.testbed.tape_content import generate_content, matches_content
 

@@ -8,7 +8,7 @@ import pytest
 
 import costage
 from costage.model.errors import IntegrityError
-from costage.model.layout import BLOCK_SIZE
+from costage.model.striping.geometry import BLOCK_SIZE
 from costage.mover.scheduler import MAX_READ_COUNT
 from costage.testbed import ArchiveFile, wait_until
 from costage.testbed.tape_content import generate_content

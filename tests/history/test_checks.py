@@ -7,7 +7,7 @@ import sys
 
 import pytest
 
-from costage.model import layout
+from costage.model.striping import geometry as layout
 from tests.history.checks import find_violations
 from tests.history.checks.history import History
 from tests.history.content import (

@@ -8,8 +8,9 @@ from dataclasses import dataclass, field
 from functools import cache
 
 from costage.model.errors import AccessDeniedError
-from costage.model.layout import BLOCK_SIZE, PAGE_SIZE, build_layout
-from costage.model.tags import TAG_SIZE, count_pages
+from costage.model.striping.domains import build_layout
+from costage.model.striping.geometry import BLOCK_SIZE, PAGE_SIZE
+from costage.model.striping.tags import TAG_SIZE, count_pages
 from costage.protocol.block import BlockMissingError, ConnectionFailedError
 from costage.transfer.connection import SILENCE_TIMEOUT
 from costage.transfer.parts import Read

@@ -13,8 +13,8 @@ from costage.broker.storage.durability import OutputRepairer
 from costage.broker.storage.space import SpaceLedger
 from costage.broker.storage.uploads import UploadManager
 from costage.model.jobs import Job, JobPlan, JobState, JobStatus
-from costage.model.layout import Layout
 from costage.model.records import Output, Recall, ReplicaState
+from costage.model.striping.geometry import Layout
 from costage.mover.scheduler import DriveScheduler
 from costage.protocol.admin_api import SetDraining
 from costage.protocol.block_admin import ServerStatus

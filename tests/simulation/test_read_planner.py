@@ -4,7 +4,7 @@ import random
 import pytest
 
 from costage.client.ranges import iterate_batches, plan_parts
-from costage.model.layout import BLOCK_SIZE, PAGE_SIZE, count_blocks
+from costage.model.striping.geometry import BLOCK_SIZE, PAGE_SIZE, count_blocks, get_parity_number
 from costage.transfer.page_store import PageStore
 from costage.transfer.parts import WHOLE_BLOCK
 from tests.simulation.read_simulator import CONTENT, ReadSimulator
@@ -37,9 +37,20 @@ def test_earlier_stall_of_the_whole_site_does_not_prolong_the_wait_for_a_mute_se
 def test_corrupt_parity_pages_are_reported_and_never_returned():
     simulator = ReadSimulator({"east": 12})
     simulator.get_server(3).fault = "killed"
-    simulator.get_server(-1).fault = "corrupt"
+    parity_numbers = [get_parity_number(0, index) for index in range(2)]
+    for number in parity_numbers:
+        simulator.get_server(number).fault = "corrupt"
     assert simulator.read_parts([PAGES], timeout=1) == math.inf
-    assert simulator.get_server(-1).corruption_reports == [-1]
+    assert all(simulator.get_server(number).corruption_reports == [number] for number in parity_numbers)
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+@pytest.mark.parametrize("other_number", [5, get_parity_number(0), get_parity_number(0, 1)])
+@pytest.mark.parametrize("key", [ALL_BLOCKS[3], PAGES])
+def test_second_parity_block_replaces_a_second_faulty_server(fault, other_number, key):
+    simulator = ReadSimulator({"east": 12})
+    simulator.get_server(3).fault, simulator.get_server(other_number).fault = "killed", fault
+    assert simulator.read_parts([key], timeout=1) < 0.2
 
 
 def test_two_damaged_replicas_complete_each_other():

@@ -6,8 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from costage.model.identity import Identity
-from costage.model.layout import BLOCK_SIZE
 from costage.model.records import FileInfo, ReplicaState
+from costage.model.striping.geometry import BLOCK_SIZE
 from costage.protocol.admin_api import GetClusterStatus
 from costage.protocol.block import PieceKey
 from costage.protocol.stage_api import StageFiles

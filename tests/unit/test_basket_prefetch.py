@@ -13,7 +13,7 @@ from costage.access.mount.basket_reader import BasketReader
 from costage.access.mount.cache_policy import ScanDetector
 from costage.access.mount.root_format import BASKET_TYPE, find_tree_name, load_baskets
 from costage.client.reading import open_input
-from costage.model.layout import PAGE_SIZE
+from costage.model.striping.geometry import PAGE_SIZE
 from tests.unit.test_input_file import session  # noqa: F401
 
 BRANCH_COUNT = 50

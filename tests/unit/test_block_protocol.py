@@ -13,8 +13,8 @@ from hypothesis import strategies as st
 from costage.blockserver.disk import WRITE_BUFFER_COUNT
 from costage.model.config import split_address
 from costage.model.errors import AccessDeniedError, AuthenticationError, CostageError, ProtocolError
-from costage.model.layout import BLOCK_SIZE
 from costage.model.records import Capability
+from costage.model.striping.geometry import BLOCK_SIZE
 from costage.protocol import block
 from costage.protocol.block import HELLO, MAGIC, REPLY_HEADER, VERSION, ConnectionFailedError, Operation, PieceKey
 from costage.protocol.block_admin import CopyServer, DeleteBlocks, DeletePieces, ListInventory, VerifyPiece

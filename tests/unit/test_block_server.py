@@ -6,8 +6,9 @@ import shutil
 import pytest
 
 from costage.model.errors import AccessDeniedError, AuthenticationError, IntegrityError, ProtocolError, UnavailableError
-from costage.model.layout import BLOCK_SIZE, BLOCK_SIZES, PAGE_SIZE, build_layout
-from costage.model.tags import TAG_SIZE, count_pages, verify_block
+from costage.model.striping.domains import build_layout
+from costage.model.striping.geometry import BLOCK_SIZE, BLOCK_SIZES, PAGE_SIZE
+from costage.model.striping.tags import TAG_SIZE, count_pages, verify_block
 from costage.protocol.block import (
     MAX_EXTENT_COUNT,
     BlockMissingError,

@@ -16,7 +16,6 @@ from costage.model.errors import (
     UploadExpiredError,
 )
 from costage.model.identity import Identity
-from costage.model.layout import BLOCK_SIZE, FILE_SIZE_LIMITS, get_stored_size
 from costage.model.records import (
     PROVISIONAL_GENERATION_BASE,
     FileInfo,
@@ -27,6 +26,7 @@ from costage.model.records import (
     UserPolicy,
 )
 from costage.model.state import ClusterState
+from costage.model.striping.geometry import BLOCK_SIZE, FILE_SIZE_LIMITS, get_stored_size
 from costage.protocol.admin_api import SetDraining, SetUserPolicy
 from costage.protocol.rpc_base import GetRevision
 from costage.protocol.service_api import AgentReport, ReplicaKey, ServerHeartbeat

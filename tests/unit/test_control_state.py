@@ -12,7 +12,6 @@ from costage.broker.recovery.names import build_output, parse_manifest
 from costage.broker.storage.space import SpaceLedger
 from costage.model.errors import IntegrityError, ProtocolError, UnavailableError
 from costage.model.identity import Identity
-from costage.model.layout import BLOCK_SIZE, build_layout
 from costage.model.placement import derive_request_key
 from costage.model.records import (
     Output,
@@ -28,6 +27,8 @@ from costage.model.records import (
 )
 from costage.model.segments import ArchiveFile, CatalogSegment, Segment, SegmentKind
 from costage.model.state import COUNTER_NAMES, ClusterState, Delta
+from costage.model.striping.domains import build_layout
+from costage.model.striping.geometry import BLOCK_SIZE
 from costage.protocol.block import PieceKey
 from costage.protocol.block_admin import PieceInfo
 from costage.protocol.user_api import ListDirectory

@@ -10,7 +10,7 @@ import pytest
 from costage.client.direct import MIN_READ_COUNT
 from costage.client.reading import open_input
 from costage.model.config import split_address
-from costage.model.layout import BLOCK_SIZE
+from costage.model.striping.geometry import BLOCK_SIZE
 from costage.transfer.blocking import BlockingConnection
 from costage.transfer.planner import ReadPlanner
 from tests.block_servers import flip_byte

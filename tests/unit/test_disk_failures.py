@@ -8,8 +8,8 @@ import signal
 import pytest
 
 from costage.blockserver.store import PendingWrite, PieceStore
-from costage.model.layout import BLOCK_SIZE
-from costage.model.tags import tag_block
+from costage.model.striping.geometry import BLOCK_SIZE
+from costage.model.striping.tags import tag_block
 from costage.protocol.block import DiskError, PieceKey
 
 KEY = PieceKey(1, 1)

@@ -5,8 +5,9 @@ import random
 
 import pytest
 
-from costage.model.health import build_holding, compute_margin
-from costage.model.layout import BLOCK_SIZE, build_layout, count_blocks
+from costage.model.striping.domains import build_layout
+from costage.model.striping.geometry import BLOCK_SIZE, count_blocks
+from costage.model.striping.health import build_holding, compute_margin
 
 
 def create_layout(site, server_count):
@@ -27,7 +28,7 @@ def is_solvable(layouts, content_id, size, lost_servers):
     return len(basis) == count_blocks(size)
 
 
-@pytest.mark.parametrize("server_counts", [(4,), (4, 4), (3, 5), (4, 6), (2, 11)])
+@pytest.mark.parametrize("server_counts", [(4,), (4, 4), (3, 5), (4, 6), (2, 9)])
 def test_file_survives_every_loss_within_its_margin(server_counts):
     generator, layouts = random.Random(0), [create_layout(*pair) for pair in zip("ab", server_counts, strict=False)]
     servers = [name for layout in layouts for name in layout.servers]

@@ -22,8 +22,9 @@ from costage.agent.compute.heads import fetch_heads
 from costage.client.reading import open_input
 from costage.model.config import split_address
 from costage.model.errors import ConflictError, CostageTimeoutError, IntegrityError, PathNotFoundError, UnavailableError
-from costage.model.layout import BLOCK_SIZE, build_layout
 from costage.model.records import ClusterMap, FileLocation, ReplicaLocation, Server
+from costage.model.striping.domains import build_layout
+from costage.model.striping.geometry import BLOCK_SIZE
 from costage.protocol import tls
 from costage.protocol.block import MAX_EXTENT_COUNT, MAX_READ_SIZE, PieceKey
 from costage.protocol.heads import HEAD_DIRECTORY_VARIABLE, get_head_path

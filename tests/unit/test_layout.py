@@ -5,7 +5,8 @@ import msgspec
 import pytest
 from hypothesis import given, strategies
 
-from costage.model.layout import BLOCK_SIZE, Layout, build_layout, count_blocks, get_stored_size, replace_server
+from costage.model.striping.domains import build_layout, replace_server
+from costage.model.striping.geometry import BLOCK_SIZE, Layout, count_blocks, get_stored_size
 
 
 def make_capacities(server_count, spread=4):
@@ -42,7 +43,7 @@ def test_one_dataset_can_fill_90_percent_of_unequal_servers(server_count, spread
     assert all(used_bytes[server] <= capacity for server, capacity in capacities.items())
 
 
-@pytest.mark.parametrize(("server_count", "shape"), [(1, (1, 0)), (2, (1, 1)), (4, (3, 1)), (9, (8, 1)), (40, (8, 1))])
+@pytest.mark.parametrize(("server_count", "shape"), [(1, (1, 0)), (2, (1, 1)), (4, (3, 1)), (9, (8, 1)), (40, (8, 2))])
 def test_equal_servers_share_reads_equally(server_count, shape):
     layout = build_layout(1, "east", make_capacities(server_count, spread=1))
     assert (layout.data_count, layout.parity_count) == shape
@@ -61,7 +62,7 @@ def test_replacement_spreads_over_survivors_and_moves_no_other_cell():
     assert {old for old, _ in moves} == {"server0"}
     assert len({new for _, new in moves}) == 39
     assert "server0" not in repaired.servers
-    assert all(len(set(row)) == 9 for row in repaired.rows)
+    assert all(len(set(row)) == 10 for row in repaired.rows)
 
 
 def test_row_without_candidate_stays_degraded():

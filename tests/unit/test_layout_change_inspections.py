@@ -1,9 +1,9 @@
 from unittest.mock import MagicMock
 
 from costage.agent.storage import reconciler
-from costage.model.layout import build_layout, replace_server
 from costage.model.records import Replica, ReplicaState, Server
 from costage.model.state import ClusterState
+from costage.model.striping.domains import build_layout, replace_server
 
 
 def test_every_replica_of_a_changed_layout_is_inspected_through_a_bounded_queue(monkeypatch):

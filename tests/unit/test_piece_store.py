@@ -16,8 +16,8 @@ from costage.blockserver.inventory import MAX_DAMAGE_COUNT, Inventory
 from costage.blockserver.scrubber import scrub_pieces
 from costage.blockserver.store import PendingWrite, PieceStore
 from costage.model.errors import UsageError
-from costage.model.layout import BLOCK_SIZE
-from costage.model.tags import TAGS_SIZE
+from costage.model.striping.geometry import BLOCK_SIZE
+from costage.model.striping.tags import TAGS_SIZE
 from costage.protocol.block import DiskError, DiskFullError, PieceDeletedError, PieceKey
 from tests.block_servers import create_block, flip_byte
 

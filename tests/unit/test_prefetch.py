@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from costage.client import reading
 from costage.client.access_pattern import AccessPattern
-from costage.model.layout import BLOCK_SIZE
+from costage.model.striping.geometry import BLOCK_SIZE
 from costage.testbed import wait_until
 from costage.transfer.parts import WHOLE_BLOCK
 from costage.transfer.planner import ReadPlanner

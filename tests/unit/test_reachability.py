@@ -6,9 +6,9 @@ import pytest
 
 from costage.broker.indexes import StateIndexes
 from costage.model.config import SiteConfig, TapeConfig
-from costage.model.layout import build_layout
 from costage.model.records import Replica, ReplicaState, Server, ServerState
 from costage.model.state import ClusterState
+from costage.model.striping.domains import build_layout
 
 
 @pytest.mark.parametrize("down_count", [1, 2, 5, 19])

@@ -7,8 +7,9 @@ from msgspec.structs import replace
 
 from costage.model.config import split_address
 from costage.model.errors import IntegrityError, UnavailableError
-from costage.model.layout import BLOCK_SIZE, BLOCK_SIZES, build_layout
-from costage.model.tags import reconstruct_block
+from costage.model.striping.codes import reconstruct_block
+from costage.model.striping.domains import build_layout
+from costage.model.striping.geometry import BLOCK_SIZE, BLOCK_SIZES
 from costage.protocol.block import PieceKey
 from costage.transfer.send_pacer import SendPacer
 from costage.transfer.writer import CONNECTION_WINDOW, PREFETCH_BLOCK_COUNT, ReplicaWriter, StragglerSet

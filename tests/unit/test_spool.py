@@ -4,9 +4,9 @@ import shutil
 
 import pytest
 
-from costage.model.layout import BLOCK_SIZE, count_blocks
 from costage.model.records import FileInfo
-from costage.model.tags import TAGS_SIZE
+from costage.model.striping.geometry import BLOCK_SIZE, count_blocks
+from costage.model.striping.tags import TAGS_SIZE
 from costage.mover.spool import Spool, SpoolDamagedError
 from costage.tape.drive import CHUNK_SIZE, DriveFailedError, FileUnavailableError, open_drive
 from costage.testbed.tape import ArchiveFile, TapeLibrary, build_tape_config

@@ -6,7 +6,8 @@ from costage.blockserver.disk import Disk
 from costage.blockserver.store import PieceStore
 from costage.blockserver.substitute import CAPACITY_FRACTION, Substitute
 from costage.model.errors import ProtocolError
-from costage.model.layout import build_layout, get_block_size
+from costage.model.striping.domains import build_layout
+from costage.model.striping.geometry import get_block_size
 from costage.protocol.block import BlockMissingError, PieceKey
 from tests.block_servers import BlockServers, write_piece
 from tests.striping import stripe_content

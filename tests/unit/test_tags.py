@@ -1,3 +1,6 @@
+import functools
+import itertools
+import operator
 import random
 
 import pytest
@@ -5,16 +8,15 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from costage.model.errors import IntegrityError
-from costage.model.layout import BLOCK_SIZE, PAGE_SIZE
-from costage.model.tags import (
+from costage.model.striping.codes import compute_parities, reconstruct_block, reconstruct_pages
+from costage.model.striping.geometry import BLOCK_SIZE, PAGE_SIZE
+from costage.model.striping.tags import (
     TAG_SIZE,
     TAGS_SIZE,
     PageBuffer,
+    TaggedBlock,
     compute_page_seeds,
-    compute_parity,
     count_pages,
-    reconstruct_block,
-    reconstruct_pages,
     tag_block,
     verify_block,
     verify_pages,
@@ -24,9 +26,13 @@ CONTENT_ID = 2**64 - 1
 LENGTHS = st.sampled_from([1, PAGE_SIZE, PAGE_SIZE + 1, BLOCK_SIZE - 1, BLOCK_SIZE]) | st.integers(1, BLOCK_SIZE)
 
 
-def create_stripe(*lengths):
+def create_stripe(*lengths, parity_count=1):
     blocks = [tag_block(CONTENT_ID, index, random.Random(index).randbytes(size)) for index, size in enumerate(lengths)]
-    return [*blocks, compute_parity(CONTENT_ID, 0, blocks)]
+    return [*blocks, *compute_parities(CONTENT_ID, 0, blocks, parity_count)]
+
+
+def select_extent(block, offset, length):
+    return TaggedBlock(block.number, *select_pages(block, offset, length))
 
 
 def select_pages(block, offset, length):
@@ -91,8 +97,8 @@ def test_any_block_or_extent_is_reconstructed_with_its_tags(full_count, last_len
         assert reconstruct_block(CONTENT_ID, lost.number, len(lost.data), others) == lost
         offset = first_page % count_pages(len(lost.data)) * PAGE_SIZE
         expected, _ = select_pages(lost, offset, page_count * PAGE_SIZE)
-        operands = [select_pages(block, offset, page_count * PAGE_SIZE) for block in others]
-        assert reconstruct_pages(CONTENT_ID, (lost.number, offset, len(expected)), operands) == expected
+        operands = [select_extent(block, offset, page_count * PAGE_SIZE) for block in others]
+        assert reconstruct_pages(CONTENT_ID, (lost.number, offset, len(expected)), operands).data == expected
 
 
 def test_reconstruction_from_a_corrupt_or_absent_operand_fails():
@@ -101,4 +107,26 @@ def test_reconstruction_from_a_corrupt_or_absent_operand_fails():
         with pytest.raises(IntegrityError):
             reconstruct_block(CONTENT_ID, 0, BLOCK_SIZE, others)
         with pytest.raises(IntegrityError):
-            reconstruct_pages(CONTENT_ID, (0, 0, PAGE_SIZE), [select_pages(block, 0, PAGE_SIZE) for block in others])
+            reconstruct_pages(CONTENT_ID, (0, 0, PAGE_SIZE), [select_extent(block, 0, PAGE_SIZE) for block in others])
+
+
+@pytest.mark.parametrize("lengths", [[1], [31, 5], [3 * PAGE_SIZE] * 7 + [PAGE_SIZE + 1], [BLOCK_SIZE] * 4])
+def test_stripe_with_two_parity_blocks_survives_any_two_losses(lengths):
+    stripe = create_stripe(*lengths, parity_count=2)
+    assert int.from_bytes(stripe[-2].data, "little") == functools.reduce(
+        operator.xor, (int.from_bytes(block.data, "little") for block in stripe[:-2])
+    )
+    for lost, absent in itertools.product(stripe[:-2], stripe):
+        others = [block for block in stripe if block is not lost and block is not absent]
+        absent_number = absent.number if absent.number >= 0 and absent is not lost else None
+        assert reconstruct_block(CONTENT_ID, lost.number, len(lost.data), others, absent_number) == lost
+        offset = (len(lost.data) - 1) // PAGE_SIZE * PAGE_SIZE
+        expected, *operands = (select_extent(block, offset, PAGE_SIZE) for block in (lost, *others))
+        extent = lost.number, offset, len(expected.data)
+        assert reconstruct_pages(CONTENT_ID, extent, operands, absent_number) == expected
+
+
+def test_second_parity_block_has_the_stored_format():
+    """Block 254 has the factor 2**254 = 0x8E, and block 255 the factor 1, modulo the polynomial 0x11D."""
+    blocks = [tag_block(CONTENT_ID, 254, b"\x01\x02"), tag_block(CONTENT_ID, 255, b"\x00\x10")]
+    assert compute_parities(CONTENT_ID, 127, blocks, 2)[1][:2] == (-128 - 2**32, b"\x8e\x11")

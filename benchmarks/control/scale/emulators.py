@@ -14,9 +14,9 @@ import uvloop
 from costage.agent.storage.replica_index import ServerCells
 from costage.model.config import ClusterConfig, split_address
 from costage.model.errors import UnavailableError
-from costage.model.layout import BLOCK_SIZE
 from costage.model.records import Server
 from costage.model.state import ClusterState
+from costage.model.striping.geometry import BLOCK_SIZE
 from costage.protocol import block, block_admin
 from costage.protocol.block import PieceKey
 from costage.protocol.capabilities import load_authority

@@ -17,11 +17,11 @@ import numpy as np
 from benchmarks.control.catalog_import import FILES_PER_CARTRIDGE, FILES_PER_DATASET, MEAN_FILE_SIZE, describe_file
 from costage.model.config import ClusterConfig, split_address
 from costage.model.file_table import FILES_PER_PAGE
-from costage.model.layout import MAX_SERVER_COUNT, build_layout
 from costage.model.placement import ServerIndex
 from costage.model.records import FileInfo, Removal, Replica, ReplicaState, Server
 from costage.model.segments import CatalogSegment, Segment
 from costage.model.state import ClusterState
+from costage.model.striping.domains import MAX_SERVER_COUNT, build_layout
 from costage.store.catalog import Catalog, open_catalog, remove_database
 from costage.store.codec import encode_value
 from costage.store.etcd import EtcdClient

@@ -8,9 +8,9 @@ from costage.agent.wakeups import Wakeups
 from costage.model.config import ClusterConfig
 from costage.model.identity import Identity
 from costage.model.jobs import Job, JobPlan, JobState, JobStatus
-from costage.model.layout import Layout
 from costage.model.records import Server
 from costage.model.state import Change, ClusterState
+from costage.model.striping.geometry import Layout
 from costage.protocol.capabilities import Claims, RequestClass
 from costage.protocol.worker_api import Reservation
 

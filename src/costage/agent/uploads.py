@@ -15,11 +15,11 @@ from costage.model.checksums import Hasher
 from costage.model.config import ClusterConfig
 from costage.model.errors import IntegrityError, PathExistsError, UnavailableError, UploadExpiredError
 from costage.model.identity import Identity
-from costage.model.layout import Layout, get_block_extent
 from costage.model.paths import normalize_path
 from costage.model.placement import OUTPUT_SITE_COUNT, ServerIndex, derive_request_key
 from costage.model.records import FileLocation, ReplicaLocation, UploadManifest, compute_provisional_generation
-from costage.model.tags import TaggedBlock, tag_block
+from costage.model.striping.geometry import Layout, get_block_extent
+from costage.model.striping.tags import TaggedBlock, tag_block
 from costage.protocol.block import PieceKey
 from costage.protocol.capabilities import CapabilityAuthority, Claims, RequestClass
 from costage.protocol.tls import CAPABILITY_KEY_FILE

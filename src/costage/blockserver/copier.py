@@ -8,9 +8,9 @@ from collections.abc import AsyncIterator, Sequence
 
 from costage.model.config import ServerConfig
 from costage.model.errors import UnavailableError
-from costage.model.health import DECODING_DISTANCE
-from costage.model.layout import BLOCK_SIZE, count_blocks
-from costage.model.tags import TaggedBlock
+from costage.model.striping.geometry import BLOCK_SIZE, count_blocks
+from costage.model.striping.health import DECODING_DISTANCE
+from costage.model.striping.tags import TaggedBlock
 from costage.protocol.block import PieceKey
 from costage.protocol.block_admin import CopyFile, CopyResult, CopyServer
 from costage.protocol.capabilities import CapabilityAuthority, RequestClass

@@ -15,7 +15,7 @@ from typing import Any, TypeVar, TypeVarTuple
 
 from costage.blockserver.reply import ReadReply
 from costage.blockserver.store import PieceStore
-from costage.model.layout import BLOCK_SIZE
+from costage.model.striping.geometry import BLOCK_SIZE
 
 HARD_DISK_READ_AHEAD = 8 * BLOCK_SIZE
 WRITE_BUFFER_COUNT = 16

@@ -7,7 +7,7 @@ from typing import Protocol
 
 from costage.blockserver.channel import Channel
 from costage.blockserver.scheduler import Flow, Priority, ReadScheduler
-from costage.model.layout import BLOCK_SIZE
+from costage.model.striping.geometry import BLOCK_SIZE
 from costage.protocol.block import CONNECTION_REQUEST_ID, SLOW_RATE_FRACTION
 from costage.protocol.capabilities import Claims, RequestClass
 

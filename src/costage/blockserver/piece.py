@@ -11,8 +11,8 @@ from pathlib import Path
 
 from xxhash import xxh3_64_intdigest
 
-from costage.model.layout import BLOCK_SIZE, PAGE_SIZE
-from costage.model.tags import TAGS_SIZE, Buffer, TaggedBlock, count_pages, verify_block
+from costage.model.striping.geometry import BLOCK_SIZE, PAGE_SIZE
+from costage.model.striping.tags import TAGS_SIZE, Buffer, TaggedBlock, count_pages, verify_block
 from costage.protocol.block import MAX_RECORD_SIZE, PieceKey
 
 FORMAT_VERSION = 1

@@ -7,8 +7,8 @@ from pathlib import Path
 
 from costage.blockserver.piece import PieceFile
 from costage.model.errors import CostageError, IntegrityError
-from costage.model.layout import BLOCK_SIZE
-from costage.model.tags import TaggedBlock, verify_block
+from costage.model.striping.geometry import BLOCK_SIZE
+from costage.model.striping.tags import TaggedBlock, verify_block
 from costage.protocol.block import BlockMissingError, PieceKey
 from costage.transfer.connection import PendingRequest, ServerEndpoint
 from costage.transfer.pool import ConnectionPool

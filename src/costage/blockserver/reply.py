@@ -7,8 +7,8 @@ from costage.blockserver.channel import Channel
 from costage.blockserver.piece import PieceFile
 from costage.blockserver.store import PieceStore
 from costage.model.errors import IntegrityError, ProtocolError
-from costage.model.layout import PAGE_SIZE
-from costage.model.tags import TAG_SIZE, TAGS_SIZE, Extent
+from costage.model.striping.geometry import PAGE_SIZE
+from costage.model.striping.tags import TAG_SIZE, TAGS_SIZE, Extent
 from costage.protocol.block import REPLY_HEADER, STATUS_OK, BlockMissingError, PieceKey
 
 # Only the event loop's thread uses it, within one call. Bytes that the socket refuses are read again later.

@@ -7,7 +7,7 @@ from collections import Counter
 from collections.abc import Mapping
 from typing import Generic, TypeVar
 
-from costage.model.layout import BLOCK_SIZE
+from costage.model.striping.geometry import BLOCK_SIZE
 from costage.protocol.capabilities import Claims, RequestClass
 
 RESERVED_FACTOR = 1.1

@@ -24,7 +24,7 @@ from costage.blockserver.tunnel import Forwarder
 from costage.model.config import ClusterConfig, ServerConfig, load_config, split_address
 from costage.model.durable import create_directory
 from costage.model.errors import UsageError
-from costage.model.layout import MAX_SERVER_COUNT
+from costage.model.striping.domains import MAX_SERVER_COUNT
 from costage.protocol import tls
 from costage.protocol.block import KEEPALIVE_INTERVAL
 from costage.protocol.capabilities import Claims, RequestClass, load_authority

@@ -23,8 +23,8 @@ from costage.blockserver.store import PendingWrite
 from costage.blockserver.substitute import Substitute
 from costage.blockserver.tunnel import Forwarder
 from costage.model.errors import AccessDeniedError, AuthenticationError, CostageError, ProtocolError
-from costage.model.layout import BLOCK_SIZE
-from costage.model.tags import TAGS_SIZE, TaggedBlock
+from costage.model.striping.geometry import BLOCK_SIZE
+from costage.model.striping.tags import TAGS_SIZE, TaggedBlock
 from costage.protocol.block import (
     BODY_LENGTHS,
     CHALLENGE_SIZE,

@@ -21,8 +21,8 @@ from costage.blockserver.inventory import Inventory
 from costage.blockserver.piece import FORMAT_VERSION, MAX_BLOCK_COUNT, PieceFile
 from costage.model.durable import create_directory, sync_directory, write_file
 from costage.model.errors import CostageError, IntegrityError, ProtocolError, UsageError
-from costage.model.layout import BLOCK_SIZE, PAGE_SIZE, get_stored_size
-from costage.model.tags import TaggedBlock, verify_block
+from costage.model.striping.geometry import BLOCK_SIZE, PAGE_SIZE, get_stored_size
+from costage.model.striping.tags import TaggedBlock, verify_block
 from costage.protocol.block import BlockMissingError, DiskError, DiskFullError, PieceDeletedError, PieceKey
 from costage.protocol.block_admin import PieceInfo
 

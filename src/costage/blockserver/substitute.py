@@ -15,8 +15,9 @@ from typing import NamedTuple
 from costage.blockserver.disk import Disk
 from costage.blockserver.piece import PieceFile
 from costage.model.errors import CostageError, ProtocolError
-from costage.model.layout import MAX_DATA_COUNT, Layout, count_blocks
-from costage.model.tags import TaggedBlock, reconstruct_block
+from costage.model.striping.codes import reconstruct_block
+from costage.model.striping.geometry import MAX_DATA_COUNT, Layout, count_blocks
+from costage.model.striping.tags import TaggedBlock
 from costage.protocol.block import BlockMissingError, PieceKey
 from costage.transfer.connection import PendingRequest, ServerEndpoint
 from costage.transfer.pool import ConnectionPool

@@ -8,7 +8,7 @@ from collections.abc import Iterable
 from costage.blockserver.channel import WOULD_BLOCK, Channel
 from costage.model.config import split_address
 from costage.model.errors import UnavailableError
-from costage.model.layout import BLOCK_SIZE
+from costage.model.striping.geometry import BLOCK_SIZE
 from costage.protocol.block import HELLO, MAGIC, REQUEST_HEADER, VERSION, Operation, configure_wide_area_socket
 from costage.transfer.detour import ServerEndpoint
 

@@ -9,10 +9,10 @@ from costage.broker.storage.space import SpaceLedger
 from costage.model.config import ClusterConfig
 from costage.model.identity import Identity
 from costage.model.jobs import Job
-from costage.model.layout import Layout
 from costage.model.placement import ServerIndex
 from costage.model.records import FileInfo, Removal, RemovedContent, Replica, ReplicaState, Upload, UserPolicy
 from costage.model.state import Change, ClusterState
+from costage.model.striping.geometry import Layout
 from costage.protocol.service_api import REPORT_INTERVAL, AgentReport
 from costage.store.environments import EnvironmentCipher
 from costage.store.namespace import Namespace

@@ -3,7 +3,7 @@
 import math
 from dataclasses import dataclass
 
-from costage.model.layout import BLOCK_SIZE
+from costage.model.striping.geometry import BLOCK_SIZE
 
 READ_AHEAD_TIME = 2.0
 _INITIAL_READ_AHEAD_TIME = 0.3

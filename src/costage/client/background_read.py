@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from costage.client.fragments import plan_parts
 from costage.client.ranges import Range, iterate_batches
 from costage.client.read_context import ReadCall
-from costage.model.tags import Buffer
+from costage.model.striping.tags import Buffer
 from costage.transfer.parts import Part, PartKey, Read
 
 

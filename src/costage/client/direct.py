@@ -17,8 +17,8 @@ from costage.client.fragments import Fragment, plan_parts
 from costage.client.reservation_monitor import ReservationMonitor
 from costage.client.worker_share import get_worker_thread_count
 from costage.model.errors import IntegrityError
-from costage.model.layout import count_blocks, get_block_extent
-from costage.model.tags import TAG_SIZE, TAGS_SIZE, PageBuffer, TaggedBlock, compute_page_seeds, verify_block
+from costage.model.striping.geometry import count_blocks, get_block_extent
+from costage.model.striping.tags import TAG_SIZE, TAGS_SIZE, PageBuffer, TaggedBlock, compute_page_seeds, verify_block
 from costage.protocol.block import MAX_READ_SIZE, Operation, PieceKey, encode_extents
 from costage.transfer.blocking import BlockingConnection, SilentServerError, iterate_readable_connections
 from costage.transfer.parts import WHOLE_BLOCK, PartKey, get_part_length

@@ -1,6 +1,6 @@
 """Maps the fragments of byte ranges to the pages that contain them. Sans-I/O."""
 
-from costage.model.layout import PAGE_SIZE, get_block_size
+from costage.model.striping.geometry import PAGE_SIZE, get_block_size
 from costage.transfer.parts import WHOLE_BLOCK, PartKey
 
 Fragment = tuple[int, int, int]

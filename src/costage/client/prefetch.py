@@ -12,7 +12,7 @@ from costage.client.ranges import Range, fetch_pages, fetch_ranges
 from costage.client.read_ahead import ReadAhead
 from costage.client.read_context import ReadCall, ReadContext
 from costage.client.worker_share import get_worker_thread_count
-from costage.model.layout import count_blocks, get_block_extent
+from costage.model.striping.geometry import count_blocks, get_block_extent
 from costage.transfer.estimates import BACKGROUND_SLACK
 from costage.transfer.page_store import PageStore
 from costage.transfer.parts import WHOLE_BLOCK, Part, PartKey, Read, get_part_length

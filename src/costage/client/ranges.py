@@ -8,8 +8,8 @@ from typing import NamedTuple
 from costage.client.fragments import Fragment, plan_parts
 from costage.client.read_context import ReadCall
 from costage.client.reservation_monitor import MAX_REQUEST_SLACK
-from costage.model.layout import BLOCK_SIZE, PAGE_SIZE
-from costage.model.tags import Buffer
+from costage.model.striping.geometry import BLOCK_SIZE, PAGE_SIZE
+from costage.model.striping.tags import Buffer
 from costage.transfer.page_store import FileRange, PageStore
 from costage.transfer.parts import Part, PartKey, Read
 

@@ -16,9 +16,9 @@ from costage.client.locations import RemoteFile
 from costage.client.read_context import ReadCall, ReadContext
 from costage.client.worker_share import get_worker_thread_count
 from costage.model.errors import UsageError
-from costage.model.layout import BLOCK_SIZE, count_blocks
 from costage.model.paths import is_output_path
-from costage.model.tags import Buffer
+from costage.model.striping.geometry import BLOCK_SIZE, count_blocks
+from costage.model.striping.tags import Buffer
 from costage.model.units import parse_size
 from costage.protocol.heads import load_head
 from costage.transfer.estimates import SiteEstimate

@@ -5,10 +5,10 @@ from collections.abc import Sequence
 from functools import partial
 
 from costage.model.config import ClusterConfig
-from costage.model.health import Holding, build_holding, compute_margin, is_recoverable
-from costage.model.layout import Layout
 from costage.model.records import Replica, ReplicaState, Server, ServerState
 from costage.model.state import Change, ClusterState
+from costage.model.striping.geometry import Layout
+from costage.model.striping.health import Holding, build_holding, compute_margin, is_recoverable
 
 OUTPUT_SITE_COUNT = 2
 
@@ -36,6 +36,8 @@ class ServerIndex:
     def __init__(self, state: ClusterState) -> None:
         self._state = state
         self._active_layouts: dict[tuple[str, bool], list[Layout]] = {}
+        self.hosts: dict[str, str] = {}
+        """The failure domain of each server."""
         self.lost: set[str] = set()
         self.unavailable: set[str] = set()
         """Lost or unreachable servers."""
@@ -52,6 +54,7 @@ class ServerIndex:
         if isinstance(old or new, Server | Layout):
             self._active_layouts.clear()
         if isinstance(new, Server):
+            self.hosts[new.name] = new.failure_domain
             (self.draining.add if new.is_draining else self.draining.discard)(new.name)
             (self.lost.add if new.state is ServerState.LOST else self.lost.discard)(new.name)
             (self.unavailable.discard if new.is_reachable else self.unavailable.add)(new.name)
@@ -67,23 +70,22 @@ class ServerIndex:
             }
             layouts = self._active_layouts[site, parity] = []
             for _, layout in sorted(self._state.layouts.items(), reverse=True):
-                if uncovered.issuperset(layout.servers) and (layout.parity_count == parity or len(layout.servers) == 1):
+                if uncovered.issuperset(layout.servers) and (
+                    bool(layout.parity_count) == parity or len(layout.servers) == 1
+                ):
                     uncovered.difference_update(layout.servers)
                     layouts.append(layout)
         return self._active_layouts[site, parity]
 
     def is_layout_writable(self, layout: Layout) -> bool:
         """Return whether any file can be sealed in `layout` now."""
-        return len(self.unavailable.intersection(layout.servers)) <= layout.parity_count
+        return layout.tolerates_loss(self.unavailable)
 
     def is_usable_without(self, replica: Replica, servers: set[str]) -> bool:
         """Return whether the replica can be sealed, and read whole, without `servers`."""
         if not servers:
             return True
         layout = self._state.layouts[replica.layout_id]
-        if not replica.size:
-            # An empty output has a piece without blocks on each server of its first row.
-            return not servers.issuperset(layout.get_row(replica.content_id, 0))
         return layout.is_readable(replica.content_id, replica.size, servers.intersection(layout.servers))
 
     def uses_draining_server(self, replica: Replica) -> bool:

@@ -7,7 +7,7 @@ import enum
 
 import msgspec
 
-from costage.model.layout import Layout
+from costage.model.striping.geometry import Layout
 
 PROVISIONAL_GENERATION_BASE = 1 << 62
 """The broker numbers generations from 1. A small output is written before the broker hears of it, which saves two round
@@ -68,6 +68,12 @@ class Server(Record, frozen=True):
     write_error: str = ""
     inventory_id: str = ""
     """The latest inventory that an agent reconciled; empty once the server was lost."""
+    host: str = ""
+
+    @property
+    def failure_domain(self) -> str:
+        """A record of format 1 has no `host` until the server's next heartbeat."""
+        return self.host or self.address.rpartition(":")[0] or self.name
 
     @property
     def is_reachable(self) -> bool:

@@ -7,7 +7,6 @@ import msgspec
 
 from costage.model.file_table import FileTable
 from costage.model.jobs import Job, JobPlan, JobStatus, RecallCharge
-from costage.model.layout import Layout
 from costage.model.records import (
     PROVISIONAL_GENERATION_BASE,
     ClusterMap,
@@ -30,6 +29,7 @@ from costage.model.records import (
     UserPolicy,
 )
 from costage.model.segments import Archival, CatalogSegment, OutputTombstone, Purge
+from costage.model.striping.geometry import Layout
 
 Change = (
     Archival

@@ -22,9 +22,9 @@ from typing import BinaryIO
 from costage.model.checksums import Hasher, get_algorithm
 from costage.model.durable import sync_directory
 from costage.model.errors import IntegrityError
-from costage.model.layout import BLOCK_SIZE, count_blocks, get_block_extent, get_block_size
 from costage.model.records import FileInfo
-from costage.model.tags import TAGS_SIZE, TaggedBlock, tag_block, verify_block
+from costage.model.striping.geometry import BLOCK_SIZE, count_blocks, get_block_extent, get_block_size
+from costage.model.striping.tags import TAGS_SIZE, TaggedBlock, tag_block, verify_block
 from costage.model.units import format_size
 from costage.tape.drive import DriveFailedError, FileUnavailableError, TapeDrive, TapeFile, TapeReadError
 

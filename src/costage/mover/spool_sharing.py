@@ -9,8 +9,8 @@ from collections.abc import AsyncIterator, Iterator
 from costage.model.config import ClusterConfig, MoverConfig
 from costage.model.errors import CostageError
 from costage.model.identity import Identity
-from costage.model.layout import count_blocks
 from costage.model.records import FileInfo
+from costage.model.striping.geometry import count_blocks
 from costage.mover.spool import Spool, SpoolDamagedError
 from costage.protocol.mover_api import ReadSpoolBlock
 from costage.protocol.rpc_async import AsyncRpcClient

@@ -19,8 +19,8 @@ from costage.model.errors import (
     ProtocolError,
     UnavailableError,
 )
-from costage.model.layout import BLOCK_SIZE, PAGE_SIZE
-from costage.model.tags import TAGS_SIZE, Buffer, Extent
+from costage.model.striping.geometry import BLOCK_SIZE, PAGE_SIZE
+from costage.model.striping.tags import TAGS_SIZE, Buffer, Extent
 
 MAGIC = b"CSTG"
 VERSION = 1

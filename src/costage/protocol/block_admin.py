@@ -4,7 +4,7 @@ from typing import Annotated
 
 import msgspec
 
-from costage.model.layout import Layout
+from costage.model.striping.geometry import Layout
 from costage.protocol.block import PieceKey, UInt64
 from costage.protocol.capabilities import RequestClass
 from costage.protocol.conditions import Condition, Revision

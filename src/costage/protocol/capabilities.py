@@ -14,8 +14,8 @@ from pathlib import Path
 import msgspec
 
 from costage.model.errors import AccessDeniedError, AuthenticationError, UsageError
-from costage.model.layout import count_blocks
 from costage.model.records import Capability
+from costage.model.striping.geometry import count_blocks
 from costage.protocol.block import CONNECTION_REQUEST_ID, Operation, PieceKey, encode_request_header
 from costage.protocol.tls import CAPABILITY_KEY_FILE
 

@@ -6,7 +6,7 @@ from typing import Literal
 
 import msgspec
 
-from costage.model.tags import verify_pages
+from costage.model.striping.tags import verify_pages
 
 HEAD_DIRECTORY_VARIABLE = "COSTAGE_HEAD_DIRECTORY"
 

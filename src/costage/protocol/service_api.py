@@ -28,6 +28,7 @@ class ServerHeartbeat(msgspec.Struct, frozen=True):
     write_error: str = ""
     """Why the server cannot store pieces, such as ENOSPC."""
     inventory_id: str = ""
+    host: str = ""
 
 
 class ReplicaKey(msgspec.Struct, frozen=True, array_like=True, order=True, gc=False):

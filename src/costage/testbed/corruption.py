@@ -10,7 +10,7 @@ from typing import Literal
 from costage.blockserver.piece import PieceFile
 from costage.blockserver.store import parse_piece_name
 from costage.model.errors import UsageError
-from costage.model.tags import TAGS_SIZE
+from costage.model.striping.tags import TAGS_SIZE
 
 Mode = Literal["flip", "swap", "truncate"]
 """Flip one bit of each block; exchange blocks of equal length, with their tags; or cut each piece in half."""

@@ -13,7 +13,7 @@ from typing import Any, cast
 from costage.model.config import split_address
 from costage.model.errors import CostageError, IntegrityError
 from costage.model.records import Capability
-from costage.model.tags import TAGS_SIZE, Buffer, Extent, TaggedBlock
+from costage.model.striping.tags import TAGS_SIZE, Buffer, Extent, TaggedBlock
 from costage.protocol.block import (
     CONNECTION_REQUEST_ID,
     HELLO,

@@ -2,8 +2,8 @@
 
 from collections.abc import Iterator, Sequence
 
-from costage.model.layout import PAGE_SIZE
-from costage.model.tags import TAG_SIZE, Buffer, count_pages
+from costage.model.striping.geometry import PAGE_SIZE
+from costage.model.striping.tags import TAG_SIZE, Buffer, count_pages
 
 FileRange = tuple[int, int]
 """`(offset, length)` in the file."""

@@ -3,20 +3,11 @@
 import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
-from costage.model.layout import PAGE_SIZE
-from costage.model.tags import (
-    TAG_SIZE,
-    Buffer,
-    Extent,
-    TaggedBlock,
-    count_pages,
-    reconstruct_block,
-    reconstruct_pages,
-    verify_block,
-    verify_pages,
-    xor_buffers,
-)
+from costage.model.striping.codes import reconstruct_block, reconstruct_pages
+from costage.model.striping.geometry import PAGE_SIZE
+from costage.model.striping.tags import TAG_SIZE, Buffer, Extent, TaggedBlock, count_pages, verify_block, verify_pages
 from costage.transfer.connection import ServerEndpoint
 from costage.transfer.estimates import STALE_TIME, ServerEstimate
 from costage.transfer.page_store import FileRange, PageStore
@@ -87,7 +78,7 @@ class Part:
     review_at: float = math.inf
     """When the planner next looks for a faster route."""
     fetches: list["Fetch"] = field(default_factory=list)
-    reconstructions: dict[tuple[str, int], list["Part"]] = field(default_factory=dict)
+    reconstructions: dict["Reconstruction", list["Part"]] = field(default_factory=dict)
     """The operands of each reconstruction in progress, parity last, by parity server name and generation."""
     dependents: list["Part"] = field(default_factory=list)
     """The parts that have this one as an operand."""
@@ -111,20 +102,29 @@ class Part:
             return verify_block(content_id, TaggedBlock(self.block_number, data, tags))
         return self.block_number < 0 or verify_pages(content_id, [(self.block_number, self.runs)], data, tags)
 
-    def reconstruct_data(self, operands: list["Part"]) -> tuple[Buffer, bytes]:
+    def reconstruct_data(self, operands: list["Part"], absent_number: int | None) -> tuple[Buffer, bytes]:
         """Return the verified data and its original tags. Raises IntegrityError."""
         content_id = self.read.file.content_id
         if not self.runs:
             blocks = [TaggedBlock(operand.block_number, operand.data, operand.tags) for operand in operands]
-            return reconstruct_block(content_id, self.block_number, self.length, blocks)[1:]
-        data = bytearray()
+            return reconstruct_block(content_id, self.block_number, self.length, blocks, absent_number)[1:]
+        data, tags = bytearray(), b""
         for extent in self.list_extents():
             # An operand has a prefix of this part's runs, so a run has the same position in each of them.
             start, end = len(data), len(data) + extent[2]
             tag_slice = slice(count_pages(start) * TAG_SIZE, count_pages(end) * TAG_SIZE)
-            pages = [(operand.data[start:end], operand.tags[tag_slice]) for operand in operands]
-            data += reconstruct_pages(content_id, extent, pages)
-        return data, bytes(xor_buffers([operand.tags for operand in operands], count_pages(self.length) * TAG_SIZE))
+            pages = [TaggedBlock(each.block_number, each.data[start:end], each.tags[tag_slice]) for each in operands]
+            result = reconstruct_pages(content_id, extent, pages, absent_number)
+            data += result.data
+            tags += result.tags
+        return data, tags
+
+
+class Reconstruction(NamedTuple):
+    generation: int
+    parity_servers: tuple[str, ...]
+    absent_number: int | None
+    """The data block that a second parity block replaces."""
 
 
 @dataclass(slots=True, eq=False)

@@ -10,8 +10,8 @@ from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 
 from costage.model.errors import AccessDeniedError, AuthenticationError, CostageError, IntegrityError
-from costage.model.layout import PAGE_SIZE, get_block_extent
-from costage.model.tags import TAG_SIZE, Buffer, count_pages
+from costage.model.striping.geometry import PAGE_SIZE, get_block_extent
+from costage.model.striping.tags import TAG_SIZE, Buffer, count_pages
 from costage.protocol.block import MAX_EXTENT_COUNT, MAX_READ_SIZE, BlockMissingError, DiskError
 from costage.transfer.connection import ServerEndpoint
 from costage.transfer.estimates import BACKGROUND_SLACK, STALE_TIME
@@ -270,13 +270,14 @@ class ReadPlanner:
 
     def _start_route(self, now: float, part: Part, route: Route) -> None:
         """Fetch the steps of `route` that are not started."""
-        *sibling_steps, last = route.steps
         operands = [part]
-        if route.is_reconstruction:
-            operands = part.reconstructions.setdefault((last.server_name, last.generation), [])
+        if reconstruction := route.steps[-1].reconstruction:
+            operands = part.reconstructions.setdefault(reconstruction, [])
             if not operands:
-                operands += [self._get_part(part.read, step.block_number, step.runs) for step in sibling_steps]
-                operands.append(Part(part.read, last.block_number, last.runs, last.length))
+                operands += [
+                    self._get_part(part.read, number, runs) if number >= 0 else Part(part.read, number, runs, length)
+                    for number, runs, length, *_ in route.steps
+                ]
                 for operand in operands:
                     operand.dependents.append(part)
         for operand, step in zip(operands, route.steps, strict=True):
@@ -385,10 +386,11 @@ class ReadPlanner:
         for key, operands in part.reconstructions.items():
             if all(operand.data for operand in operands):
                 try:
-                    data, tags = part.reconstruct_data(operands)
+                    data, tags = part.reconstruct_data(operands, key.absent_number)
                 except IntegrityError:
                     # The data operands are verified, so the parity is wrong.
-                    self._record_corruption(now, part.read.file, *key, operands[-1].block_number)
+                    for name, parity in zip(reversed(key.parity_servers), reversed(operands), strict=False):
+                        self._record_corruption(now, part.read.file, name, key.generation, parity.block_number)
                     self._release_operands(part, part.reconstructions.pop(key))
                     self._finish_reconstruction(now, part)
                     self._plan_part(now, part)

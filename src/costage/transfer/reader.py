@@ -7,8 +7,8 @@ import time
 from collections.abc import AsyncGenerator, Iterable, Mapping, Sequence
 
 from costage.model.errors import UnavailableError
-from costage.model.layout import BLOCK_SIZE, MAX_DATA_COUNT, Layout, get_block_extent
-from costage.model.tags import TaggedBlock
+from costage.model.striping.geometry import BLOCK_SIZE, MAX_DATA_COUNT, Layout, get_block_extent
+from costage.model.striping.tags import TaggedBlock
 from costage.protocol.block import PieceKey
 from costage.transfer.connection import PendingRequest, ServerEndpoint
 from costage.transfer.parts import WHOLE_BLOCK, Fetch, Part, PartKey, Read
@@ -133,7 +133,7 @@ class BlockReader:
             connection.request_relay(key, fetch.file.grant, number, length, origin)
         elif fetch.is_substitute:
             layout = fetch.file.replicas[0].layout
-            row = layout.get_row(key.content_id, layout.get_stripe_index(number))
+            row = layout.get_row(key.content_id, layout.get_stripe_index(number))[: layout.data_count + 1]
             connection.request_substitute(key, fetch.file.grant, number, fetch.file.size, row)
         if not fetch.extent_count:
             return connection.read_block(key, fetch.file.grant, number, fetch.length, self._handle_reply, fetch, slack)

@@ -4,10 +4,10 @@ import math
 from collections.abc import Mapping
 from typing import NamedTuple
 
-from costage.model.layout import FILE_SIZE_LIMITS, Layout
+from costage.model.striping.geometry import FILE_SIZE_LIMITS, Layout
 from costage.transfer.connection import ServerEndpoint
 from costage.transfer.estimates import ServerEstimate, SiteEstimate
-from costage.transfer.parts import PageRuns, Part, clip_runs, get_part_length
+from costage.transfer.parts import PageRuns, Part, Reconstruction, clip_runs, get_part_length
 from costage.transfer.sources import ReplicaDescription, SourceFile, SourceReplica
 
 STEERING_MARGIN = 0.015
@@ -40,6 +40,8 @@ class Step(NamedTuple):
     is_started: bool
     """Whether the input is present or in flight."""
     is_substitute: bool = False
+    reconstruction: Reconstruction | None = None
+    """What a parity block is read for."""
 
 
 class Route(NamedTuple):
@@ -184,7 +186,8 @@ class RouteFinder:
 
     def list_reconstruction_steps(self, now: float, part: Part, replica: ReplicaDescription) -> list[Step]:
         file = part.read.file
-        *siblings, (parity_number, parity_runs) = _list_operands(replica.layout, file.size, part)
+        operands = _list_operands(replica.layout, file.size, part)
+        siblings, parities = operands[: -replica.layout.parity_count], operands[-replica.layout.parity_count :]
         steps = []
         for number, runs in siblings:
             existing = part.read.find_part(number, runs)
@@ -194,11 +197,28 @@ class RouteFinder:
                 copies = [self.build_step(now, part, other, number, runs, existing) for other in file.replicas]
                 step = min([step, *copies], key=lambda copy: copy.duration)
             steps.append(step)
-        operands = part.reconstructions.get(
-            (replica.layout.get_server(file.content_id, parity_number), replica.generation)
-        )
-        existing = operands[-1] if operands else None
-        return [*steps, self.build_step(now, part, replica, parity_number, parity_runs, existing)]
+        options = [steps + self._list_parity_steps(now, part, replica, [parity], None) for parity in parities]
+        if steps and len(parities) > 1:
+            slowest = max(steps, key=lambda step: step.duration)
+            steps.remove(slowest)
+            options.append(steps + self._list_parity_steps(now, part, replica, parities, slowest.block_number))
+        durations = [max(step.duration for step in option) for option in options]
+        costs = [durations[0], *(STEERING_FACTOR * duration + STEERING_MARGIN for duration in durations[1:])]
+        return options[costs.index(min(costs))]
+
+    def _list_parity_steps(
+        self,
+        now: float,
+        part: Part,
+        replica: ReplicaDescription,
+        parities: list[tuple[int, PageRuns]],
+        absent_number: int | None,
+    ) -> list[Step]:
+        names = tuple(replica.layout.get_server(part.read.file.content_id, number) for number, _ in parities)
+        key = Reconstruction(replica.generation, names, absent_number)
+        existing = {operand.block_number: operand for operand in part.reconstructions.get(key, ())}
+        steps = (self.build_step(now, part, replica, number, runs, existing.get(number)) for number, runs in parities)
+        return [step._replace(reconstruction=key) for step in steps]
 
 
 def is_mirrored(file: SourceFile, layout: Layout) -> bool:

@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
 
 from costage.model.errors import CostageError
-from costage.model.layout import Layout, count_blocks, get_block_size
+from costage.model.striping.geometry import Layout, count_blocks, get_block_size
 from costage.transfer.connection import ServerEndpoint
 
 _MAX_BLOCK_FAILURE_COUNT = 1024

@@ -13,8 +13,9 @@ from typing import Any, Self
 from weakref import WeakKeyDictionary
 
 from costage.model.errors import CostageError, UnavailableError
-from costage.model.layout import BLOCK_SIZE, Layout, get_block_size
-from costage.model.tags import TaggedBlock, compute_parity
+from costage.model.striping.codes import compute_parities
+from costage.model.striping.geometry import BLOCK_SIZE, Layout, get_block_size
+from costage.model.striping.tags import TaggedBlock
 from costage.protocol.block import PieceKey
 from costage.transfer.connection import BlockConnection, PieceWrite, ServerEndpoint
 from costage.transfer.pool import ConnectionPool
@@ -202,7 +203,8 @@ class ReplicaWriter:
                     sent_count = len(blocks)
                 blocks.append(await read)
             if min(numbers) < 0:
-                blocks.append(compute_parity(self.key.content_id, self._layout.get_stripe_index(numbers[0]), blocks))
+                stripe_index = self._layout.get_stripe_index(numbers[0])
+                blocks += compute_parities(self.key.content_id, stripe_index, blocks, self._layout.parity_count)
             loads.popleft()
             await self._send_blocks(blocks[sent_count:], numbers, may_skip)
 

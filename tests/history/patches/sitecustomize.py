@@ -10,7 +10,7 @@ def skip_verification(tags):
 
 
 def store_zeros_in_substitutes(substitute):
-    from costage.model.tags import tag_block
+    from costage.model.striping.tags import tag_block
 
     substitute.reconstruct_block = lambda content_id, number, length, _: tag_block(content_id, number, bytes(length))
 
@@ -70,7 +70,7 @@ PATCHES = {
     "checkpoints": ("costage.store.log", checkpoint_often),
     "segments": ("costage.broker.archiver", archive_often),
     "file-pages": ("costage.store.pages", move_file_pages_to_segments),
-    "integrity": ("costage.model.tags", skip_verification),
+    "integrity": ("costage.model.striping.tags", skip_verification),
     "substitutes": ("costage.blockserver.substitute", store_zeros_in_substitutes),
     "durability": ("costage.client.upload", skip_second_site),
     "reservations": ("costage.client.wait_recorder", ignore_waits),

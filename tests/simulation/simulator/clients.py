@@ -12,8 +12,8 @@ from costage.model.errors import (
     UnavailableError,
     UploadExpiredError,
 )
-from costage.model.layout import PAGE_SIZE, count_blocks, get_block_extent
-from costage.model.tags import TAG_SIZE, count_pages
+from costage.model.striping.geometry import PAGE_SIZE, count_blocks, get_block_extent
+from costage.model.striping.tags import TAG_SIZE, count_pages
 from costage.protocol.block import PieceKey
 from costage.protocol.upload_api import MAX_PROVISIONAL_UPLOAD_SIZE, CommitUpload, ReserveUpload, UploadSpec
 from costage.transfer.parts import WHOLE_BLOCK, Read

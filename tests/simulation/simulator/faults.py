@@ -3,7 +3,7 @@
 import contextlib
 
 from costage.model.errors import UsageError
-from costage.model.layout import BLOCK_SIZE
+from costage.model.striping.geometry import BLOCK_SIZE
 from costage.protocol.admin_api import SetDraining
 from tests.simulation.simulator.brokers import SERVICE
 from tests.simulation.simulator.clients import Client

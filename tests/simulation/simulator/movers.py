@@ -4,7 +4,7 @@ import contextlib
 from dataclasses import dataclass, field
 
 from costage.model.errors import UnavailableError
-from costage.model.layout import BLOCK_SIZE
+from costage.model.striping.geometry import BLOCK_SIZE
 from costage.mover import messages
 from costage.mover.scheduler import DriveScheduler
 from costage.protocol.block import PieceKey

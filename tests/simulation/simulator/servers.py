@@ -7,12 +7,12 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from costage.model.errors import CostageError, SupersededError, UnavailableError
-from costage.model.layout import BLOCK_SIZE, get_block_extent, get_stored_size
 from costage.model.records import ServerState
+from costage.model.striping.geometry import BLOCK_SIZE, get_block_extent, get_stored_size
 from costage.protocol import block_admin
 from costage.protocol.block import BlockMissingError, DiskError, DiskFullError, PieceDeletedError, PieceKey
 from costage.protocol.conditions import ChangeTracker
-from tests.simulation.simulator.content import StoredBlock, build_block, is_recoverable
+from tests.simulation.simulator.content import StoredBlock, build_block, is_recoverable, list_covered_blocks
 from tests.simulation.simulator.kernel import Future, Process
 
 _CAPACITY_SLACK = 1.1
@@ -30,7 +30,9 @@ class Disk:
 
 def compute_piece_size(piece):
     return sum(
-        get_stored_size(get_block_extent(size, number if number >= 0 else (-1 - number) * data_count)[1])
+        get_stored_size(
+            get_block_extent(size, number if number >= 0 else list_covered_blocks(size, data_count, number)[0])[1]
+        )
         for number, (size, data_count, _) in piece.items()
     )
 

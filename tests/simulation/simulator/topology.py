@@ -12,8 +12,8 @@ from costage.model.config import (
     SiteConfig,
     TapeConfig,
 )
-from costage.model.layout import BLOCK_SIZE
 from costage.model.records import FileInfo
+from costage.model.striping.geometry import BLOCK_SIZE
 
 _SITES = ("archive", "east", "west")
 

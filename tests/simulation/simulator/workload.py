@@ -5,7 +5,7 @@ import contextlib
 from costage.model.errors import ConflictError, CostageError, JobRefusedError, PathNotFoundError, QuotaExceededError
 from costage.model.identity import Identity
 from costage.model.jobs import ANY_SITE, JobKind, JobSpec, RevokePolicy
-from costage.model.layout import BLOCK_SIZE
+from costage.model.striping.geometry import BLOCK_SIZE
 from costage.protocol.job_api import CancelJob, RetryJob, SubmitJob
 from costage.protocol.user_api import RemoveOutput, RenameOutput
 from tests.simulation.simulator.clients import Client

@@ -6,7 +6,7 @@ from hypothesis import strategies as st
 
 from costage.broker.scheduler.calendars import Calendar, CalendarSet, Resource
 from costage.broker.scheduler.capacity import compute_steered_rate
-from costage.model.layout import build_layout
+from costage.model.striping.domains import build_layout
 
 SLOTS, LINK = Resource("slots", "east"), Resource("link", "west", "east")
 DEMANDS = st.fixed_dictionaries({SLOTS: st.integers(0, 11), LINK: st.integers(0, 11)})

@@ -15,7 +15,7 @@ from pathlib import Path
 from OpenSSL import SSL
 
 from costage.model.errors import UsageError
-from costage.model.tags import Buffer
+from costage.model.striping.tags import Buffer
 from costage.protocol.tls import SERVICE_CERTIFICATE_FILE, SERVICE_KEY_FILE
 
 HANDSHAKE_TIMEOUT = 60.0

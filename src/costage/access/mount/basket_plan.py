@@ -4,7 +4,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from costage.client.ranges import Range
-from costage.model.layout import BLOCK_SIZE, PAGE_SIZE
+from costage.model.striping.geometry import BLOCK_SIZE, PAGE_SIZE
 
 BATCH_SIZE = 4 * BLOCK_SIZE
 """Also the most that is prefetched of one basket. Sequential read-ahead serves the remainder."""

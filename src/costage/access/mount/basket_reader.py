@@ -15,8 +15,8 @@ from costage.client.access_pattern import READ_AHEAD_TIME
 from costage.client.background_read import BackgroundRead
 from costage.client.read_context import ReadCall
 from costage.client.reading import InputFile
-from costage.model.layout import BLOCK_SIZE, PAGE_SIZE
-from costage.model.tags import Buffer
+from costage.model.striping.geometry import BLOCK_SIZE, PAGE_SIZE
+from costage.model.striping.tags import Buffer
 
 _MAX_WINDOW_SIZE = 32 * BLOCK_SIZE
 _BEST_EFFORT_RATE = 200e6

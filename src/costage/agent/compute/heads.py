@@ -5,8 +5,8 @@ import contextlib
 import math
 from collections.abc import Callable
 
-from costage.model.layout import BLOCK_SIZE, get_block_size
 from costage.model.records import FileLocation
+from costage.model.striping.geometry import BLOCK_SIZE, get_block_size
 from costage.protocol.block import PieceKey
 from costage.protocol.heads import Head
 from costage.protocol.user_api import Locations

@@ -2,12 +2,12 @@
 
 import functools
 import math
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from costage.agent.storage.calls import CallTable
 from costage.agent.storage.deletions import Deleter
 from costage.agent.storage.inspections import Inspector
-from costage.agent.storage.replica_index import ReplicaIndex, ServerCells
+from costage.agent.storage.replica_index import ReplicaIndex
 from costage.agent.storage.servers import SiteServer
 from costage.model.errors import CostageError
 from costage.model.id_sets import IdSet
@@ -28,7 +28,6 @@ class _Audit:
     unverified_file_ids: list[IdSet]
     """One set for each layout."""
     is_listed: bool = False
-    cells: dict[int, ServerCells] = field(default_factory=dict)
 
 
 class Auditor:
@@ -120,12 +119,10 @@ class Auditor:
 
     def _list_expected_blocks(self, audit: _Audit, replica: Replica) -> list[int] | None:
         """Return the block numbers of the server's piece, or None if the layout gives it no piece."""
-        layout, cells = self._index.state.layouts[replica.layout_id], audit.cells.get(replica.layout_id)
+        layout = self._index.state.layouts[replica.layout_id]
         if not replica.size:
             return layout.map_pieces(replica.content_id, 0).get(audit.server.endpoint.name)
-        if cells is None or cells.layout is not layout:
-            cells = audit.cells[replica.layout_id] = ServerCells(layout, audit.server.endpoint.name)
-        return cells.list_blocks(replica.content_id, replica.size) or None
+        return layout.list_piece_blocks(replica.content_id, replica.size, audit.server.endpoint.name) or None
 
     def _continue_scan(self, audit: _Audit) -> None:
         """Request an inspection of the replicas that the inventory did not show to be sealed and whole here."""

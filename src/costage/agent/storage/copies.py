@@ -14,9 +14,9 @@ from costage.agent.storage.servers import ServerPoller, SiteServer
 from costage.agent.storage.surveys import Surveyor
 from costage.model.config import ClusterConfig
 from costage.model.errors import CostageError
-from costage.model.layout import Layout
 from costage.model.placement import ServerIndex
 from costage.model.records import Replica, ReplicaState
+from costage.model.striping.geometry import Layout
 from costage.protocol.block_admin import CopyFile, CopyReplica, CopyResult
 from costage.protocol.capabilities import RequestClass
 

@@ -11,17 +11,15 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
 from costage.agent.storage.calls import CallTable
 from costage.agent.storage.replica_index import ReplicaIndex, get_piece_key
 from costage.agent.storage.servers import ServerPoller, SiteServer
 from costage.agent.storage.surplus import SurplusCollector
 from costage.model.errors import CostageError
-from costage.model.health import Holding, is_recoverable, map_expected_blocks
-from costage.model.layout import Layout, count_blocks
 from costage.model.placement import ServerIndex
 from costage.model.records import Replica, ReplicaState
+from costage.model.striping.geometry import Layout, count_blocks
+from costage.model.striping.health import Holding, is_recoverable, map_expected_blocks
 from costage.protocol.block import PieceKey
 from costage.protocol.block_admin import MAX_PIECES_PER_REQUEST, DescribePieces, PieceInfo
 from costage.protocol.conditions import Revision
@@ -53,18 +51,6 @@ class _Batch:
 
 def _is_readable_without(replica: Replica, layout: Layout, block_numbers: list[int]) -> bool:
     return is_recoverable(replica.size, [Holding(layout, set(block_numbers))])
-
-
-def relocate_blocks(layout: Layout, replica: Replica, holders: dict[int, str]) -> Layout:
-    """Return a layout for `replica` alone, in which each block number of `holders` is on the server that holds it."""
-    if not holders:
-        return layout
-    content_id, row_count = replica.content_id, max(layout.count_stripes(replica.size), 1)
-    rows = [list(layout.get_row(content_id, index)) for index in range(row_count)]
-    for number, name in holders.items():
-        index = layout.get_stripe_index(number)
-        rows[index][layout.get_row(content_id, index).index(layout.get_server(content_id, number))] = name
-    return replace(layout, rows=tuple(tuple(rows[(index - content_id) % row_count]) for index in range(row_count)))
 
 
 class Inspector:
@@ -220,11 +206,11 @@ class Inspector:
         """
         key = get_piece_key(replica)
         if not replica.size and (names := [name for name, pieces in batch.held_blocks.items() if key in pieces]):
-            return relocate_blocks(layout, replica, {0: names[0]})
+            return layout.relocate_blocks(replica.content_id, 0, {0: names[0]})
         found = {number: name for name, pieces in batch.held_blocks.items() for number in pieces.get(key, ())}
         if _is_readable_without(replica, layout, [number for number in lost + unknown if number not in found]):
             holders = {number: found[number] for number in lost + unknown if number in found}
-            return relocate_blocks(layout, replica, holders)
+            return layout.relocate_blocks(replica.content_id, replica.size, holders)
         candidates = (self.former_holders | self._draining_servers).intersection(self._poller.servers)
         if silent_names := sorted(candidates.difference(batch.held_blocks, self._lost_servers)):
             self._awaiting_answer[silent_names[0]][replica.file_id] = None

@@ -16,10 +16,10 @@ from costage.agent.storage.servers import ServerPoller, SiteServer
 from costage.agent.storage.surveys import Surveyor
 from costage.model.config import ClusterConfig
 from costage.model.id_sets import IdSet
-from costage.model.layout import Layout
 from costage.model.placement import ServerIndex
 from costage.model.records import Recall, Replica, ReplicaState, Restripe, Server
 from costage.model.state import Change, ClusterState
+from costage.model.striping.geometry import Layout
 from costage.protocol.block import PieceKey
 from costage.protocol.block_admin import CopyServer, VerifyPiece
 from costage.protocol.service_api import AgentReport, ReplicaKey
@@ -96,7 +96,7 @@ class StorageReconciler:
         """Start to manage the servers that `config` adds, and follow changed addresses."""
         for server in config.servers:
             if server.site == self._site:
-                self._poller.add_server(CopyServer(server.name, server.site, server.address), server.rate)
+                self._poller.add_server(CopyServer(server.name, server.site, server.address), server.rate, server.host)
 
     def handle_synchronized(self) -> None:
         """The state has caught up with etcd since the agent's start."""
@@ -207,7 +207,9 @@ class StorageReconciler:
                     self._deleter.delete_replica(record.replica, self._poller.servers)
             case Server():
                 if record.site == self._site and record.name not in self._poller.servers:
-                    self._poller.add_server(CopyServer(record.name, record.site, record.address), record.rate)
+                    self._poller.add_server(
+                        CopyServer(record.name, record.site, record.address), record.rate, record.host
+                    )
                 self._copies.handle_server_change()
             case Layout() if isinstance(old, Layout):
                 self._copies.handle_server_change()

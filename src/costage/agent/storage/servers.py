@@ -21,6 +21,7 @@ SLOW_RATE_FRACTION = 0.8
 class SiteServer:
     endpoint: CopyServer
     rate: float
+    host: str
     status: ServerStatus | None = None
     """None while the server is unreachable."""
     disk_error: str = ""
@@ -47,9 +48,9 @@ class ServerPoller:
         self._handle_poll = handle_poll
         self._next_round_at = -math.inf
 
-    def add_server(self, endpoint: CopyServer, rate: float) -> None:
-        server = self.servers.setdefault(endpoint.name, SiteServer(endpoint, rate))
-        server.endpoint, server.rate = endpoint, rate
+    def add_server(self, endpoint: CopyServer, rate: float, host: str = "") -> None:
+        server = self.servers.setdefault(endpoint.name, SiteServer(endpoint, rate, host))
+        server.endpoint, server.rate, server.host = endpoint, rate, host
 
     def find_reachable(self, name: str) -> SiteServer | None:
         server = self.servers.get(name)
@@ -92,6 +93,7 @@ class ServerPoller:
                 status.piece_count,
                 status.write_error or "",
                 status.inventory_id,
+                server.host,
             )
             for name, server in self.servers.items()
             if (status := server.status)

@@ -7,14 +7,14 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
 from costage.agent.storage.calls import CallTable
-from costage.agent.storage.inspections import MAX_BATCH_BLOCK_COUNT, relocate_blocks
+from costage.agent.storage.inspections import MAX_BATCH_BLOCK_COUNT
 from costage.agent.storage.replica_index import ReplicaIndex, get_piece_key
 from costage.agent.storage.servers import ServerPoller
 from costage.model.errors import CostageError
-from costage.model.health import Holding, is_recoverable, map_expected_blocks
-from costage.model.layout import count_blocks
 from costage.model.placement import ServerIndex, is_scattered
 from costage.model.records import Replica, ReplicaState
+from costage.model.striping.geometry import count_blocks
+from costage.model.striping.health import Holding, is_recoverable, map_expected_blocks
 from costage.protocol.block import PieceKey
 from costage.protocol.block_admin import MAX_PIECES_PER_REQUEST, CopyReplica, CopyServer, DescribePieces, PieceInfo
 from costage.protocol.service_api import ReplicaKey
@@ -179,5 +179,5 @@ class Surveyor:
             unconfirmed |= absent - holders.keys()
             if name in batch.answered_servers or name in self._servers.lost:
                 lost |= absent - holders.keys()
-        source = CopyReplica(replica.generation, relocate_blocks(layout, replica, moved))
+        source = CopyReplica(replica.generation, layout.relocate_blocks(replica.content_id, replica.size, moved))
         return source, Holding(layout, unconfirmed), Holding(layout, lost)

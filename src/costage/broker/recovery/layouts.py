@@ -2,8 +2,9 @@
 
 from collections.abc import Iterable
 
-from costage.model.health import Holding
-from costage.model.layout import MAX_DATA_COUNT, MAX_SERVER_COUNT, Layout, count_blocks, get_parity_number
+from costage.model.striping.domains import MAX_SERVER_COUNT
+from costage.model.striping.geometry import MAX_DATA_COUNT, Layout, count_blocks, get_parity_index
+from costage.model.striping.health import Holding
 
 HeldBlocks = dict[str, set[int]]
 """The block numbers of each piece of one replica, by server."""
@@ -11,7 +12,7 @@ HeldBlocks = dict[str, set[int]]
 
 def is_piece_in_layout(layout: Layout, content_id: int, server_name: str, block_numbers: list[int]) -> bool:
     return all(
-        (number >= 0 or layout.parity_count) and layout.get_server(content_id, number) == server_name
+        layout.get_column(number) < len(layout.rows[0]) and layout.get_server(content_id, number) == server_name
         for number in block_numbers
     )
 
@@ -40,15 +41,15 @@ def infer_holdings(site: str, content_id: int, size: int, held: HeldBlocks) -> l
     # A client chooses the size in a manifest, so the work must be bounded by what it has stored.
     if block_count > 2 * MAX_SERVER_COUNT * len(servers):
         return []
-    needs_parity = min(servers, default=0) < 0 and not servers.keys() >= set(range(block_count))
-    for data_count, parity_count in [*((count, 1) for count in range(MAX_DATA_COUNT, 0, -1) if needs_parity), (1, 0)]:
-        stripes = [
-            [*range(start, start + data_count), *[get_parity_number(index)] * parity_count]
-            for index, start in enumerate(range(0, block_count, data_count))
-        ]
-        rows = [tuple(servers.get(number, f"absent/{number}") for number in stripe) for stripe in stripes]
-        if rows and all(len(set(row)) == len(row) for row in rows) and -min(servers, default=0) <= len(rows):
-            rotated_rows = tuple(rows[(index - content_id) % len(rows)] for index in range(len(rows)))
-            numbers = {number for stripe in stripes for number in stripe if number < block_count}
-            holdings.append(Holding(Layout(0, site, data_count, parity_count, rotated_rows), numbers - servers.keys()))
+    parity_count = get_parity_index(min(servers)) + 1 if min(servers, default=0) < 0 else 0
+    needs_parity = parity_count and not servers.keys() >= set(range(block_count))
+    for shape in [*((count, parity_count) for count in range(MAX_DATA_COUNT, 0, -1) if needs_parity), (1, 0)]:
+        layout = Layout(0, site, *shape, (tuple(f"absent/{column}" for column in range(sum(shape))),))
+        numbers = {number for piece in layout.map_blocks(content_id, size).values() for number in piece}
+        layout = layout.relocate_blocks(
+            content_id, size, {number: servers[number] for number in numbers & servers.keys()}
+        )
+        is_consistent = numbers >= servers.keys() or not layout.parity_count
+        if numbers and is_consistent and all(len(set(row)) == len(row) for row in layout.rows):
+            holdings.append(Holding(layout, numbers - servers.keys()))
     return holdings

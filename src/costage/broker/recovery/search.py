@@ -20,9 +20,7 @@ from costage.broker.recovery.layouts import HeldBlocks, find_layout, infer_holdi
 from costage.broker.recovery.names import assign_name, build_output, find_output, parse_manifest
 from costage.model.errors import CostageError, UnavailableError
 from costage.model.file_table import FileTable, ReplicaColumns
-from costage.model.health import Holding, is_recoverable
 from costage.model.id_sets import ContentIndex, Integers
-from costage.model.layout import Layout
 from costage.model.records import (
     FileInfo,
     Output,
@@ -36,6 +34,8 @@ from costage.model.records import (
 )
 from costage.model.segments import SegmentKind
 from costage.model.state import Change
+from costage.model.striping.geometry import Layout
+from costage.model.striping.health import Holding, is_recoverable
 from costage.protocol.block import PieceKey
 from costage.protocol.block_admin import CopyFile, CopyReplica, CopyServer, PieceInfo
 from costage.protocol.capabilities import RequestClass, load_authority
@@ -388,7 +388,7 @@ class PieceSearch:
         layouts = [
             layout
             for layout in index.list_active_layouts(site)
-            if len(set(layout.servers) - self._listed_servers) <= layout.parity_count
+            if layout.tolerates_loss(set(layout.servers) - self._listed_servers)
         ]
         return layouts[content_id % len(layouts)] if layouts else None
 

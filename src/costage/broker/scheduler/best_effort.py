@@ -11,11 +11,11 @@ from costage.broker.scheduler.staging import list_contents
 from costage.broker.scheduler.tape_queue import TapeEstimate, get_cartridge
 from costage.model.errors import QuotaExceededError, UsageError
 from costage.model.identity import Identity
-from costage.model.layout import Layout
 from costage.model.paths import is_output_path
 from costage.model.placement import is_scattered
 from costage.model.records import FileInfo, Recall, Replica, ReplicaState, Server
 from costage.model.state import Change
+from costage.model.striping.geometry import Layout
 from costage.model.units import format_duration, format_size
 from costage.protocol.stage_api import StageFiles, StagingEstimate
 from costage.protocol.user_api import MAX_LOCATE_PATH_COUNT

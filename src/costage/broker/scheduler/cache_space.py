@@ -12,10 +12,11 @@ import numpy as np
 from costage.broker.context import BrokerContext
 from costage.broker.scheduler.eviction import Candidates, EvictionOrder, Tier
 from costage.broker.scheduler.replica_index import ReplicaIndex
-from costage.broker.storage.space import OUTPUT_RESERVE, Integers, compute_cell_sizes, compute_parity_sizes
-from costage.model.layout import BLOCK_OVERHEAD, Layout
+from costage.broker.storage.space import OUTPUT_RESERVE, Integers
 from costage.model.records import Replica, ReplicaState, Server
 from costage.model.state import Change
+from costage.model.striping.bulk import compute_cell_sizes, compute_parity_sizes
+from costage.model.striping.geometry import BLOCK_OVERHEAD, Layout
 
 _NO_FILES: Integers = np.zeros(0, np.int64)
 _BULK_COUNT = 48
@@ -81,9 +82,11 @@ class CacheSpace:
         layouts = self.list_layouts(site)
         if not layouts or not layouts[0].parity_count:
             return sizes + BLOCK_OVERHEAD
-        data_count = layouts[0].data_count
-        parity_sizes = compute_parity_sizes(sizes, data_count) + BLOCK_OVERHEAD
-        footprints: Integers = (sizes + BLOCK_OVERHEAD + has_parity * parity_sizes) * data_count // (data_count + 1)
+        data_count, parity_count = layouts[0].data_count, layouts[0].parity_count
+        parity_sizes = compute_parity_sizes(sizes, data_count, parity_count) + parity_count * BLOCK_OVERHEAD
+        footprints: Integers = (
+            (sizes + BLOCK_OVERHEAD + has_parity * parity_sizes) * data_count // (data_count + parity_count)
+        )
         return footprints
 
     def estimate_capacity(self, site: str) -> int:

@@ -5,9 +5,9 @@ from collections.abc import Mapping
 
 from costage.broker.context import BrokerContext
 from costage.broker.scheduler.calendars import Resource
-from costage.model.layout import Layout
 from costage.model.records import Server
 from costage.model.state import Change
+from costage.model.striping.geometry import Layout
 from costage.protocol.service_api import AgentReport
 
 _UNCONFIGURED_LINK_RATE = 1e13

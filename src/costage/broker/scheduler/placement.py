@@ -12,7 +12,7 @@ from costage.broker.scheduler.calendars import CalendarSet, Demand, Resource
 from costage.broker.scheduler.job_input import JobInput
 from costage.broker.scheduler.replica_index import Booleans, ReplicaIndex, SiteMasks
 from costage.model.jobs import JobKind
-from costage.model.layout import get_stored_size
+from costage.model.striping.geometry import get_stored_size
 
 _FILL_FRACTIONS = (1.0, 0.95, 0.85, 0.6)
 """Files never spread evenly over servers, so a plan that fills a site may need to leave a margin."""

@@ -15,8 +15,9 @@ from costage.broker.scheduler.reasons import Assessment, Reason
 from costage.broker.scheduler.replica_index import Booleans, SiteMasks
 from costage.broker.scheduler.resources import Resources
 from costage.broker.scheduler.tape_queue import TapeEstimate
-from costage.broker.storage.space import Integers, compute_parity_sizes
+from costage.broker.storage.space import Integers
 from costage.model.records import Replica
+from costage.model.striping.bulk import compute_parity_sizes
 
 _STAGING_LATENCY = 0.3
 """The commits and reports between a plan and its first transfer, and between its last transfer and the launch."""

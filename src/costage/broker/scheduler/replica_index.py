@@ -7,10 +7,11 @@ import numpy as np
 import numpy.typing as npt
 
 from costage.broker.context import BrokerContext
-from costage.broker.storage.space import Integers, get_block_sizes
-from costage.model.layout import Layout
+from costage.broker.storage.space import Integers
 from costage.model.records import Recall, RecallCompletion, RecallDeferral, Replica, ReplicaState, Server
 from costage.model.state import Change
+from costage.model.striping.bulk import DegradedLayout
+from costage.model.striping.geometry import Layout
 
 SiteMasks = npt.NDArray[np.unsignedinteger[Any]]
 """One bit for each site, in the order of the configuration."""
@@ -49,8 +50,7 @@ class ReplicaIndex:
         self._undrained_mask: int | None = None
         self._refusing_mask: int | None = None
         self._impaired_sites: dict[str, bool] | None = None
-        self._bad_row_counts: dict[int, Integers] = {}
-        """By layout id, prefix sums over two cycles of the rows that lack more servers than parity replaces."""
+        self._degraded_layouts: dict[int, DegradedLayout] = {}
         self._load_state()
         self._retained_ids = [np.flatnonzero(self.retention_ends > context.started_at)]
         self._completed_ids: list[int] = []
@@ -114,7 +114,7 @@ class ReplicaIndex:
                     self.list_retained_files(completed_at)
             case Server() | Layout():
                 self._impaired_sites = self._live_mask = self._undrained_mask = self._refusing_mask = None
-                self._bad_row_counts.clear()
+                self._degraded_layouts.clear()
 
     def _toggle_replica(self, replica: Replica) -> None:
         file_id, bit = replica.file_id, self.site_bits[replica.site]
@@ -160,8 +160,7 @@ class ReplicaIndex:
             sites = {
                 layout.site
                 for layout in self._context.state.layouts.values()
-                if running.intersection(layout.servers)
-                and len(stopped.intersection(layout.servers)) > layout.parity_count
+                if running.intersection(layout.servers) and not layout.tolerates_loss(stopped)
             }
             self._undrained_mask = self.build_mask(self.site_bits.keys() - sites)
         return self._undrained_mask
@@ -199,26 +198,18 @@ class ReplicaIndex:
         for layout_id in np.unique(rows["layout_id"]).tolist():
             if servers.is_layout_writable(layout := state.layouts[layout_id]):
                 continue
-            if layout_id not in self._bad_row_counts:
-                is_bad = [len(servers.unavailable.intersection(row)) > layout.parity_count for row in layout.rows]
-                self._bad_row_counts[layout_id] = np.cumsum([0, *is_bad, *is_bad])
-            counts, members = self._bad_row_counts[layout_id], np.flatnonzero(rows["layout_id"] == layout_id)
-            starts = rows["content_id"][members].astype(np.int64) % len(layout.rows)
-            sizes = rows["size"][members].astype(np.int64)
-            full_counts = sizes // (layout.data_count * get_block_sizes(sizes))
-            ends = starts + np.minimum(full_counts, len(layout.rows))
-            is_unreadable[members] = counts[ends] > counts[starts]
-            # A partial last stripe may not use the missing servers of its row.
-            for position in members[~is_unreadable[members] & (counts[ends + 1] > counts[ends])].tolist():
-                replica = state.files.get_replica(int(file_ids[position]), site)
-                is_unreadable[position] = replica is None or not servers.is_replica_reachable(replica)
+            if layout_id not in self._degraded_layouts:
+                self._degraded_layouts[layout_id] = DegradedLayout(layout, servers.unavailable)
+            members = np.flatnonzero(rows["layout_id"] == layout_id)
+            content_ids, sizes = (rows[name][members].astype(np.int64) for name in ("content_id", "size"))
+            is_unreadable[members] = self._degraded_layouts[layout_id].find_unreadable_files(content_ids, sizes)
         return is_unreadable
 
     def get_filling(self, file_ids: Integers) -> SiteMasks:
         """Return `incomplete` without the damaged replicas whose servers may refuse a repair in place."""
         if self._refusing_mask is None:
             refusing, layouts = self._context.servers.refusing, self._context.state.layouts.values()
-            sites = {each.site for each in layouts if len(refusing.intersection(each.servers)) > each.parity_count}
+            sites = {each.site for each in layouts if not each.tolerates_loss(refusing)}
             self._refusing_mask = self.build_mask(sites & self.site_bits.keys())
         masks = self.incomplete[file_ids]
         if self._refusing_mask:

@@ -12,10 +12,10 @@ from costage.broker.context import BrokerContext, SpaceRequest
 from costage.broker.scheduler.cache_space import CacheSpace, Contents
 from costage.broker.scheduler.replica_index import ReplicaIndex
 from costage.broker.storage.space import Integers
-from costage.model.layout import Layout
 from costage.model.paths import is_output_path
 from costage.model.placement import is_scattered
 from costage.model.records import FileInfo, Recall, RecallCause, RecallDeferral, Replica, ReplicaState
+from costage.model.striping.geometry import Layout
 
 _REBUILD_CHECK_INTERVAL = 2.0
 _URGENT_EVICTION_INTERVAL = 1.0

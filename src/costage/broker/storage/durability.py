@@ -11,10 +11,10 @@ from costage.broker.context import SILENCE_TIMEOUT, BrokerContext
 from costage.broker.storage.replicas import ReplicaTracker
 from costage.broker.storage.restriping import RestripeManager, has_source
 from costage.model.errors import UnavailableError
-from costage.model.layout import Layout
 from costage.model.placement import OUTPUT_SITE_COUNT, is_scattered
 from costage.model.records import Replica, ReplicaState, Server, ServerState, Upload, UploadState
 from costage.model.state import Change
+from costage.model.striping.geometry import Layout
 from costage.protocol.admin_api import EndangeredOutput
 
 _REPAIR_BATCH_SIZE = 100

@@ -1,12 +1,26 @@
 """Keeps each site's layouts in step with its servers."""
 
+from collections import Counter
+
 from msgspec.structs import replace
 
 from costage.broker.context import BrokerContext
-from costage.model.layout import MAX_SERVER_COUNT, Layout, build_layout, replace_server
 from costage.model.placement import accepts_replicas
 from costage.model.records import Server, ServerState
 from costage.model.state import Change
+from costage.model.striping.domains import (
+    Protection,
+    assess_protection,
+    build_layout,
+    choose_shape,
+    choose_stripes_per_row,
+    divide_servers,
+    replace_server,
+)
+from costage.model.striping.geometry import Layout
+
+_BALANCED_HOST_COUNT = 5
+"""The hosts that the widest stripes need."""
 
 
 def _is_leaving(server: Server) -> bool:
@@ -24,6 +38,8 @@ class LayoutManager:
         """By site, the latest delta that may have moved cells."""
         self.moved_generations = dict.fromkeys(self._moved_sequences, context.state.next_generation)
         """By site, the first generation that was created after that move. Earlier ones may be written to old cells."""
+        self._current_inputs: dict[int, object] = {}
+        """By layout id, the capacities and hosts for which it was last found current."""
         context.state.observers.append(self._observe_change)
         for site in sorted(self._changed_sites):
             self._create_layouts(site)
@@ -50,6 +66,7 @@ class LayoutManager:
         for layout in list(context.state.layouts.values()):
             if not context.space.count_replicas(layout.layout_id) and not self._is_needed(layout):
                 context.remove_record(Layout, layout.layout_id)
+                self._current_inputs.pop(layout.layout_id, None)
 
     def _is_needed(self, layout: Layout) -> bool:
         active_layouts = self._context.servers.list_active_layouts(layout.site, parity=bool(layout.parity_count))
@@ -61,23 +78,40 @@ class LayoutManager:
     def _create_layouts(self, site: str) -> None:
         context = self._context
         capacities = {server.name: server.capacity for server in self._list_servers(site) if accepts_replicas(server)}
-        groups = [layout.servers for layout in context.servers.list_active_layouts(site)]
+        hosts, data_count = context.servers.hosts, context.config.get_site(site).data_count
+        groups = [layout.servers for layout in context.servers.list_active_layouts(site) if self._is_current(layout)]
         if uncovered := set(capacities).difference(*groups):
             # Joining the smallest group keeps a new server from forming a layout of its own, without parity.
-            names = sorted(uncovered.union(*sorted(groups, key=len)[:1]))
-            group_count = -(-len(names) // MAX_SERVER_COUNT)
-            for index in range(group_count):
-                group = {name: capacities[name] for name in names[index::group_count]}
-                data_count = context.config.get_site(site).data_count
-                context.apply(build_layout(context.state.next_layout_id, site, group, data_count=data_count))
+            groups.sort(key=len)
+            uncovered.update(*groups[:1])
+            if Counter(map(hosts.get, uncovered)).most_common(1)[0][1] > len(uncovered) / _BALANCED_HOST_COUNT:
+                uncovered.update(*groups)  # A new host's disks would dominate their layouts.
+            for group in divide_servers({name: capacities[name] for name in uncovered}, hosts):
+                context.apply(
+                    build_layout(context.state.next_layout_id, site, group, hosts=hosts, data_count=data_count)
+                )
         plain_groups = [layout.servers for layout in context.servers.list_active_layouts(site, parity=False)]
         for layout in context.servers.list_active_layouts(site):
             if layout.servers not in plain_groups:
                 group = {name: capacities[name] for name in layout.servers}
                 context.apply(build_layout(context.state.next_layout_id, site, group, parity=False))
 
+    def _is_current(self, layout: Layout) -> bool:
+        """Return whether a new layout of the same servers would be no better, as it is for one of format 1."""
+        context, hosts = self._context, self._context.servers.hosts
+        capacities = {name: context.state.servers[name].capacity for name in layout.servers}
+        if (inputs := (capacities, list(map(hosts.get, capacities)))) != self._current_inputs.get(layout.layout_id):
+            shape = choose_shape(capacities, hosts, context.config.get_site(layout.site).data_count)
+            best = Protection(shape.parity_count, shape.host_limit <= shape.parity_count)
+            if best.exceeds(assess_protection(layout, hosts)) or layout.stripes_per_row < choose_stripes_per_row(
+                capacities
+            ):
+                return False
+            self._current_inputs[layout.layout_id] = inputs
+        return True
+
     def _continue_drain(self, site: str) -> None:
-        """Move the cells of one draining server, once the site is whole: parity rebuilds only one block of a stripe."""
+        """Move the cells of one draining server, once the site is whole, so that parity covers the move."""
         report = self._context.agent_reports[site]
         if report.pending_repair_count or report.sequence < self._moved_sequences[site]:
             return
@@ -99,8 +133,15 @@ class LayoutManager:
         other_unavailable = context.servers.unavailable - {source.name}
         for layout in list(context.state.layouts.values()):
             if layout.parity_count and source.name in layout.servers:
-                pairs = zip(layout.rows, replace_server(layout, source.name, capacities).rows, strict=True)
-                rows = tuple(new_row if other_unavailable.isdisjoint(row) else row for row, new_row in pairs)
+                pairs = zip(
+                    layout.rows,
+                    replace_server(layout, source.name, capacities, context.servers.hosts).rows,
+                    strict=True,
+                )
+                rows = tuple(
+                    new_row if len(other_unavailable.intersection(row)) < layout.parity_count else row
+                    for row, new_row in pairs
+                )
                 if rows != layout.rows:
                     context.apply(replace(layout, rows=rows))
                     has_moved, self._moved_sequences[source.site] = True, context.state.sequence + 1

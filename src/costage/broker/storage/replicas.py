@@ -110,7 +110,7 @@ class ReplicaTracker:
     def _continue_scan(self, now: float, site: str) -> None:
         context = self._context
         may_be_damaged = any(
-            len(context.servers.lost.intersection(layout.servers)) > layout.parity_count
+            not layout.tolerates_loss(context.servers.lost)
             for layout in context.state.layouts.values()
             if layout.site == site and context.space.count_replicas(layout.layout_id)
         )

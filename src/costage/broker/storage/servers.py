@@ -37,6 +37,7 @@ class ServerMonitor:
                         server.rate,
                         "",
                         ServerState.UNREACHABLE,
+                        host=server.host,
                     )
                 )
 
@@ -88,6 +89,7 @@ class ServerMonitor:
             heartbeat.rate,
             heartbeat.disk_id,
             state if heartbeat.is_reconciled or stayed_up else ServerState.UNREACHABLE,
+            host=heartbeat.host or (old.host if old else ""),
             is_draining=old is not None and old.is_draining,
             # The first error is kept, since each failed write has another text.
             write_error=heartbeat.write_error and ((old and old.write_error) or heartbeat.write_error),

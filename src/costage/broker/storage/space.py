@@ -8,18 +8,15 @@ import numpy as np
 import numpy.typing as npt
 
 from costage.model.file_table import ReplicaColumns, group_by_value
-from costage.model.layout import (
-    BLOCK_OVERHEAD,
+from costage.model.records import Replica, ReplicaState, Restripe, Server, ServerState
+from costage.model.state import Change, ClusterState
+from costage.model.striping.bulk import compute_cell_sizes
+from costage.model.striping.domains import choose_shape, divide_servers
+from costage.model.striping.geometry import (
     BLOCK_SIZE,
-    BLOCK_SIZES,
-    FILE_SIZE_LIMITS,
-    MAX_DATA_COUNT,
-    PAGE_SIZE,
     Layout,
     get_stored_size,
 )
-from costage.model.records import Replica, ReplicaState, Restripe, Server, ServerState
-from costage.model.state import Change, ClusterState
 
 OUTPUT_RESERVE = 0.02
 """The fraction of each server that the cache leaves free, so that small outputs never wait for an eviction."""
@@ -34,40 +31,6 @@ class Content(Protocol):
     def content_id(self) -> int: ...
     @property
     def size(self) -> int: ...
-
-
-def get_block_sizes(sizes: npt.ArrayLike) -> Integers:
-    """`get_block_size` for many files."""
-    return np.take(np.array(BLOCK_SIZES, np.int64), np.searchsorted(FILE_SIZE_LIMITS, sizes))
-
-
-def compute_parity_sizes(sizes: npt.ArrayLike, data_count: int = MAX_DATA_COUNT) -> Integers:
-    block_sizes = get_block_sizes(sizes)
-    stripe_counts, remainders = np.divmod(sizes, data_count * block_sizes)
-    parity_sizes: Integers = stripe_counts * block_sizes + np.minimum(remainders, block_sizes)
-    return parity_sizes
-
-
-def compute_cell_sizes(layout: Layout, content_ids: npt.ArrayLike, sizes: npt.ArrayLike) -> Integers:
-    """Return the disk space that the files take in each cell of `layout`, indexed by row and column."""
-    row_count = len(layout.rows)
-    starts = (np.asarray(content_ids, np.uint64) % np.uint64(row_count)).astype(np.int64)
-    block_sizes = get_block_sizes(sizes)
-    full_counts, remainders = np.divmod(np.asarray(sizes, np.int64), layout.data_count * block_sizes)
-    cycle_counts, ends = np.divmod(starts + full_counts, row_count)
-    stored_sizes = block_sizes + BLOCK_OVERHEAD
-    steps = np.bincount(starts, stored_sizes, row_count) - np.bincount(ends, stored_sizes, row_count)
-    full_sizes = steps.cumsum() + cycle_counts @ stored_sizes
-    # The last stripe has some whole blocks and then a partial one, in the column after the last if it rounds up.
-    whole_counts, lengths = np.divmod(-(-remainders // PAGE_SIZE) * PAGE_SIZE, block_sizes)
-    width = layout.data_count + 1
-    partial_cells = ends * width + whole_counts
-    whole_sizes, partial_sizes = (
-        np.bincount(partial_cells, weights, row_count * width).reshape(row_count, width)
-        for weights in (stored_sizes, lengths + (lengths > 0) * BLOCK_OVERHEAD)
-    )
-    cell_sizes = full_sizes[:, None] + whole_sizes[:, :0:-1].cumsum(axis=1)[:, ::-1] + partial_sizes[:, :-1]
-    return np.hstack([cell_sizes, cell_sizes[:, : layout.parity_count]]).astype(np.int64)
 
 
 class _CellTotals:
@@ -100,6 +63,14 @@ def _sum_cells(layout: Layout, files: Iterable[Content]) -> Integers:
     return compute_cell_sizes(layout, [file.content_id for file in files], [file.size for file in files])
 
 
+def _get_hardware(server: Change | None) -> tuple[int, str, bool] | None:
+    return (
+        (server.capacity, server.failure_domain, server.state is ServerState.LOST)
+        if isinstance(server, Server)
+        else None
+    )
+
+
 class SpaceLedger:
     """Derived from the replica table. A replica counts from its creation until its deletion is confirmed."""
 
@@ -109,7 +80,7 @@ class SpaceLedger:
         """By layout id, and by whether the replicas are being deleted."""
         self._cell_servers: dict[int, Integers] = {}
         self._used_sizes: dict[tuple[str, bool], Counter[str]] = {}
-        self._server_capacities: dict[tuple[str, bool], list[int]] = {}
+        self._data_capacities: dict[tuple[str, bool], int] = {}
         self._capacities: dict[int, int] = {}
         self._cycle_sizes: dict[int, dict[str, int]] = {}
         """By layout id, each server's disk space for one stripe on every row."""
@@ -144,7 +115,8 @@ class SpaceLedger:
                 self._add_replica(record.replica, sign)
         if isinstance(old or new, Layout | Server):
             self._capacities.clear()
-            self._server_capacities.clear()
+        if isinstance(new, Server) and _get_hardware(new) != _get_hardware(old):
+            self._data_capacities = {key: size for key, size in self._data_capacities.items() if key[0] != new.site}
         if isinstance(old, Layout):
             self._cycle_sizes.pop(old.layout_id, None)
             self._cell_servers.pop(old.layout_id, None)
@@ -190,16 +162,18 @@ class SpaceLedger:
 
     def get_data_capacity(self, site: str, *, with_lost_servers: bool = False) -> int:
         """Return the site's disk space less that of parity, which takes half of it on two servers."""
-        if (capacities := self._server_capacities.get((site, with_lost_servers))) is None:
-            capacities = self._server_capacities[site, with_lost_servers] = [
-                server.capacity
+        if (key := (site, with_lost_servers)) not in self._data_capacities:
+            servers = [
+                server
                 for server in self._state.servers.values()
-                if server.site == site and (with_lost_servers or server.state is not ServerState.LOST)
+                if server.site == site
+                and server.capacity
+                and (with_lost_servers or server.state is not ServerState.LOST)
             ]
-        if len(capacities) < 2:
-            return sum(capacities)
-        # A row names each server once, so the others must hold a block for each one of the largest.
-        return sum(capacities) - max(*capacities, sum(capacities) // (MAX_DATA_COUNT + 1))
+            hosts = {server.name: server.failure_domain for server in servers}
+            groups = divide_servers({server.name: server.capacity for server in servers}, hosts)
+            self._data_capacities[key] = round(sum(choose_shape(group, hosts).data_capacity for group in groups))
+        return self._data_capacities[key]
 
     def get_used_size(self, site: str) -> int:
         return self._get_used_sizes(site, False).total() + self._get_used_sizes(site, True).total()

@@ -2,9 +2,9 @@
 
 from collections import Counter
 
-from costage.model.layout import get_stored_size
 from costage.model.placement import OUTPUT_SITE_COUNT
 from costage.model.records import ReplicaState, ServerState, UploadState
+from costage.model.striping.geometry import get_stored_size
 from costage.protocol.admin_api import GetClusterStatus
 from costage.protocol.block import PieceKey
 from tests.simulation.simulator.brokers import SERVICE

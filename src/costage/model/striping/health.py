@@ -8,7 +8,7 @@ from collections import Counter, defaultdict
 from collections.abc import Container, Sequence, Set
 from typing import NamedTuple
 
-from costage.model.layout import MAX_DATA_COUNT, Layout
+from costage.model.striping.geometry import MAX_DATA_COUNT, Layout
 
 MAX_DECODING_ROUNDS = 4
 """A block that one site's parity gives may complete a stripe of another width elsewhere. This bounds that chain."""
@@ -43,7 +43,7 @@ def is_recoverable(size: int, holdings: Sequence[Holding]) -> bool:
     absent = {number for number in holdings[0].missing_numbers if number >= 0}
     absent.intersection_update(*(missing_numbers for _, missing_numbers in holdings[1:]))
     for _ in range(MAX_DECODING_ROUNDS):
-        if not (decoded := _find_decodable_blocks(size, holdings, absent)):
+        if not (decoded := _find_decodable_blocks(holdings, absent)):
             break
         absent -= decoded
     return not absent
@@ -73,7 +73,7 @@ def _count_empty_pieces(holdings: Sequence[Holding]) -> int:
     return sum(len(layout.rows[0]) - len(missing_numbers) for layout, missing_numbers in holdings)
 
 
-def _find_decodable_blocks(size: int, holdings: Sequence[Holding], absent: set[int]) -> set[int]:
+def _find_decodable_blocks(holdings: Sequence[Holding], absent: set[int]) -> set[int]:
     """Return those of the `absent` data blocks that lie in a stripe with a parity block for each absent one."""
     unknowns: defaultdict[tuple[int, int], set[int]] = defaultdict(set)
     parities: defaultdict[tuple[int, int], set[int]] = defaultdict(set)
@@ -82,6 +82,6 @@ def _find_decodable_blocks(size: int, holdings: Sequence[Holding], absent: set[i
             index = layout.get_stripe_index(number)
             unknowns[layout.data_count, index].add(number)
             parities[layout.data_count, index].update(
-                each for each in layout.list_stripe_blocks(size, index) if each < 0 and each not in missing_numbers
+                each for each in layout.list_parity_blocks(index) if each not in missing_numbers
             )
     return set().union(*(numbers for stripe, numbers in unknowns.items() if len(numbers) <= len(parities[stripe])))

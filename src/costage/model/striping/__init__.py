@@ -1,0 +1,1 @@
+"""How files are split into blocks, protected by parity, and placed on servers."""
