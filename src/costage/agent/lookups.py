@@ -109,6 +109,9 @@ class LookupService:
 
     async def stat_path(self, identity: Identity, request: StatPath) -> Entry:
         path = normalize_path(request.path)
+        if request.is_locality_only and identity.can_poll(path):
+            entry = await self.stat_path(replace(identity, is_admin=True), StatPath(path))
+            return Entry(path, entry.is_directory, sites=entry.sites, is_on_tape=entry.is_on_tape)
         identity.require_stat(path)
         if path in (OUTPUT_ROOT, f"{OUTPUT_ROOT}/{identity.user}"):
             return Entry(path, is_directory=True)

@@ -18,7 +18,7 @@ import msgspec
 from costage.client.reservation_monitor import ReservationMonitor
 from costage.client.session import Session
 from costage.client.worker_share import get_worker_thread_count
-from costage.model.errors import ConflictError, CostageError, IntegrityError, PathNotFoundError, UnavailableError
+from costage.model.errors import CostageError, IntegrityError, PathNotFoundError, UnavailableError, VersionConflictError
 from costage.model.layout import BLOCK_SIZE, MAX_DATA_COUNT, Layout
 from costage.model.paths import is_output_path
 from costage.model.records import ServerState
@@ -314,5 +314,5 @@ def _finish_lookup(file: RemoteFile, error: CostageError | None) -> None:
     file.has_answer.set()
 
 
-def _build_replacement_error(file: RemoteFile) -> ConflictError:
-    return ConflictError(f"{file.path} was removed or replaced while it was open")
+def _build_replacement_error(file: RemoteFile) -> VersionConflictError:
+    return VersionConflictError(f"{file.path} was removed or replaced while it was open")

@@ -15,11 +15,12 @@ from types import TracebackType
 from typing import Any
 
 from costage.client.session import Session
+from costage.client.updates import UpdateUploader
 from costage.client.upload import Uploader
 from costage.model.errors import PathNotFoundError, UsageError
-from costage.model.layout import BLOCK_SIZE
 from costage.model.paths import normalize_path
 from costage.model.records import Output
+from costage.protocol.user_api import ABSENT_CONTENT_ID
 
 OUTPUT_MODES = ("wb", "w+b", "wb+", "xb", "x+b", "xb+", "ab", "a+b", "ab+", "r+b", "rb+")
 
@@ -43,7 +44,7 @@ class OutputFile(io.BufferedIOBase):
     If `close` raises, the file stays open with its content, and `close` may be called again.
     """
 
-    def __init__(self, uploader: Uploader, mode: str) -> None:
+    def __init__(self, uploader: UpdateUploader, mode: str) -> None:
         self._spool = tempfile.TemporaryFile(prefix="costage-")  # noqa: SIM115
         self._uploader = uploader
         self.name = uploader.path
@@ -74,6 +75,7 @@ class OutputFile(io.BufferedIOBase):
         return self._modify_spool(self._spool.write, data)
 
     def truncate(self, size: int | None = None) -> int:
+        self._uploader.is_append_only = False
         return self._modify_spool(self._spool.truncate, size)
 
     def _modify_spool(self, operation: Callable[[Any], int], argument: Any) -> int:
@@ -132,34 +134,28 @@ class OutputFile(io.BufferedIOBase):
 def open_output(session: Session, path: str, mode: str = "wb", timeout: float | None = None) -> OutputFile:
     if mode not in OUTPUT_MODES:
         raise UsageError(f"invalid output mode {mode!r}: expected one of {', '.join(OUTPUT_MODES)}")
-    uploader = Uploader(session, normalize_path(path), overwrite="x" not in mode, timeout=timeout)
+    uploader = UpdateUploader(session, normalize_path(path), overwrite="x" not in mode, timeout=timeout)
     uploader.prepare_upload()
     file = OutputFile(uploader, mode)
     if mode[0] in "ra":
         try:
-            _load_content(session, file, timeout)
+            _load_content(uploader, file)
         except BaseException:
             file.abort()
             raise
     return file
 
 
-def _load_content(session: Session, file: OutputFile, timeout: float | None) -> None:
-    # Deferred: the read path would double the CPU time of a job's supervisor, which only saves.
-    from costage.client.reading import open_input
-
-    try:
-        source = open_input(session, file.name, timeout=timeout)
-    except PathNotFoundError:
-        if "r" in file.mode:
-            raise
-        return
-    with source:
-        shutil.copyfileobj(source, file, BLOCK_SIZE)
+def _load_content(uploader: UpdateUploader, file: OutputFile) -> None:
+    content_id, _ = uploader.copy_saved_version(file)
+    uploader.set_base(content_id, size := file.tell())
     if "r" in file.mode:
+        if content_id == ABSENT_CONTENT_ID:
+            raise PathNotFoundError(f"{file.name}: no such file")
+        uploader.is_append_only = False
         file.seek(0)
         # uproot saves an empty file before it opens it for update, which must not stay complete if the writer dies.
-        if source.size == 0:
+        if size == 0:
             file.fsync()
 
 

@@ -75,7 +75,7 @@ def _repeat_request(
         if time.monotonic() >= deadline:
             raise CostageTimeoutError(f"{path}: lookup timed out after {timeout:g} s: {cause}")
         check_revocation()
-        current_caller_check.get()()
+        current_caller_check.get()(False)
         if not has_announced_wait:
             has_announced_wait = True
             _logger.warning("costage: the lookup of %s is waiting: %s", path, cause)

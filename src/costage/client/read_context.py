@@ -8,6 +8,7 @@ import time
 import weakref
 from collections.abc import Callable
 from contextlib import AbstractContextManager
+from contextvars import ContextVar
 from typing import NoReturn
 
 from costage.client.direct import DirectReader
@@ -19,7 +20,7 @@ from costage.client.session import Session
 from costage.client.starvation import Cause
 from costage.client.wait_recorder import Wait
 from costage.client.worker_share import get_worker_thread_count
-from costage.model.errors import CostageError, CostageTimeoutError
+from costage.model.errors import CostageError, CostageTimeoutError, VersionConflictError
 from costage.model.records import Capability
 from costage.transfer.pool import ConnectionPool
 from costage.transfer.reader import BlockReader
@@ -32,6 +33,9 @@ _MAX_STREAM_READER_COUNT = 8
 _ANNOUNCEMENT_DELAY = 1.0
 _SWITCH_INTERVAL = 0.0002
 """The I/O thread waits this long for a busy thread's GIL at each system call. Python's default is 5 ms."""
+
+expects_replacement = ContextVar("expects_replacement", default=False)
+"""The reader starts again if its output is replaced, so that error does not fail its job."""
 
 
 class ReadContext:
@@ -116,7 +120,8 @@ class ReadCall:
         """Raise a copy of `error`, which other threads may share, that names the path."""
         path = self.file.path
         error = type(error)(str(error) if path in str(error) else f"{path}: {error}")
-        self.context.monitor.record_read_failure(path, error)
+        if not (isinstance(error, VersionConflictError) and expects_replacement.get()):
+            self.context.monitor.record_read_failure(path, error)
         raise error
 
     def _check_progress(self, now: float, wait_time: float) -> None:

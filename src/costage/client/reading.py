@@ -77,6 +77,7 @@ class InputFile(io.BufferedIOBase):
         """The offset and the bytes around the last small read."""
         self._attach_to_process()
         self.size = self._file.source.size
+        self.is_complete = self._file.is_complete
 
     def __reduce__(self) -> tuple[Any, ...]:
         self._check_open()

@@ -17,7 +17,7 @@ import msgspec
 
 from costage.model.config import load_config
 from costage.model.errors import AuthenticationError, SupersededError, UnavailableError, UsageError
-from costage.protocol.rpc_base import BrokerRequest, ConditionalRequest, GetRevision, ReplyT, Request
+from costage.protocol.rpc_base import BrokerRequest, ChangeRequest, ConditionalRequest, GetRevision, ReplyT, Request
 from costage.protocol.rpc_sync import RpcClient, TransportError, get_boot_time
 from costage.protocol.token_discovery import discover_token, validate_token_syntax
 
@@ -28,8 +28,11 @@ BROKER_ATTEMPT_TIMEOUT = 6.0
 FAILURE_PENALTY_TIME = 20.0
 """How long an agent that sent no reply is tried last."""
 
-current_caller_check: ContextVar[Callable[[], None]] = ContextVar("caller_check", default=lambda: None)
-"""Set by a process that acts for another, such as the gateway. It raises if that caller no longer waits."""
+current_caller_check: ContextVar[Callable[[bool], None]] = ContextVar("caller_check", default=lambda is_final: None)
+"""Set by a process that acts for another, such as the gateway. It raises if that caller no longer waits.
+
+Its argument tells a change that users can see from a step that only prepares one.
+"""
 
 
 class _UnverifiedClaims(msgspec.Struct):
@@ -138,7 +141,7 @@ class Session:
             revision = self._cluster.rpc_client.revisions.get_revision(get_boot_time())
             revision = revision or self._call_agent(address, GetRevision(), timeout)
             # In this order, the revision proves that the caller still waited for the change when it was issued.
-            current_caller_check.get()()
+            current_caller_check.get()(isinstance(request, ChangeRequest) and request.needs_receipt())
             if (remaining_time := deadline - time.monotonic()) <= 0:
                 raise UnavailableError(f"{type(request).__name__} was superseded by other changes for {timeout:.3g} s")
             request.condition.renew(revision)

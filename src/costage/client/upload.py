@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import contextlib
+import contextvars
 import itertools
 import logging
 import math
@@ -15,14 +16,22 @@ from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
 from costage.client.io_thread import get_io_loop, submit_coroutine
-from costage.client.session import LOOKUP_ATTEMPT_TIMEOUT, Session
+from costage.client.session import LOOKUP_ATTEMPT_TIMEOUT, Session, current_caller_check
 from costage.client.worker_share import WorkerId, current_worker
 from costage.model.checksums import Hasher
-from costage.model.errors import ConflictError, CostageError, CostageTimeoutError, UnavailableError, UploadExpiredError
+from costage.model.errors import (
+    ConflictError,
+    CostageError,
+    CostageTimeoutError,
+    OutcomeUnknownError,
+    UnavailableError,
+    UploadExpiredError,
+)
 from costage.model.layout import count_blocks, get_block_extent
 from costage.model.records import Output, ReplicaLocation, ServerState
 from costage.model.tags import TaggedBlock, tag_block
 from costage.protocol.block import PieceKey
+from costage.protocol.conditions import Condition
 from costage.protocol.rpc_base import ReplyT, Request
 from costage.protocol.upload_api import (
     MAX_PROVISIONAL_UPLOAD_SIZE,
@@ -99,9 +108,11 @@ class Uploader:
         is_staged: bool = False,
     ) -> None:
         self.path = path
+        self.timeout = timeout
+        self.expected_content_id: int | None = None
+        """If set, a save raises VersionConflictError unless it replaces this version. Each save advances it."""
         self._session = session
         self._overwrite = overwrite
-        self._timeout = math.inf if timeout is None else timeout
         self._on_progress = on_progress
         self._is_staged = is_staged
         self._task_index = _find_task_index(session)
@@ -119,11 +130,19 @@ class Uploader:
 
     def save_file(self, descriptor: int, *, is_complete: bool = True) -> Output:
         self._started_at = time.monotonic()
-        source = _Source(descriptor, self.path)
         self._resolve_commit()
+        return self._save_content(descriptor, is_complete)
+
+    def _save_content(self, descriptor: int, is_complete: bool) -> Output:
+        source = _Source(descriptor, self.path)
         for attempt in itertools.count():
             spec = UploadSpec(secrets.token_hex(16), self.path, source.size, self._overwrite, self._session.site)
-            spec = replace(spec, task_index=self._task_index, is_staged=self._is_staged)
+            spec = replace(
+                spec,
+                task_index=self._task_index,
+                is_staged=self._is_staged,
+                expected_content_id=self.expected_content_id,
+            )
             try:
                 if attempt == 0 and source.size <= MAX_PROVISIONAL_UPLOAD_SIZE:
                     data = b"".join(map(source.read_data, range(count_blocks(source.size))))
@@ -140,7 +159,8 @@ class Uploader:
                 self._check_deadline(error)
             except BaseException:
                 with contextlib.suppress(CostageError):
-                    self._session.call(AbortUpload(spec.upload_id), timeout=0.5)
+                    # An empty context has no caller check: the abort is also for a caller that has gone.
+                    contextvars.Context().run(self._session.call, AbortUpload(spec.upload_id), timeout=0.5)
                 raise
         raise AssertionError("unreachable")
 
@@ -150,7 +170,13 @@ class Uploader:
         output = None
         try:
             output = self._send_request(self._pending_commit)
-            self._overwrite = True
+            self._record_commit(output)
+        except OutcomeUnknownError:
+            # A repeated append could add its bytes twice. The upload id makes any other repeated commit harmless.
+            if self.expected_content_id is not None:
+                raise
+            self._pending_commit = replace(self._pending_commit, condition=Condition())
+            return self._resolve_commit()
         except UploadExpiredError as error:
             self._check_deadline(error)
         except CostageTimeoutError:
@@ -161,18 +187,23 @@ class Uploader:
         self._pending_commit = None
         return output
 
+    def _record_commit(self, output: Output) -> None:
+        self._overwrite = True
+        if self.expected_content_id is not None:
+            self.expected_content_id = output.content_id
+
     def _report_progress(self, size: int) -> None:
         if self._on_progress and size > self._reported_size:
             self._on_progress(size - self._reported_size)
             self._reported_size = size
 
     def _get_remaining_time(self) -> float:
-        return self._started_at + self._timeout - time.monotonic()
+        return math.inf if self.timeout is None else self._started_at + self.timeout - time.monotonic()
 
     def _check_deadline(self, cause: object) -> None:
         if self._get_remaining_time() <= 0:
             raise CostageTimeoutError(
-                f"{self.path}: the save was not acknowledged in {self._timeout:g} s: {cause}"
+                f"{self.path}: the save was not acknowledged in {self.timeout:g} s: {cause}"
             ) from None
         if (
             isinstance(cause, CostageError)
@@ -187,6 +218,7 @@ class Uploader:
             # The callback cancels a save by raising, so it precedes each attempt, that of the commit included.
             if self._on_progress:
                 self._on_progress(0)
+            current_caller_check.get()(False)
             try:
                 return self._session.call(request, timeout=min(_NOTICE_DELAY, self._get_remaining_time()))
             except UnavailableError as error:

@@ -14,6 +14,7 @@ import msgspec
 import msgspec.inspect
 
 from costage.model.errors import UsageError
+from costage.model.identity import UserName
 from costage.model.jobs import ANY_SITE
 from costage.model.layout import MAX_DATA_COUNT
 from costage.model.units import parse_duration, parse_rate, parse_size
@@ -108,7 +109,7 @@ class TapeConfig(Section, frozen=True):
 
 
 class UserConfig(Section, frozen=True):
-    name: Name
+    name: UserName
     site: Name | None = None
     """The default site of the user's jobs."""
     account: str | None = None

@@ -66,6 +66,10 @@ class ConflictError(_UnskippableError):
     """The request contradicts a committed one; a retry cannot succeed."""
 
 
+class VersionConflictError(ConflictError):
+    """The output is no longer the version that the change was based on. Nothing was changed."""
+
+
 class SupersededError(CostageError):
     """The request's condition no longer holds, and it had no effect. A sender that still waits sends it again."""
 

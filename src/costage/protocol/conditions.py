@@ -33,6 +33,9 @@ class Condition(msgspec.Struct, array_like=True, gc=False):
     """The time of the first revision that was quoted. No copy of the request was executed before it."""
     revision: Revision | None = None
 
+    def __hash__(self) -> int:
+        return 0  # A request keeps its hash when it is sent.
+
     def renew(self, revision: Revision) -> None:
         """Only the process that wants the change may call this, and never one that forwards the request."""
         self.request_id = self.request_id or os.urandom(16).hex()

@@ -34,6 +34,7 @@ _HTTP_STATUSES: dict[type, int] = {
     errors.PathNotFoundError: 404,
     errors.JobNotFoundError: 404,
     errors.PathExistsError: 409,
+    errors.VersionConflictError: 412,
     errors.ConflictError: 409,
     errors.PathIsDirectoryError: 409,
     errors.ReservationRevokedError: 409,

@@ -34,6 +34,8 @@ class UploadSpec(msgspec.Struct, frozen=True):
     """The task of the token's job that saves the output."""
     is_staged: bool = False
     """The commit saves the data, and leaves the name to `FinishTask`."""
+    expected_content_id: int | None = None
+    """The version that the upload must replace, or `ABSENT_CONTENT_ID`."""
 
 
 class UploadReservation(msgspec.Struct, frozen=True):

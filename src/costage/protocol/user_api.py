@@ -9,6 +9,8 @@ from costage.protocol.rpc_base import BrokerRequest, ChangeRequest, Request
 
 MAX_LOCATE_PATH_COUNT = 4096
 MAX_LISTING_ENTRY_COUNT = 10_000
+ABSENT_CONTENT_ID = -1
+"""As an `expected_content_id`, requires that the path has no output. None accepts any version."""
 
 
 _OPTION_HINT = "use --allow-incomplete, or allow_incomplete in Python and HTTP"
@@ -52,6 +54,8 @@ class Entry(msgspec.Struct, frozen=True):
 
 class StatPath(Request[Entry], frozen=True):
     path: str
+    is_locality_only: bool = False
+    """Return only where the file is stored, which the scope `storage.poll` permits."""
 
 
 class Listing(msgspec.Struct, frozen=True):
@@ -128,6 +132,7 @@ def get_output_subject(path: str) -> str:
 
 class RemoveOutput(ChangeRequest[None], frozen=True):
     path: str
+    expected_content_id: int | None = None
 
     def list_subjects(self) -> list[str]:
         return [get_output_subject(self.path)]
@@ -137,6 +142,7 @@ class RenameOutput(ChangeRequest[None], frozen=True):
     path: str
     new_path: str
     overwrite: bool
+    expected_content_id: int | None = None
 
     def list_subjects(self) -> list[str]:
         return [get_output_subject(self.path), get_output_subject(self.new_path)]

@@ -13,7 +13,7 @@ from aiohttp import web
 
 from costage.client.client import Client
 from costage.client.session import current_caller_check
-from costage.model.errors import UnavailableError
+from costage.model.errors import UnavailableError, UsageError
 from costage.model.identity import Identity
 from costage.model.paths import normalize_path
 
@@ -42,7 +42,14 @@ def decode_path(url_path: str) -> str:
     return normalize_path(unquote(url_path, errors="surrogateescape"))
 
 
+def reject_fragment(url: str) -> None:
+    """The URL parser drops a fragment, so the request would reach another file."""
+    if "#" in url:
+        raise UsageError("a request's URL cannot have a fragment: write '#' in a name as %23")
+
+
 def get_path(request: web.Request) -> str:
+    reject_fragment(request.raw_path)
     return decode_path(request.rel_url.raw_path)
 
 
@@ -50,7 +57,7 @@ async def run_query(query: Callable[[], _ResultT]) -> _ResultT:
     """Run a blocking call that changes nothing, and repeat it during an outage for as long as the caller waits."""
     is_abandoned = False
 
-    def check_caller() -> None:
+    def check_caller(is_final: bool) -> None:
         if is_abandoned:
             raise ConnectionResetError("the caller has disconnected")
 

@@ -11,6 +11,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from costage.access.gateway import tape_api, webdav
+from costage.access.gateway.callers import require_waiting_client
 from costage.access.gateway.context import CLIENT, IDENTITY, run_query
 from costage.access.gateway.downloads import handle_get
 from costage.access.gateway.listener import serve_connections
@@ -128,7 +129,9 @@ async def run_service(config_path: Path, name: str) -> None:
         "COPY": webdav.handle_move_or_copy,
     }
     routes = tape_api.TapeApi(process.site, store).routes
-    routes += [web.route(method, "/{path:.*}", handler) for method, handler in file_handlers.items()]
+    routes += [
+        web.route(method, "/{path:.*}", require_waiting_client(handler)) for method, handler in file_handlers.items()
+    ]
     context = create_tls_context(config.security_directory)
     expiry = asyncio.create_task(_expire_requests(store))
     try:

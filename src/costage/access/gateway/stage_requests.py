@@ -21,10 +21,15 @@ from costage.model.errors import (
 )
 from costage.model.identity import Identity
 from costage.model.jobs import JobState
+from costage.protocol.user_api import Entry, StatPath
 
 RETENTION_TIME = 7 * 86400.0
 """How long a request is kept after its last poll."""
 JOB_LABEL = "tape-rest-api"
+
+
+def fetch_locality(client: Client, path: str) -> Entry:
+    return client.session.call(StatPath(path, is_locality_only=True))
 
 
 class StagedFile(msgspec.Struct, omit_defaults=True, rename="camel"):
@@ -80,7 +85,7 @@ class StageRequest(msgspec.Struct):
             return
         status = client.get_job(self.job_id).last_status
         for file in self.list_pending_files():
-            if status.state is JobState.COMPLETED or client.stat(file.path).sites:
+            if status.state is JobState.COMPLETED or fetch_locality(client, file.path).sites:
                 file.finish_staging("COMPLETED")
             elif status.state is JobState.CANCELLED:
                 file.finish_staging("CANCELLED")

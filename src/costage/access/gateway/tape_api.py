@@ -8,7 +8,7 @@ import msgspec
 from aiohttp import web
 
 from costage.access.gateway.context import CLIENT, IDENTITY, LockTable, run_query
-from costage.access.gateway.stage_requests import StageRequest, StageRequestStore, start_request
+from costage.access.gateway.stage_requests import StageRequest, StageRequestStore, fetch_locality, start_request
 from costage.client.client import Client
 from costage.model.errors import AccessDeniedError, PathNotFoundError, UsageError
 from costage.model.paths import normalize_path
@@ -59,7 +59,7 @@ def _build_response(value: object, **options: Any) -> web.Response:
 
 def _describe_locality(client: Client, path: str) -> dict[str, str]:
     try:
-        entry = client.stat(path)
+        entry = fetch_locality(client, path)
     except (AccessDeniedError, PathNotFoundError) as error:
         return {"path": path, "error": str(error)}
     if entry.is_directory:

@@ -8,12 +8,12 @@ from typing import BinaryIO
 
 from aiohttp import web
 
-from costage.access.gateway.context import CLIENT, IDENTITY, LockTable, get_path
+from costage.access.gateway.context import CLIENT, IDENTITY, get_path
 from costage.access.gateway.digests import format_digest_headers, parse_digest_headers
-from costage.access.gateway.downloads import check_if_match
+from costage.access.gateway.preconditions import fetch_expected_content_id
 from costage.client.upload import Uploader
 from costage.model.checksums import Hasher, get_algorithm
-from costage.model.errors import PathExistsError, QuotaExceededError, UsageError
+from costage.model.errors import QuotaExceededError, UsageError
 from costage.model.records import Output
 from costage.model.units import format_size
 
@@ -22,9 +22,6 @@ SPOOL_RESERVE_SIZE = 2**28
 """The space that uploads leave free on the gateway's disk."""
 _MIN_SAVE_TIMEOUT = 300.0
 _MIN_SAVE_RATE = 1e6
-
-_save_locks = LockTable()
-"""By path. A save continues after its client has given up, and must not overtake that client's next PUT."""
 
 
 async def handle_put(spool_directory: Path, request: web.Request) -> web.Response:
@@ -36,23 +33,17 @@ async def handle_put(spool_directory: Path, request: web.Request) -> web.Respons
     request[IDENTITY].require_write(path)
     expected_checksums = parse_digest_headers(request.headers)
     _check_space(spool_directory, path, request.content_length or 0)
-    session, overwrite = request[CLIENT].session, "If-None-Match" not in request.headers
-    save_lock = _save_locks.get_lock(path)
+    uploader = Uploader(request[CLIENT].session, path, overwrite=True)
+    uploader.expected_content_id = await fetch_expected_content_id(request)
 
     def save_spool(spool: BinaryIO) -> Output:
-        with spool, save_lock:
-            check_if_match(request)
+        with spool:
             spool.flush()
-            timeout = _MIN_SAVE_TIMEOUT + spool.tell() / _MIN_SAVE_RATE
-            return Uploader(session, path, overwrite=overwrite, timeout=timeout).save_file(spool.fileno())
+            uploader.timeout = _MIN_SAVE_TIMEOUT + spool.tell() / _MIN_SAVE_RATE
+            return uploader.save_file(spool.fileno())
 
-    try:
-        await asyncio.to_thread(Uploader(session, path, overwrite=overwrite).prepare_upload)
-        output = await asyncio.to_thread(save_spool, await _receive_body(request, spool_directory, expected_checksums))
-    except PathExistsError as error:
-        if overwrite:
-            raise
-        raise web.HTTPPreconditionFailed(text=f"{error}\n") from None
+    await asyncio.to_thread(uploader.prepare_upload)
+    output = await asyncio.to_thread(save_spool, await _receive_body(request, spool_directory, expected_checksums))
     return web.Response(status=201, headers=format_digest_headers(output.checksum))
 
 

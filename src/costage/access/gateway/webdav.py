@@ -8,14 +8,14 @@ from xml.etree import ElementTree
 from aiohttp import web
 from yarl import URL
 
-from costage.access.gateway.context import CLIENT, IDENTITY, decode_path, get_path, run_query
-from costage.access.gateway.downloads import CONTENT_TYPE, check_if_match, format_etag, format_modification_time
-from costage.client.client import Client
+from costage.access.gateway.context import CLIENT, IDENTITY, decode_path, get_path, reject_fragment, run_query
+from costage.access.gateway.downloads import CONTENT_TYPE, format_modification_time
+from costage.access.gateway.preconditions import fetch_expected_content_id, format_etag
 from costage.client.copying import copy_file
 from costage.model.errors import PathExistsError, PathIsDirectoryError, PathNotFoundError, UsageError
 from costage.model.paths import is_within
 from costage.protocol.upload_api import CheckOutputName
-from costage.protocol.user_api import Entry
+from costage.protocol.user_api import Entry, RemoveOutput, RenameOutput
 
 METHODS = ("OPTIONS", "GET", "HEAD", "PUT", "DELETE", "PROPFIND", "MKCOL", "MOVE", "COPY")
 
@@ -75,10 +75,10 @@ async def handle_mkcol(request: web.Request) -> web.Response:
 async def handle_delete(request: web.Request) -> web.Response:
     client, path = request[CLIENT], get_path(request)
     request[IDENTITY].require_write(path, modify=True)
-    await run_query(lambda: check_if_match(request))
+    content_id = await fetch_expected_content_id(request)
     try:
         for entry in await run_query(lambda: list(client.list_directory(path, recursive=True))):
-            await asyncio.to_thread(client.remove_output, entry.path)
+            await asyncio.to_thread(client.session.call, RemoveOutput(entry.path, content_id))
     except PathNotFoundError:
         # Clients delete a collection after its last file, with which it has vanished.
         if not request.path.endswith("/"):
@@ -87,6 +87,7 @@ async def handle_delete(request: web.Request) -> web.Response:
 
 
 def _get_destination(request: web.Request) -> str:
+    reject_fragment(request.headers.get("Destination", ""))
     try:
         url = URL(request.headers.get("Destination", ""), encoded=True)
         is_local = not url.absolute or (url.host, url.explicit_port) == (request.url.host, request.url.explicit_port)
@@ -102,13 +103,15 @@ async def handle_move_or_copy(request: web.Request) -> web.Response:
     client, path, new_path = request[CLIENT], get_path(request), _get_destination(request)
     if is_within(new_path, path) or is_within(path, new_path):
         raise web.HTTPForbidden(text=f"the destination {new_path} overlaps {path}\n")
-    await run_query(lambda: check_if_match(request))
-    transfer_file = Client.rename_output if request.method == "MOVE" else copy_file
+    content_id = await fetch_expected_content_id(request)
     overwrite = request.headers.get("Overwrite", "T").upper() == "T"
     try:
         for entry in await run_query(lambda: client.list_complete_directory(path, recursive=True)):
             target = new_path + entry.path.removeprefix(path)
-            await asyncio.to_thread(transfer_file, client, entry.path, target, overwrite=overwrite)
+            if request.method == "MOVE":
+                await asyncio.to_thread(client.session.call, RenameOutput(entry.path, target, overwrite, content_id))
+            else:
+                await asyncio.to_thread(copy_file, client, entry.path, target, overwrite=overwrite)
     except PathExistsError as error:
         raise web.HTTPPreconditionFailed(text=f"{error}\n") from None
     return web.Response(status=201)

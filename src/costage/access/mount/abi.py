@@ -71,6 +71,8 @@ RENAME2_IN = Struct("=QI4x")  # newdir, flags
 OPEN_IN = Struct("=I")  # flags
 CREATE_IN = Struct("=I12x")  # flags
 OPEN_OUT = Struct("=QI4x")  # fh, open_flags
+WRITE_FILE_FLAGS_IN = Struct("=32xI")
+"""The present flags of the descriptor, such as O_APPEND."""
 TRANSFER_IN = Struct("=QQI20x")  # fh, offset and size of a read or a write
 GETXATTR_IN = SIZE_OUT = Struct("=I4x")  # size
 DIRENT = Struct("=QQII")  # ino, off, namelen, type

@@ -17,6 +17,7 @@ from typing import NamedTuple
 from costage.access.mount import abi
 from costage.access.mount.abi import Opcode
 from costage.access.mount.processes import get_exit_status, has_termination_signal
+from costage.client.session import current_caller_check
 from costage.model import errors
 from costage.model.tags import Buffer
 
@@ -94,6 +95,8 @@ class Channel:
         self._handlers = {**handlers, Opcode.INTERRUPT: self._handle_interrupt}
         self._on_lost_reply = on_lost_reply
         self._active_requests: dict[int, Request] = {}
+        self._abandoned_request_ids: dict[int, int] = {}
+        """By thread, like `_active_requests`: its latest request whose caller was interrupted."""
         self._lock = threading.Lock()
         self._thread_count = 0
         self._is_unmounted = False
@@ -120,7 +123,13 @@ class Channel:
         self._thread_count += 1
         threading.Thread(target=self._run_thread, name="costage-mount", daemon=True).start()
 
+    def _require_waiting_caller(self, is_final: bool) -> None:
+        thread = threading.get_ident()
+        if (request := self._active_requests.get(thread)) and request.id == self._abandoned_request_ids.get(thread):
+            raise OSError(errno.EIO, f"a signal interrupted thread {request.thread_id}, which requested the change")
+
     def _run_thread(self) -> None:
+        current_caller_check.set(self._require_waiting_caller)
         buffer = memoryview(mmap.mmap(-1, abi.MAX_TRANSFER_SIZE + mmap.PAGESIZE))
         poller, should_poll = select.poll(), False
         poller.register(self._descriptor, select.POLLIN)
@@ -187,10 +196,11 @@ class Channel:
     def _handle_interrupt(self, interrupt: Request) -> None:
         """Free a caller that is told to stop. Other signals wait, because programs expect no EINTR from a file."""
         (request_id,) = abi.UINT64_IN.unpack_from(interrupt.body)
-        for request in list(self._active_requests.values()):
+        for thread, request in list(self._active_requests.items()):
             # An exiting caller stays blocked, or /proc would lose its exit status before its FLUSH is handled.
             caller = request.thread_id
             if request.id == request_id and has_termination_signal(caller) and get_exit_status(caller) is None:
+                self._abandoned_request_ids[thread] = request_id
                 # Python takes EINTR from `close` for success, which would be an acknowledgement.
                 self._send_reply(request_id, errno.EINTR if request.opcode in _RESTARTABLE_OPCODES else errno.EIO)
                 return

@@ -63,7 +63,7 @@ class OpenFiles:
         return self.open_node(request, self._nodes.get_node(request.node_id), *abi.OPEN_IN.unpack_from(request.body))
 
     def open_node(self, request: Request, node: Node, flags: int) -> Reply:
-        is_writable = bool(flags & (os.O_ACCMODE | os.O_TRUNC))
+        is_writable = bool(flags & (os.O_ACCMODE | os.O_TRUNC | os.O_CREAT))
         worker_id = get_worker_id()
         is_direct = self.cache_policy.should_bypass_cache(request.thread_id, (worker_id, node.id))
         with node.lock:
@@ -109,13 +109,18 @@ class OpenFiles:
             if (spool := node.spool) is None:
                 spool = Spool(self._session, node.path, not flags & os.O_EXCL, node.record_save)
                 is_placeholder = node.entry.checksum and not node.entry.size
-                if (is_placeholder and node.is_complete) or not flags & os.O_TRUNC:
+                # The kernel passes O_CREAT only if its lookup found no file.
+                if flags & os.O_CREAT and not node.entry.checksum:
+                    spool.create_content()
+                elif flags & os.O_APPEND and not flags & os.O_TRUNC:
+                    spool.load_latest_content()
+                elif (is_placeholder and node.is_complete) or not flags & os.O_TRUNC:
                     with self._open_source(node) as source:
                         spool.load_content(source)
                 if is_placeholder:
                     spool.adopt_placeholder()
             if flags & os.O_TRUNC:
-                spool.truncate_data(0)
+                spool.replace_content()
             node.spool = spool
         return spool
 
@@ -145,11 +150,12 @@ class OpenFiles:
 
     def write_file(self, request: Request) -> Reply:
         _, offset, length = abi.TRANSFER_IN.unpack_from(request.body)
+        (flags,) = abi.WRITE_FILE_FLAGS_IN.unpack_from(request.body)
         spool = self._find_spool(request)
         assert spool is not None
         spool.writers.record_write(request.thread_id)
         self._record_copy(request.thread_id, self._nodes.get_node(request.node_id))
-        spool.write_data(offset, request.body[abi.TRANSFER_IN.size :])
+        spool.write_data(offset, request.body[abi.TRANSFER_IN.size :], is_append=bool(flags & os.O_APPEND))
         return [abi.SIZE_OUT.pack(length)]
 
     def truncate_node(self, request: Request, node: Node, size: int, has_handle: bool) -> None:

@@ -221,7 +221,7 @@ class _Operations:
         (flags,) = abi.CREATE_IN.unpack_from(request.body)
         node = self._nodes.record_lookup(Entry(self._get_child_path(request, abi.CREATE_IN.size), saved_at=time.time()))
         try:
-            handle = self._files.open_node(request, node, flags | os.O_TRUNC)
+            handle = self._files.open_node(request, node, flags | os.O_CREAT)
         except Exception:
             self._nodes.forget_lookups(node.id, 1)
             raise

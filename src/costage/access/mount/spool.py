@@ -11,10 +11,11 @@ from contextlib import contextmanager
 from costage.access.mount.writers import CloseAction, Writers
 from costage.client.reading import InputFile
 from costage.client.session import Session
-from costage.client.upload import Uploader
+from costage.client.updates import UpdateUploader
 from costage.model.errors import PathNotFoundError
 from costage.model.layout import BLOCK_SIZE
 from costage.model.records import Output
+from costage.protocol.user_api import ABSENT_CONTENT_ID
 
 
 class Spool:
@@ -30,8 +31,9 @@ class Spool:
         self.incomplete_source_size: int | None = None
         """The size of an incomplete output that a writer was reading. Content of this size counts as its copy."""
         self._session = session
+        self._may_overwrite = overwrite
         self._on_save = on_save
-        self._uploader = Uploader(session, path, overwrite=overwrite)
+        self._uploader = UpdateUploader(session, path, overwrite=overwrite)
         self._uploader.prepare_upload()
         self._file = tempfile.TemporaryFile(prefix="costage-")  # noqa: SIM115
         self._lock = threading.Lock()
@@ -42,6 +44,25 @@ class Spool:
     def load_content(self, source: InputFile) -> None:
         shutil.copyfileobj(source, self._file, BLOCK_SIZE)
         self._file.flush()
+        self._uploader.set_base(source.content_id, source.size)
+
+    def load_latest_content(self) -> None:
+        """An append does not depend on the version that the kernel has looked up."""
+        content_id, _ = self._uploader.copy_saved_version(self._file)
+        self._file.flush()
+        self._uploader.set_base(content_id, self.get_size())
+
+    def create_content(self) -> None:
+        """Start an output that did not exist at its lookup. An exclusive creation has a check of its own."""
+        if self._may_overwrite:
+            self._uploader.set_base(ABSENT_CONTENT_ID)
+        self.is_unfinished = self._has_unsaved_changes = True
+
+    def replace_content(self) -> None:
+        """Start content that replaces whichever version is saved."""
+        with self._lock:
+            self._uploader.set_base(None)
+        self.truncate_data(0)
 
     def adopt_placeholder(self) -> None:
         """Libraries create an empty file and then reopen it. It must not stay complete if the writer dies."""
@@ -53,14 +74,18 @@ class Spool:
     def read_data(self, offset: int, length: int) -> bytes:
         return os.pread(self._file.fileno(), length, offset)
 
-    def write_data(self, offset: int, data: memoryview) -> None:
+    def write_data(self, offset: int, data: memoryview, *, is_append: bool) -> None:
         with self._change_content():
+            self._uploader.is_append_only &= is_append
+            # The kernel's offset may count bytes that another writer appended.
+            offset = self.get_size() if is_append else offset
             while data:
                 length = os.pwrite(self._file.fileno(), data, offset)
                 offset, data = offset + length, data[length:]
 
     def truncate_data(self, size: int) -> None:
         with self._change_content():
+            self._uploader.is_append_only = False
             os.ftruncate(self._file.fileno(), size)
 
     @contextmanager
@@ -112,13 +137,14 @@ class Spool:
     def change_name(self, new_path: str | None, change_saved_name: Callable[[], None], overwrite: bool = True) -> None:
         """Rename or, without `new_path`, unlink the output. `change_saved_name` does so for its saved version."""
         with self._lock:
-            uploader = Uploader(self._session, new_path or self._uploader.path, overwrite=True)
+            uploader = self._uploader
             try:
                 change_saved_name()
             except PathNotFoundError:
                 if not self.is_unfinished:
                     raise
                 if new_path:
-                    uploader = Uploader(self._session, new_path, overwrite=overwrite)
+                    uploader = UpdateUploader(self._session, new_path, overwrite=overwrite)
                     uploader.prepare_upload()
+            uploader.path = new_path or uploader.path
             self._uploader, self.is_unlinked = uploader, new_path is None

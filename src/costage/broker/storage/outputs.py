@@ -11,11 +11,12 @@ from costage.model.errors import (
     ConflictError,
     QuotaExceededError,
     UsageError,
+    VersionConflictError,
 )
 from costage.model.identity import Identity
 from costage.model.paths import EARLIER_ATTEMPTS_NAME, OUTPUT_ROOT, normalize_path
 from costage.model.records import Dataset, Output
-from costage.protocol.user_api import ListDatasets, RegisterDataset, RemoveOutput, RenameOutput
+from costage.protocol.user_api import ABSENT_CONTENT_ID, ListDatasets, RegisterDataset, RemoveOutput, RenameOutput
 from costage.store.output_names import check_output_name
 
 MAX_DATASET_SPEC_SIZE = 500_000
@@ -68,21 +69,30 @@ class OutputNames:
             if not status.state.is_final and output.file_id in state.jobs[job_id].file_ids:
                 raise ConflictError(f"{output.path} is an input of job {job_id}, which is {status.state}")
 
-    def _get_own_output(self, identity: Identity, path: str) -> Output:
-        identity.require_write(path, modify=True)
+    def check_version(self, path: str, expected_content_id: int | None) -> None:
+        if expected_content_id is not None:
+            output = self._context.namespace.get_output(path)
+            if expected_content_id != (output.content_id if output else ABSENT_CONTENT_ID):
+                raise VersionConflictError(f"{path}: another writer has changed the output since it was read")
+
+    def _get_own_output(self, identity: Identity, request: RemoveOutput | RenameOutput) -> Output:
+        path = normalize_path(request.path)
+        # The WLCG profile lets `storage.create` rename, so that an upload can use a temporary name.
+        identity.require_write(path, modify=isinstance(request, RemoveOutput))
         self._context.namespace.get_file(path)
+        self.check_version(path, request.expected_content_id)
         output = self._context.namespace.get_output(path)
         assert output is not None
         self._require_unused(output)
         return output
 
     def _remove_output(self, now: float, identity: Identity, request: RemoveOutput) -> None:
-        output = self._get_own_output(identity, normalize_path(request.path))
+        output = self._get_own_output(identity, request)
         self._context.remove_record(Output, output.path)
         self._context.delete_replicas(output.file_id)
 
     def _rename_output(self, now: float, identity: Identity, request: RenameOutput) -> None:
-        output = self._get_own_output(identity, normalize_path(request.path))
+        output = self._get_own_output(identity, request)
         new_path = normalize_path(request.new_path)
         if new_path == output.path:
             return

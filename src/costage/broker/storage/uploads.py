@@ -125,6 +125,7 @@ class UploadManager:
         upload = self._load_upload(now, identity, request.spec)
         replicas: list[Replica] = []
         if upload.state is UploadState.OPEN:
+            self._names.check_version(upload.path, request.spec.expected_content_id)
             replaced = self._names.check_name(identity, upload.path, request.spec.overwrite)
             if upload.content_id not in self._open_uploads:
                 self._check_quota(upload, replaced)
@@ -227,6 +228,7 @@ class UploadManager:
             raise UsageError(
                 f"{upload.path}: a commit needs replicas at {OUTPUT_SITE_COUNT} sites, got {sorted(sites)}"
             )
+        self._names.check_version(upload.path, request.spec.expected_content_id)
         replaced = self._names.check_name(identity, upload.path, request.spec.overwrite)
         if upload.content_id not in self._open_uploads:
             self._check_quota(upload, replaced)

@@ -1,0 +1,42 @@
+"""The conditional headers of RFC 9110, section 13."""
+
+from aiohttp import web
+
+from costage.access.entries import get_modification_time, get_version
+from costage.access.gateway.context import CLIENT, get_path, run_query
+from costage.model.errors import PathNotFoundError
+from costage.protocol.user_api import ABSENT_CONTENT_ID, Entry
+
+
+def format_etag(entry: Entry) -> str:
+    return f'"{get_version(entry)}"'
+
+
+def _matches_etag(header: str, entry: Entry) -> bool:
+    return not {"*", format_etag(entry)}.isdisjoint(map(str.strip, header.split(",")))
+
+
+def check_preconditions(request: web.Request, entry: Entry) -> None:
+    if "If-Match" in request.headers:
+        if not _matches_etag(request.headers["If-Match"], entry):
+            raise web.HTTPPreconditionFailed(text=f"{entry.path}: its ETag is {format_etag(entry)}\n")
+    elif (date := request.if_unmodified_since) and int(get_modification_time(entry)) > date.timestamp():
+        raise web.HTTPPreconditionFailed(text=f"{entry.path}: it was modified after {date.isoformat()}\n")
+    if _matches_etag(request.headers.get("If-None-Match", "").replace('W/"', '"'), entry):
+        if request.method in ("GET", "HEAD"):
+            raise web.HTTPNotModified(headers={"ETag": format_etag(entry)})
+        raise web.HTTPPreconditionFailed(text=f"{entry.path}: the output exists, with the ETag {format_etag(entry)}\n")
+
+
+async def fetch_expected_content_id(request: web.Request) -> int | None:
+    """Check the preconditions of a change, and return the version that met them, which the commit must still find."""
+    if not any(name in request.headers for name in ("If-Match", "If-None-Match", "If-Unmodified-Since")):
+        return None
+    try:
+        entry = await run_query(lambda: request[CLIENT].stat(get_path(request)))
+    except PathNotFoundError as error:
+        if "If-Match" in request.headers:
+            raise web.HTTPPreconditionFailed(text=f"{error}\n") from None
+        return ABSENT_CONTENT_ID
+    check_preconditions(request, entry)
+    return entry.content_id

@@ -1,0 +1,86 @@
+"""Saves an output whose content derives from a saved version, without dropping what another writer saved meanwhile."""
+
+import contextlib
+import copy
+import io
+import os
+import shutil
+import tempfile
+
+from costage.client.upload import Uploader
+from costage.model.errors import PathNotFoundError, VersionConflictError
+from costage.model.layout import BLOCK_SIZE
+from costage.model.records import Output
+from costage.protocol.user_api import ABSENT_CONTENT_ID
+
+
+class UpdateUploader(Uploader):
+    """After `set_base`, a save needs the version that the local file extends.
+
+    If another writer has replaced that version, appended bytes go to the end of the new one. Any other update raises
+    VersionConflictError.
+    """
+
+    is_append_only = True
+    _saved_size = _unconfirmed_size = 0
+    """How much of the local file is saved, and how much is if the pending commit succeeds."""
+    _has_saved_incomplete = False
+    _has_diverged = False
+    """The output has bytes that the local file lacks."""
+
+    def set_base(self, content_id: int | None, size: int = 0) -> None:
+        """Declare the local file to be a copy of that version. None makes the saves unconditional again."""
+        self.expected_content_id, self._saved_size = content_id, size
+        self.is_append_only, self._has_diverged = True, False
+
+    def copy_saved_version(
+        self, target: io.BufferedIOBase, *, allow_incomplete: bool = False
+    ) -> tuple[int | None, bool]:
+        """Fill `target` with the latest version. Return its id or `ABSENT_CONTENT_ID`, and whether it is complete."""
+        # Deferred: the read path would double the CPU time of a job's supervisor, which only saves.
+        from costage.client.read_context import expects_replacement
+        from costage.client.reading import open_input
+
+        session = copy.copy(self._session)
+        session.allow_incomplete |= allow_incomplete
+        with contextlib.ExitStack() as stack:
+            stack.callback(expects_replacement.reset, expects_replacement.set(True))
+            while True:
+                target.truncate(target.seek(0))
+                try:
+                    source = open_input(session, self.path, timeout=self.timeout)
+                except PathNotFoundError:
+                    return ABSENT_CONTENT_ID, True
+                with source, contextlib.suppress(VersionConflictError):
+                    shutil.copyfileobj(source, target, BLOCK_SIZE)
+                    return source.content_id, source.is_complete
+
+    def _save_content(self, descriptor: int, is_complete: bool) -> Output:
+        if self._has_diverged and not self.is_append_only:
+            raise VersionConflictError(f"{self.path}: another writer has changed the output, so only appends are saved")
+        self._unconfirmed_size = os.fstat(descriptor).st_size
+        while True:
+            try:
+                if not self._has_diverged:
+                    return super()._save_content(descriptor, is_complete)
+                return self._append_to_saved_version(descriptor, is_complete)
+            except VersionConflictError as error:
+                if not self.is_append_only:
+                    raise
+                self._has_diverged = True
+                self._check_deadline(error)
+
+    def _record_commit(self, output: Output) -> None:
+        super()._record_commit(output)
+        self._has_saved_incomplete = not output.is_complete
+        self._saved_size = self._unconfirmed_size
+
+    def _append_to_saved_version(self, descriptor: int, is_complete: bool) -> Output:
+        with tempfile.TemporaryFile(prefix="costage-") as merged:
+            self.expected_content_id, was_complete = self.copy_saved_version(merged, allow_incomplete=True)
+            # This writer's `close` must not complete what another has left unfinished.
+            is_complete &= was_complete or self._has_saved_incomplete
+            for offset in range(self._saved_size, self._unconfirmed_size, BLOCK_SIZE):
+                merged.write(os.pread(descriptor, BLOCK_SIZE, offset))
+            merged.flush()
+            return super()._save_content(merged.fileno(), is_complete)
