@@ -4,15 +4,19 @@ import json
 import sqlite3
 from pathlib import Path
 
+import fsspec
 import pytest
 
 import costage
+from costage.model.errors import ConflictError
 from costage.testbed import ArchiveFile, Server, Site, Tape, Topology, wait_until
+from costage.testbed.interfaces import GatewayConnection, run_mount
+from tests.programs import require_programs
 
 
 @pytest.fixture(scope="module")
 def topology():
-    sites = tuple(Site(name, 4, (Server(),)) for name in ("archive", "east"))
+    sites = tuple(Site(name, 4, (Server(),), gateway=name == "east") for name in ("archive", "east"))
     return Topology(sites=sites, tape=Tape(drives=1, mount_time=0.1, seek_time=0.0))
 
 
@@ -121,6 +125,30 @@ def test_running_job_fails_when_its_cached_input_is_replaced(testbed, tmp_path):
     assert status["state"] == "failed" and path in status["reason"]
     wait_until(lambda: run_costage(testbed, "retry", "replaced").returncode == 0)
     assert run_costage(testbed, "wait", "replaced").returncode == 0
+
+
+@require_programs("fusermount3")
+def test_no_interface_serves_the_old_content_of_a_replaced_file(testbed, tmp_path):
+    def read_versions():
+        filesystem, connection, contents = fsspec.filesystem("costage"), GatewayConnection(), []
+        filesystem.cat_file(path, 0, 1)
+        for marker in ("imported", "replaced"):
+            wait_until((tmp_path / marker).exists)
+            local_content = Path(f"{tmp_path}/mount{path}").read_bytes()
+            contents += [costage.open(path).read(), connection.fetch_reply("GET", path).body, local_content]
+            (tmp_path / "read").touch()
+        with pytest.raises(ConflictError):
+            filesystem.cat_file(path, 1, 2)
+        return contents
+
+    path = "/data/versions/a"
+    import_dump(testbed, write_to_tape(testbed, tmp_path / "imported", path, "old"))
+    with run_mount(testbed, "east", tmp_path / "mount"):
+        reader = testbed.start_function("east", read_versions)
+        wait_until((tmp_path / "read").exists)
+        import_dump(testbed, write_to_tape(testbed, tmp_path / "imported", path, "newer"))
+        (tmp_path / "replaced").touch()
+        assert reader.wait_for_result(60) == [b"old"] * 3 + [b"newer"] * 3
 
 
 def test_read_of_a_repacked_file_waits_for_the_import(testbed, tmp_path):

@@ -41,7 +41,7 @@ from costage.model.errors import (
 from costage.model.paths import URL_PREFIX, is_output_path, is_within, normalize_path
 from costage.protocol.user_api import Entry
 
-MAX_TRACKED_OUTPUT_COUNT = 100_000
+MAX_TRACKED_FILE_COUNT = 100_000
 
 _Pairs = list[tuple[str, str]]
 """The sources and targets that fsspec has chosen for an operation, collected so that it runs afterwards."""
@@ -139,7 +139,7 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
         self._client = Client(config, site, token, timeout=wait_timeout, allow_incomplete=allow_incomplete)
         self._wait_timeout = wait_timeout
         self._content_ids: OrderedDict[str, int] = OrderedDict()
-        """The version of each output that this instance has read a range of."""
+        """The version of each file that this instance has read a range of."""
 
     def _copy_allowing_incomplete(self) -> "CostageFileSystem":
         return type(self)(*self.storage_args, **self.storage_options | {"allow_incomplete": True})
@@ -253,18 +253,18 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
 
     def _read_ranges(self, path: str, bounds: list[tuple[int | None, int | None]]) -> list[bytes]:
         with self._open(path) as file:
-            if is_output_path(file.name) and bounds != [(None, None)]:
+            if bounds != [(None, None)]:
                 self._check_version(file.name, file.content_id)
             return list(file.read_ranges([_convert_range(start, end, file.size) for start, end in bounds]))
 
     def _check_version(self, path: str, content_id: int) -> None:
-        """uproot reads ranges by path and keeps no file open, so it would mix two versions of an output."""
+        """uproot reads ranges by path and keeps no file open, so it would mix two versions of a file."""
         if self._content_ids.setdefault(path, content_id) != content_id:
             error = ConflictError(
                 f"{path} was replaced since an earlier range read: reopen it, or call invalidate_cache"
             )
             refuse_read(self._client.session, path, error)
-        if len(self._content_ids) > MAX_TRACKED_OUTPUT_COUNT:
+        if len(self._content_ids) > MAX_TRACKED_FILE_COUNT:
             self._content_ids.popitem(last=False)
 
     def glob(self, path: str, maxdepth: int | None = None, **options: Any) -> Any:

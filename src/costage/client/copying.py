@@ -65,7 +65,7 @@ def _open_entry(client: Client, entry: Entry, timeout: float | None) -> "tuple[I
         client = client.copy_allowing_incomplete()
     while True:
         source = client.open(entry.path, timeout=timeout)
-        if not is_output_path(entry.path) or source.content_id == entry.content_id:
+        if source.content_id == entry.content_id:
             return source, entry
         source.close()
         entry = client.stat(entry.path)

@@ -22,7 +22,6 @@ from costage.client.ranges import Range
 from costage.client.reading import InputFile
 from costage.model.errors import PathNotFoundError
 from costage.model.layout import BLOCK_SIZE
-from costage.model.paths import is_output_path
 from costage.model.tags import Buffer
 from costage.protocol.user_api import Entry, LocateFiles
 
@@ -110,7 +109,7 @@ def _open_body(client: Client, entry: Entry, parts: list[_Part]) -> tuple[_Batch
             yield from _iterate_batches(file, parts)
 
     file = client.open(entry.path)
-    if is_output_path(entry.path) and file.content_id != entry.content_id:
+    if file.content_id != entry.content_id:
         return None
     if max(length for _, (_, length) in parts) >= _MIN_SCAN_SIZE:
         file.prepare_scan()
