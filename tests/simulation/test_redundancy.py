@@ -3,100 +3,34 @@
 import itertools
 
 import pytest
-from msgspec.structs import replace
 
-from costage.model.identity import Identity
-from costage.model.records import FileInfo, ReplicaState
 from costage.model.striping.geometry import BLOCK_SIZE
 from costage.protocol.admin_api import GetClusterStatus
 from costage.protocol.block import PieceKey
 from costage.protocol.stage_api import StageFiles
+from tests.simulation.scenarios import (
+    FILE_SIZE,
+    LOST_TIMEOUT,
+    PATH,
+    RECALL_WINDOW,
+    USER,
+    advance_until,
+    call_broker,
+    destroy_server,
+    get_agent,
+    list_safe_sites,
+    read_file,
+    save_output,
+    start_read,
+)
 from tests.simulation.simulator import cluster as cluster_module
-from tests.simulation.simulator.brokers import SERVICE
 from tests.simulation.simulator.clients import Client
 from tests.simulation.simulator.content import is_recoverable
 from tests.simulation.simulator.kernel import Task
-from tests.simulation.simulator.topology import build_server_config, draw_config
 
-LOST_TIMEOUT = 10.0
-RECALL_WINDOW = 300.0
-FILE_SIZE = 3 * BLOCK_SIZE
-USER = Identity("ada")
-PATH = "/outputs/ada/result"
 DISK_FAILURES = pytest.mark.parametrize(
     "failure", [("EIO", True), ("ENOSPC", True), ("ENOSPC", False)], ids=["unreadable", "full and corrupt", "full"]
 )
-
-
-@pytest.fixture
-def create_cluster(monkeypatch):
-    def create_cluster(capacity=20 * BLOCK_SIZE, **server_counts):
-        servers = tuple(
-            build_server_config(site, index, capacity)
-            for site, count in server_counts.items()
-            for index in range(count)
-        )
-        files = [
-            FileInfo(index, f"/data/{index}", FILE_SIZE, 7 + index, "adler32:00000001", "t", index)
-            for index in range(30)
-        ]
-        options = {"server_lost_timeout": LOST_TIMEOUT, "recall_window": RECALL_WINDOW, "best_effort_fraction": 1.0}
-        monkeypatch.setattr(
-            cluster_module, "draw_config", lambda seed: replace(draw_config(seed), servers=servers, **options)
-        )
-        monkeypatch.setattr(cluster_module, "draw_files", lambda _: files)
-        cluster = cluster_module.Cluster(0, is_idle=True)
-        cluster.tape_error_counts.clear()
-        cluster.wait_for_convergence()
-        return cluster
-
-    return create_cluster
-
-
-def advance_until(cluster, predicate, timeout=6 * LOST_TIMEOUT, interval=0.25):
-    deadline = cluster.kernel.now + timeout
-    while not predicate():
-        assert cluster.kernel.now < deadline, list(cluster.state.files.iterate_replicas())
-        cluster.kernel.advance_time(interval)
-
-
-def start_read(cluster, site, path):
-    return Task(Client(cluster, "reader", site).start().read_file(USER, path))
-
-
-def read_file(cluster, site, path):
-    task = start_read(cluster, site, path)
-    advance_until(cluster, lambda: task.is_done)
-
-
-def save_output(cluster, size=FILE_SIZE):
-    task = Task(Client(cluster, "writer", "east").start().save_output(USER, PATH, size))
-    advance_until(cluster, lambda: task.is_done)
-    cluster.kernel.advance_time(4.0)
-    return cluster.state.outputs[PATH]
-
-
-def call_broker(cluster, request):
-    leader = cluster.find_leader()
-    return leader.core.handle_request(leader.get_leader_time(), SERVICE, request)
-
-
-def list_safe_sites(cluster, file):
-    """Return the sites whose sealed replica is whole on working disks."""
-    return [
-        replica.site
-        for replica in cluster.state.files.list_replicas(file.file_id)
-        if replica.state is ReplicaState.SEALED
-        and cluster.copies.is_stored(
-            replica.site,
-            PieceKey(replica.content_id, replica.generation),
-            lambda server: server.is_running and not server.is_retired,
-        )
-    ]
-
-
-def get_agent(cluster, site):
-    return next(agent for agent in cluster.agents if agent.site == site)
 
 
 @DISK_FAILURES
@@ -153,11 +87,6 @@ def scatter_file(cluster, file, lose_server):
                 lose_server(cluster, server)
             return
     pytest.fail(f"no loss of four servers scatters {file}")
-
-
-def destroy_server(cluster, server):
-    cluster.remove_process(server)
-    server.replace_disk(server.create_disk())
 
 
 def erase_server(cluster, server):

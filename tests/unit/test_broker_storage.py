@@ -425,7 +425,7 @@ def test_output_limit_counts_parity():
 
 def test_unreachable_replica_does_not_release_a_draining_one(cluster):
     output = cluster.call(cluster.reserve_upload())
-    request = SetDraining(("east-0", "east-1"), True)
+    request = SetDraining(("east-0", "east-1", "east-2"), True)
     cluster.stop_site("archive")
     cluster.call(request, SERVICE)
     cluster.advance_time(5)

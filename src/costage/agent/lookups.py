@@ -17,7 +17,6 @@ from costage.model.config import ClusterConfig
 from costage.model.errors import UnavailableError, UsageError
 from costage.model.identity import Identity
 from costage.model.jobs import JobState
-from costage.model.layout import Layout
 from costage.model.paths import OUTPUT_ROOT, is_output_path, normalize_path
 from costage.model.placement import ServerIndex
 from costage.model.records import (
@@ -31,6 +30,7 @@ from costage.model.records import (
     Server,
 )
 from costage.model.state import Change
+from costage.model.striping.geometry import Layout
 from costage.protocol.capabilities import CapabilityAuthority
 from costage.protocol.rpc_async import BrokerClient
 from costage.protocol.rpc_server import current_token

@@ -141,5 +141,10 @@ class BrokerContext:
         has_up_layout = any(self.servers.unavailable.isdisjoint(layout.servers) for layout in layouts)
         return is_settled and has_up_layout and self.is_storage_managed(now, site)
 
+    def is_timed_out(self, now: float, process_name: str, silent_since: float) -> bool:
+        """Return whether a silent block server or mover counts as lost."""
+        maintenance = self.state.maintenances.get(process_name)
+        return now - max(silent_since, maintenance.ends_at if maintenance else 0) >= self.config.server_lost_timeout
+
     def is_mover_reachable(self, now: float, mover: str) -> bool:
         return now - self.mover_report_times.get(mover, -float("inf")) < SILENCE_TIMEOUT

@@ -12,6 +12,8 @@ from costage.broker.storage.deputies import DeputyTable
 from costage.broker.storage.draining import DrainMonitor
 from costage.broker.storage.durability import OutputRepairer
 from costage.broker.storage.layouts import LayoutManager
+from costage.broker.storage.maintenance import MaintenanceTable
+from costage.broker.storage.migration import LayoutMigrator
 from costage.broker.storage.outputs import OutputNames
 from costage.broker.storage.replicas import ReplicaTracker
 from costage.broker.storage.restriping import RestripeManager
@@ -31,6 +33,7 @@ from costage.protocol.admin_api import (
     ContinueDrain,
     GetClusterStatus,
     SetDraining,
+    SetMaintenance,
     SetUserPolicy,
     SiteStatus,
 )
@@ -66,6 +69,8 @@ class BrokerCore:
         self._restripes = RestripeManager(context)
         self._replicas = ReplicaTracker(context, self._restripes)
         self._repairer = OutputRepairer(context, self._replicas, self._restripes)
+        self._migrator = LayoutMigrator(context, self._restripes)
+        self._maintenance = MaintenanceTable(context)
         self._deputies = DeputyTable(context)
         names = OutputNames(context)
         self._uploads = UploadManager(context, names, content_key)
@@ -87,6 +92,7 @@ class BrokerCore:
             GetOverview: self._overview.get_overview,
             GetRevision: lambda now, identity, request: self.guard.tracker.get_revision(now),
             SetDraining: self._drains.set_draining,
+            SetMaintenance: self._maintenance.set_maintenance,
             SetUserPolicy: self._set_user_policy,
         }
 
@@ -110,6 +116,8 @@ class BrokerCore:
     def handle_tick(self, now: float) -> None:
         self.catalog_changes.handle_tick()
         self._servers.handle_tick(now)
+        self._maintenance.handle_tick(now)
+        self._migrator.handle_tick(now)
         self._restripes.handle_tick(now)
         self._layouts.handle_tick(now)
         self._replicas.handle_tick(now)
@@ -155,6 +163,7 @@ class BrokerCore:
                 space.get_used_size(site),
                 space.output_sizes[site],
                 context.agent_reports[site].pending_repair_count if site in context.agent_reports else 0,
+                self._migrator.count_replicas(now, site),
                 context.agent_reports[site].compute_error if site in context.agent_reports else "",
             )
             for site in (agent.site for agent in context.config.agents)
@@ -165,6 +174,7 @@ class BrokerCore:
             sequence=state.sequence,
             sites=sites,
             servers=list(state.servers.values()),
+            maintenance_times=self._maintenance.get_remaining_times(now),
             reachable_movers=[name for name in context.mover_report_times if context.is_mover_reachable(now, name)],
             job_counts=dict(Counter(status.state for status in state.job_statuses.values())),
             pending_recall_count=len(state.recalls),

@@ -19,9 +19,9 @@ from costage.client.reservation_monitor import ReservationMonitor
 from costage.client.session import Session
 from costage.client.worker_share import get_worker_thread_count
 from costage.model.errors import CostageError, IntegrityError, PathNotFoundError, UnavailableError, VersionConflictError
-from costage.model.layout import BLOCK_SIZE, MAX_DATA_COUNT, Layout
 from costage.model.paths import is_output_path
 from costage.model.records import ServerState
+from costage.model.striping.geometry import BLOCK_SIZE, MAX_DATA_COUNT, Layout
 from costage.model.units import format_duration
 from costage.protocol.tape_api import ARCHIVE_LOOKUP_LIFETIME
 from costage.protocol.user_api import LocatedFile, LocateFiles, Locations

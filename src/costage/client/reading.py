@@ -17,9 +17,9 @@ from costage.client.read_ahead import ReadAhead, Stream
 from costage.client.read_context import ReadCall, ReadContext
 from costage.client.session import Session
 from costage.model.errors import ConflictError, UsageError
-from costage.model.layout import BLOCK_SIZE, PAGE_SIZE
 from costage.model.paths import is_output_path, normalize_path
-from costage.model.tags import Buffer
+from costage.model.striping.geometry import BLOCK_SIZE, PAGE_SIZE
+from costage.model.striping.tags import Buffer
 from costage.protocol.user_api import build_incomplete_error
 
 _MAX_CONTEXT_COUNT = 64

@@ -9,8 +9,8 @@ import tempfile
 
 from costage.client.upload import Uploader
 from costage.model.errors import PathNotFoundError, VersionConflictError
-from costage.model.layout import BLOCK_SIZE
 from costage.model.records import Output
+from costage.model.striping.geometry import BLOCK_SIZE
 from costage.protocol.user_api import ABSENT_CONTENT_ID
 
 

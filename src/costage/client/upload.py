@@ -27,9 +27,9 @@ from costage.model.errors import (
     UnavailableError,
     UploadExpiredError,
 )
-from costage.model.layout import count_blocks, get_block_extent
 from costage.model.records import Output, ReplicaLocation, ServerState
-from costage.model.tags import TaggedBlock, tag_block
+from costage.model.striping.geometry import count_blocks, get_block_extent
+from costage.model.striping.tags import TaggedBlock, tag_block
 from costage.protocol.block import PieceKey
 from costage.protocol.conditions import Condition
 from costage.protocol.rpc_base import ReplyT, Request

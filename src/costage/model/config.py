@@ -16,7 +16,7 @@ import msgspec.inspect
 from costage.model.errors import UsageError
 from costage.model.identity import UserName
 from costage.model.jobs import ANY_SITE
-from costage.model.layout import MAX_DATA_COUNT
+from costage.model.striping.geometry import MAX_DATA_COUNT
 from costage.model.units import parse_duration, parse_rate, parse_size
 
 CONFIG_VERSION = 1

@@ -89,11 +89,14 @@ class ServerIndex:
         return layout.is_readable(replica.content_id, replica.size, servers.intersection(layout.servers))
 
     def uses_draining_server(self, replica: Replica) -> bool:
+        return self.uses_any_server(replica, self.draining)
+
+    def uses_any_server(self, replica: Replica, servers: set[str]) -> bool:
         layout = self._state.layouts[replica.layout_id]
-        if self.draining.isdisjoint(layout.servers):
+        if servers.isdisjoint(layout.servers):
             return False
         names = layout.count_piece_blocks(replica.content_id, replica.size) or layout.get_row(replica.content_id, 0)
-        return not self.draining.isdisjoint(names)
+        return not servers.isdisjoint(names)
 
     def is_replica_reachable(self, replica: Replica) -> bool:
         return self.is_usable_without(replica, self.unavailable)

@@ -80,6 +80,13 @@ class Server(Record, frozen=True):
         return self.state in (ServerState.UP, ServerState.FAILED)
 
 
+class Maintenance(Record, frozen=True):
+    """A block server or mover may be down until `ends_at`. Its `server_lost_timeout` starts only then."""
+
+    process_name: str
+    ends_at: float
+
+
 class ReplicaState(enum.IntEnum):
     FILLING = 1
     """Space is reserved; a recall, a fill or an upload is writing the pieces."""

@@ -13,6 +13,7 @@ from costage.model.records import (
     Dataset,
     FailedRecall,
     FileFailure,
+    Maintenance,
     Output,
     Recall,
     RecallCompletion,
@@ -41,6 +42,7 @@ Change = (
     | JobPlan
     | JobStatus
     | Layout
+    | Maintenance
     | Output
     | OutputTombstone
     | Purge
@@ -114,6 +116,7 @@ class ClusterState:
         self.segments: dict[str, CatalogSegment] = {}
         self.datasets: dict[str, Dataset] = {}
         self.servers: dict[str, Server] = {}
+        self.maintenances: dict[str, Maintenance] = {}
         self.layouts: dict[int, Layout] = {}
         self.restripes: dict[int, Restripe] = {}
         self.recalls: dict[int, Recall] = {}
@@ -139,6 +142,7 @@ class ClusterState:
             "Purge": self.purges,
             "Dataset": self.datasets,
             "Server": self.servers,
+            "Maintenance": self.maintenances,
             "Layout": self.layouts,
             "Restripe": self.restripes,
             "Recall": self.recalls,

@@ -16,6 +16,8 @@ class SiteStatus(msgspec.Struct, frozen=True):
     """Disk space, parity included."""
     output_size: int
     pending_repair_count: int
+    underprotected_count: int
+    """The replicas in layouts that survive less than the site's servers allow, which are being restriped."""
     compute_error: str = ""
 
 
@@ -34,6 +36,8 @@ class ClusterStatus(msgspec.Struct, frozen=True):
     sites: list[SiteStatus]
     """The sites that have an agent."""
     servers: list[Server]
+    maintenance_times: dict[str, float]
+    """The remaining seconds, by process."""
     reachable_movers: list[str]
     job_counts: dict[JobState, int]
     pending_recall_count: int
@@ -72,6 +76,16 @@ class ContinueDrain(ChangeRequest[list[str]], frozen=True):
 
     def needs_receipt(self) -> bool:
         return False
+
+
+class SetMaintenance(ChangeRequest[list[str]], frozen=True):
+    """A `duration` of 0 ends the maintenance. The reply lists what stopping the processes now would interrupt."""
+
+    process_names: tuple[str, ...]
+    duration: float
+
+    def list_subjects(self) -> list[str]:
+        return [f"maintenance {name}" for name in self.process_names]
 
 
 class SetUserPolicy(ChangeRequest[None], frozen=True):

@@ -18,8 +18,10 @@ from costage.model.striping.geometry import BLOCK_SIZE
 _SITES = ("archive", "east", "west")
 
 
-def build_server_config(site, index, capacity):
-    return ServerConfig(f"{site}-{index}", site, f"{site}:{index}", "", capacity, 20e6)
+def build_server_config(site, index, capacity, disks_per_host=1):
+    return ServerConfig(
+        f"{site}-{index}", site, f"{site}:{index}", "", capacity, 20e6, f"{site}-host-{index // disks_per_host}"
+    )
 
 
 def draw_config(generator):
@@ -28,8 +30,11 @@ def draw_config(generator):
     servers = []
     for site, count in zip(_SITES, server_counts, strict=True):
         site_capacity = generator.choice([30, 40, 80]) * BLOCK_SIZE
+        disks_per_host = generator.choice([1, 2, 4, 11]) if count > 9 else 1
         servers += [
-            build_server_config(site, index, int(site_capacity / min(count, 8) * generator.uniform(1, 1.3)))
+            build_server_config(
+                site, index, int(site_capacity / min(count, 8) * generator.uniform(1, 1.3)), disks_per_host
+            )
             for index in range(count)
         ]
     spool_capacity = generator.choice([8, 100]) * BLOCK_SIZE

@@ -21,7 +21,7 @@ from costage.access.gateway.uploads import handle_put
 from costage.client.client import Client
 from costage.model import errors
 from costage.model.config import load_config
-from costage.model.layout import BLOCK_SIZE
+from costage.model.striping.geometry import BLOCK_SIZE
 from costage.protocol.rpc_server import IDLE_CONNECTION_TIMEOUT, get_http_status
 from costage.protocol.tokens import TokenVerifier, parse_bearer_header
 

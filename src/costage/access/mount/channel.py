@@ -19,7 +19,7 @@ from costage.access.mount.abi import Opcode
 from costage.access.mount.processes import get_exit_status, has_termination_signal
 from costage.client.session import current_caller_check
 from costage.model import errors
-from costage.model.tags import Buffer
+from costage.model.striping.tags import Buffer
 
 _MAX_IDLE_THREAD_COUNT = 64
 _SOLE_CALLER_REQUEST_COUNT = 8

@@ -13,8 +13,8 @@ from costage.client.reading import InputFile
 from costage.client.session import Session
 from costage.client.updates import UpdateUploader
 from costage.model.errors import PathNotFoundError
-from costage.model.layout import BLOCK_SIZE
 from costage.model.records import Output
+from costage.model.striping.geometry import BLOCK_SIZE
 from costage.protocol.user_api import ABSENT_CONTENT_ID
 
 

@@ -209,8 +209,8 @@ class RecallDispatcher:
         self._complete_sealed_recalls(now)
         for queue in self._resources.tape.list_queues():
             for mover in queue.list_movers():
-                silence = now - context.mover_report_times.get(mover, context.started_at)
-                for file_id in queue.files if silence > context.config.server_lost_timeout else ():
+                is_lost = context.is_timed_out(now, mover, context.mover_report_times.get(mover, context.started_at))
+                for file_id in queue.files if is_lost else ():
                     if (recall := self._recalls[file_id]).mover == mover:
                         context.apply(replace(recall, mover=None, cause=RecallCause.COPIES_LOST))
         for failure in list(context.state.file_failures.values()):

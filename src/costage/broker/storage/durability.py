@@ -243,6 +243,8 @@ class OutputRepairer:
             return False
         if not context.servers.uses_draining_server(replica):
             return True
-        capacity = sum(map(context.space.estimate_capacity, context.servers.list_active_layouts(replica.site)))
+        layouts = context.servers.list_active_layouts(replica.site)
+        capacity = sum(map(context.space.estimate_capacity, layouts))
         can_restripe = context.space.output_sizes[replica.site] + replica.size < capacity
-        return can_restripe and context.servers.is_usable_without(replica, context.servers.draining)
+        has_parity = all(layout.parity_count for layout in layouts)
+        return can_restripe and (has_parity or context.servers.is_usable_without(replica, context.servers.draining))

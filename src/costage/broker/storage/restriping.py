@@ -1,4 +1,4 @@
-"""Moves replicas into an active layout of their site, when their own rows have no server to take a cell."""
+"""Moves replicas into an active layout of their site."""
 
 import itertools
 from collections import defaultdict
@@ -13,6 +13,8 @@ from costage.model.state import Change
 from costage.protocol.service_api import AgentReport, ReplicaKey
 
 MAX_RESTRIPES_PER_SITE = 256
+_EVICTION_FRACTION = 0.01
+"""Restripes evict only until they occupy this part of a site. Each one that ends frees the space for the next."""
 
 
 def has_source(replicas: Iterable[Replica]) -> bool:
@@ -27,6 +29,7 @@ class RestripeManager:
         """By site and file id."""
         self.completion_times: dict[str, float] = {}
         """By site, when a target last replaced its source."""
+        self.underprotected_layout_ids: set[int] = set()
         self._idle_times: dict[str, float] = {}
         """By site, when it last had no restripe."""
         for restripe in context.state.restripes.values():
@@ -53,6 +56,7 @@ class RestripeManager:
             if context.servers.unavailable.isdisjoint(layout.servers)
         ]
         idle = (item for item in replicas if item.is_readable and item.file_id not in restripes)
+        size = sum(restripe.replica.size for restripe in restripes.values())
         for replica in itertools.islice(idle, MAX_RESTRIPES_PER_SITE - len(restripes) if layouts else 0):
             layout = layouts[replica.content_id % len(layouts)]
             if context.space.has_space(layout, [replica], for_output=True):
@@ -65,8 +69,9 @@ class RestripeManager:
                     is_durable=False,
                 )
                 context.apply(Restripe(generation, target))
-            else:
+            elif is_urgent or size <= _EVICTION_FRACTION * context.space.get_capacity(site):
                 context.request_space(layout, replica, is_urgent=is_urgent)
+            size += replica.size
 
     def handle_agent_report(self, now: float, report: AgentReport) -> None:
         context = self._context
@@ -107,6 +112,7 @@ class RestripeManager:
         if source.is_damaged and not (has_source(replicas) if source.is_durable else is_scattered(replicas)):
             return None
         is_needed = servers.uses_draining_server(source) or not servers.is_usable_without(source, servers.retired)
+        is_needed |= source.layout_id in self.underprotected_layout_ids
         is_writable = all(accepts_replicas(state.servers[name]) for name in state.layouts[target.layout_id].servers)
         return source if is_needed and is_writable else None
 

@@ -115,10 +115,10 @@ class ServerMonitor:
             if not reachable_sites or not reachable_sites <= failing_sites:
                 continue
             server = context.state.servers[name]
-            failing_time = now - self._failing_since.setdefault(name, now)
+            failing_since = self._failing_since.setdefault(name, now)
             if now - self._contact_times.get(name, context.started_at) < SILENCE_TIMEOUT:
                 continue
             if server.is_reachable:
                 context.apply(replace(server, state=ServerState.UNREACHABLE))
-            elif server.state is ServerState.UNREACHABLE and failing_time >= context.config.server_lost_timeout:
+            elif server.state is ServerState.UNREACHABLE and context.is_timed_out(now, name, failing_since):
                 context.apply(replace(server, state=ServerState.LOST, inventory_id=""))

@@ -18,6 +18,7 @@ from costage.cli.admin._host_files import list_security_files, select_processes
 from costage.cli.admin._options import add_config_option
 from costage.model.config import ClusterConfig, ProcessConfig, ServerConfig, load_config, split_address
 from costage.model.errors import CostageError
+from costage.model.striping.domains import choose_shape, divide_servers
 from costage.model.units import format_size
 from costage.protocol import pki, tls
 from costage.protocol.tokens import TokenVerifier
@@ -117,6 +118,27 @@ def check_connections(config: ClusterConfig) -> Iterator[str]:
         yield from filter(None, executor.map(try_connection, listeners))
 
 
+def describe_protection(config: ClusterConfig) -> Iterator[str]:
+    """Yield what the cache of each site survives without help from another site or from tape."""
+    hosts = {server.name: server.host for server in config.servers}
+    for site in config.sites:
+        capacities = {each.name: each.capacity for each in config.servers if each.site == site.name and each.capacity}
+        if not (shapes := [choose_shape(group, hosts, site.data_count) for group in divide_servers(capacities, hosts)]):
+            continue
+        codes = " and ".join(sorted({f"{shape.data_count}+{shape.parity_count}" for shape in shapes}))
+        losses = "no failure"
+        if disk_count := min(shape.parity_count for shape in shapes):
+            survives_host = all(shape.host_limit <= shape.parity_count for shape in shapes)
+            losses = f"any {format_count(disk_count, 'disk')}" + (
+                " or any 1 host" if survives_host else ", but not a host"
+            )
+        yield (
+            f"{site.name} survives {losses}: {format_count(len(capacities), 'disk')} on "
+            f"{format_count(len(set(map(hosts.get, capacities))), 'host')}, stripes of {codes}, "
+            f"{format_size(sum(shape.data_capacity for shape in shapes))} for data."
+        )
+
+
 @click.command("check")
 @click.argument("names", metavar="[HOST|PROCESS]...", nargs=-1)
 @add_config_option
@@ -146,4 +168,6 @@ def command(names: tuple[str, ...], config_path: Path, connect: bool) -> int:
             f"{format_count(sum(site.slots for site in config.sites), 'slot')}, "
             f"{format_count(len(config.movers), 'drive')}."
         )
+        for line in describe_protection(config):
+            click.echo(line)
     return int(bool(problems))

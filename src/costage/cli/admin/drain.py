@@ -8,6 +8,7 @@ import click
 
 from costage.cli._output import print_message
 from costage.cli.admin._options import add_config_option, open_admin_session
+from costage.cli.admin._targets import resolve_targets
 from costage.model.errors import CostageTimeoutError, UnavailableError
 from costage.model.units import parse_duration
 from costage.protocol.admin_api import ContinueDrain, SetDraining
@@ -16,13 +17,14 @@ _POLL_INTERVAL = 1.0
 
 
 @click.command("drain")
-@click.argument("servers", metavar="SERVER...", nargs=-1, required=True)
+@click.argument("servers", metavar="SERVER_OR_HOST...", nargs=-1, required=True)
 @add_config_option
 @click.option("--timeout", help="Fail after this long, such as 10m; the servers keep draining. By default, wait.")
 def command(servers: tuple[str, ...], config_path: Path, timeout: str | None) -> None:
     """Move the data off block servers. The exit status is 0 only when stopping them is safe."""
     deadline = time.monotonic() + (math.inf if timeout is None else parse_duration(timeout))
     session = open_admin_session(config_path)
+    servers = resolve_targets(session.config.servers, servers)
     reasons, reported_reasons = session.call(SetDraining(servers, is_draining=True)), None
     while reasons:
         if time.monotonic() >= deadline:

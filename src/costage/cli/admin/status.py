@@ -10,7 +10,7 @@ from costage.cli._output import format_count, print_fields, print_json, print_ta
 from costage.cli.admin._options import add_config_option, open_admin_session
 from costage.model.config import ClusterConfig
 from costage.model.records import ServerState
-from costage.model.units import format_size
+from costage.model.units import format_duration, format_size
 from costage.protocol.admin_api import ClusterStatus, GetClusterStatus
 
 
@@ -20,6 +20,11 @@ def _find_warnings(config: ClusterConfig, status: ClusterStatus) -> Iterator[str
     yield from (f"{server.name} is {server.state}" for server in status.servers if server.state is not ServerState.UP)
     yield from (f"the disk of {server.name}: {server.write_error}" for server in status.servers if server.write_error)
     yield from (f"{server.name} is draining" for server in status.servers if server.is_draining)
+    for name, remaining_time in status.maintenance_times.items():
+        yield f"{name} is in maintenance for another {format_duration(remaining_time)}"
+    for site in status.sites:
+        if site.underprotected_count:
+            yield f"{site.name} has yet to restripe {format_count(site.underprotected_count, 'replica')} for safety"
     known_names = {server.name for server in status.servers}
     for name in sorted(known_names - {server.name for server in config.servers}):
         yield f"{name} is not in the configuration, but does not yet count as lost"
