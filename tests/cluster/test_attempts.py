@@ -10,6 +10,7 @@ import pytest
 
 import costage
 from costage.model.identity import Identity
+from costage.protocol.user_api import ListDirectory, LocateFiles
 from costage.testbed import ArchiveFile, LinkConditions, Server, Site, Tape, Topology, wait_until
 from costage.testbed.interfaces import GatewayConnection, run_mount
 from tests.programs import require_programs
@@ -176,9 +177,10 @@ def test_reservation_token_keeps_only_its_dataset_and_ends_with_the_reservation(
         client, token = costage.Client(**reservation.storage_options), reservation.storage_options["token"]
         client.open(path, "wb").close()
         wait_until(lambda: not list_accepted_calls({"": short_client.get_identity}, costage.AuthenticationError, ""))
+        # Bare requests, since the client reports a refused read, which fails the reservation.
         general_calls = {
-            "read": lambda: client.open("/data/other").read(),
-            "list": lambda: list(client.list_directory("/outputs/demo")),
+            "read": lambda: client.session.call(LocateFiles([PATHS[0], "/data/other"], "east")),
+            "list": lambda: client.session.call(ListDirectory("/outputs/demo")),
             "submit": lambda: client.submit(PATHS, ["true"], dry_run=True),
             "stage": lambda: client.stage(PATHS, dry_run=True),
             "remove": lambda: client.remove_output(path),

@@ -224,8 +224,9 @@ def test_copies_and_renames_are_complete_only_if_the_source_is(testbed, tmp_path
         gateway.fetch_reply("COPY", f"{root}/source", headers={"Destination": f"{root}/copy"})
         gateway.fetch_reply("MOVE", f"{root}/copy", headers={"Destination": f"{root}/https"})
         script = "cp source copy; mv copy cp; cat source > cat; wc -c source > summary"
-        subprocess.run(["sh", "-ec", script], cwd=f"{testbed.directory}/mount{root}", check=True)
-        warning = subprocess.run(["costage", "cat", f"{root}/source"], capture_output=True, check=True).stderr
+        subprocess.run(["sh", "-ec", script], cwd=f"{tmp_path}/mount{root}", check=True)
+        command = ["costage", "cat", "--allow-incomplete", f"{root}/source"]
+        warning = subprocess.run(command, capture_output=True, check=True).stderr
         assert (b"is incomplete" not in warning) == is_complete
         script = f"""
             {"" if is_complete else "!"} costage get -r {root} default
@@ -246,7 +247,8 @@ def test_copies_and_renames_are_complete_only_if_the_source_is(testbed, tmp_path
 
     root = f"/outputs/demo/copies-{is_complete}"
     expected = dict.fromkeys(["source", "fsspec", "https", "cp", "cat", "put", "upload"], is_complete)
-    assert testbed.run_function("east", copy_and_rename) == expected | {"summary": True}
+    with run_mount(testbed, "east", tmp_path / "mount", "--allow-incomplete"):
+        assert testbed.run_function("east", copy_and_rename) == expected | {"summary": True}
 
 
 SKIPPING_ANALYSIS = """

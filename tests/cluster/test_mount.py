@@ -61,7 +61,7 @@ def run_script(testbed, mount, local_directory, tmp_path):
 
 def list_outputs(directory):
     """Return the content and the completeness of each saved output, as the cluster has them."""
-    client = costage.Client()
+    client = costage.Client(allow_incomplete=True)
     entries = [
         entry for entry in client.list_directory("/outputs/demo", recursive=True) if f"/{directory}/" in entry.path
     ]

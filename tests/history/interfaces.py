@@ -91,7 +91,7 @@ class FileInterface:
 
 class PythonInterface(FileInterface):
     def __init__(self, **storage_options):
-        self._client = costage.Client(**storage_options)
+        self._client = costage.Client(**storage_options, allow_incomplete=True)
 
     def open_file(self, path, mode):
         return self._client.open(path, mode)
@@ -119,7 +119,7 @@ class PythonInterface(FileInterface):
 
 class CommandInterface:
     def read_file(self, path):
-        return run_costage("cat", path)
+        return run_costage("cat", "--allow-incomplete", path)
 
     def read_ranges(self, path, ranges):
         with tempfile.TemporaryDirectory() as directory:
@@ -153,7 +153,7 @@ class CommandInterface:
 class FsspecInterface(FileInterface):
     def _create_file_system(self):
         # An instance refuses range reads of an output that was replaced since it first read it.
-        return fsspec.filesystem("costage", skip_instance_cache=True)
+        return fsspec.filesystem("costage", skip_instance_cache=True, allow_incomplete=True)
 
     def open_file(self, path, mode):
         return self._create_file_system().open(f"costage://{path}", mode)
@@ -187,7 +187,7 @@ class MountInterface(FileInterface):
         self._mount_point = mount_point or tempfile.mkdtemp(prefix="history-mount-")
         if mount_point is None:
             wait_for_agent()  # Like every command, `costage mount` gives up after 30 s without an answer.
-            process = subprocess.Popen([*COSTAGE_COMMAND, "mount", self._mount_point])
+            process = subprocess.Popen([*COSTAGE_COMMAND, "mount", "--allow-incomplete", self._mount_point])
             atexit.register(lambda: (process.terminate(), process.wait()))
             while not os.path.ismount(self._mount_point):
                 if process.poll() is not None:
@@ -239,6 +239,7 @@ class HttpsInterface:
         ]
         self._context = ssl.create_default_context(cafile=Path(config["security_directory"], "ca.pem"))
         self._headers = {"Authorization": f"Bearer {Path(os.environ['BEARER_TOKEN_FILE']).read_text()}"}
+        self._headers["Costage-Allow-Incomplete"] = "true"
 
     def _send_request(self, method, path, body=None, **headers):
         """Return the reply's headers and body. Only a refused connection is retried: the gateway may be starting."""

@@ -2,6 +2,8 @@
 
 import itertools
 
+from msgspec.structs import replace
+
 from costage.broker.context import BrokerContext, Handlers
 from costage.broker.storage.outputs import OutputNames
 from costage.broker.storage.uploads import UploadManager
@@ -54,7 +56,7 @@ class TaskOutputs:
         for output in replaced:
             self._names.move_aside(now, output, job.job_id)
         for output in outputs:
-            self._uploads.publish_output(now, output)
+            self._uploads.publish_output(now, replace(output, task_index=index, renamed_at=now))
         context.apply(add_finished_tasks(status, [index]))
 
     def handle_tick(self, now: float) -> None:

@@ -2,7 +2,14 @@
 
 from dataclasses import dataclass
 
-from costage.model.errors import ConflictError, CostageTimeoutError, IntegrityError, PathNotFoundError
+from costage.model.errors import (
+    AuthenticationError,
+    ConflictError,
+    CostageTimeoutError,
+    IntegrityError,
+    PathNotFoundError,
+    ReservationRevokedError,
+)
 from costage.model.records import Output, ReplicaState
 from costage.protocol.block import PieceKey
 from tests.simulation.simulator.content import get_block_data
@@ -49,6 +56,13 @@ class ReadChecker:
         if bytes(part.data) != expected:
             raise InvariantError("wrong data", f"block {part.block_number} of content {file.content_id:016x}")
 
+    def _has_ended(self, client):
+        """Return whether `client` is the workers of an attempt that the broker has ended."""
+        if not (attempt := getattr(client, "attempt", None)):
+            return False
+        status = self._cluster.state.job_statuses[attempt.job_id]
+        return status.attempt > attempt.attempt or status.state.is_final
+
     def finish_read(self, record, error):
         self._records.remove(record)
         self._cluster.event_counts["failed read" if error else "verified read"] += 1
@@ -58,6 +72,7 @@ class ReadChecker:
             or isinstance(error, CostageTimeoutError)
             or (isinstance(error, IntegrityError) and is_corrupt_on_tape and record.path in str(error))
             or (isinstance(error, PathNotFoundError | ConflictError) and not record.has_stable_name)
+            or (isinstance(error, AuthenticationError | ReservationRevokedError) and self._has_ended(record.client))
         ):
             raise InvariantError("failed read", f"{record.client.name} got {error!r} for {record.path}")
 
