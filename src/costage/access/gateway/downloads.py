@@ -12,15 +12,15 @@ from urllib.parse import quote
 
 from aiohttp import web
 
-from costage.access.entries import get_modification_time, get_version
+from costage.access.entries import get_modification_time
 from costage.access.gateway.context import CLIENT, IDENTITY, get_path, run_query
 from costage.access.gateway.digests import format_digest_headers
+from costage.access.gateway.preconditions import check_preconditions, format_etag
 from costage.access.gateway.ranges import format_content_range, parse_ranges
 from costage.access.gateway.tls_transport import TlsTransport
 from costage.client.client import Client
 from costage.client.ranges import Range
 from costage.client.reading import InputFile
-from costage.model.errors import PathNotFoundError
 from costage.model.layout import BLOCK_SIZE
 from costage.model.tags import Buffer
 from costage.protocol.user_api import Entry, LocateFiles
@@ -43,30 +43,8 @@ _active_bodies: set[_Batches] = set()
 _archive_entries: dict[str, Entry] = {}
 
 
-def format_etag(entry: Entry) -> str:
-    return f'"{get_version(entry)}"'
-
-
 def format_modification_time(entry: Entry) -> str:
     return email.utils.formatdate(get_modification_time(entry), usegmt=True)
-
-
-def _matches_etag(header: str, entry: Entry) -> bool:
-    return not {"*", format_etag(entry)}.isdisjoint(map(str.strip, header.split(",")))
-
-
-def check_if_match(request: web.Request) -> None:
-    """Apply If-Match before a change. This call blocks."""
-    if (header := request.headers.get("If-Match")) is not None:
-        try:
-            _require_etag(header, request[CLIENT].stat(get_path(request)))
-        except PathNotFoundError as error:
-            raise web.HTTPPreconditionFailed(text=f"{error}\n") from None
-
-
-def _require_etag(header: str, entry: Entry) -> None:
-    if not _matches_etag(header, entry):
-        raise web.HTTPPreconditionFailed(text=f"{entry.path}: its ETag is {format_etag(entry)}\n")
 
 
 async def handle_get(request: web.Request) -> web.StreamResponse:
@@ -160,9 +138,7 @@ def _describe_file(entry: Entry) -> dict[str, str]:
 
 def _select_ranges(request: web.Request, entry: Entry) -> list[Range] | None:
     """Apply the preconditions. None means the whole file."""
-    _require_etag(request.headers.get("If-Match", "*"), entry)
-    if _matches_etag(request.headers.get("If-None-Match", ""), entry):
-        raise web.HTTPNotModified(headers={"ETag": format_etag(entry)})
+    check_preconditions(request, entry)
     # A date cannot tell two versions of an output within one second apart, so only the ETag satisfies If-Range.
     if request.headers.get("If-Range") not in (None, format_etag(entry)) or request.method == "HEAD":
         return None

@@ -1,0 +1,276 @@
+"""A request that was delayed, abandoned or based on an old version never undoes an acknowledged change."""
+
+import contextlib
+import json
+import os
+import signal
+import socket
+import struct
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import fsspec
+import pytest
+
+import costage
+from costage.model.errors import ConflictError
+from costage.model.identity import Identity
+from costage.testbed import wait_until
+from costage.testbed.interfaces import GatewayConnection, run_mount
+from tests.programs import INTERFACE_TOPOLOGY, require_programs
+
+DELIVERY_TIME = 3.0
+"""How long a test waits for a late request to take effect, which it must not."""
+
+
+@pytest.fixture(scope="module")
+def topology():
+    return INTERFACE_TOPOLOGY
+
+
+def save_file(path, data, mode="wb"):
+    with costage.open(path, mode) as file:
+        file.write(data)
+
+
+def read_file(path):
+    with costage.open(path) as file:
+        return file.read()
+
+
+@contextlib.contextmanager
+def pause_process(process_id):
+    os.kill(process_id, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(process_id, signal.SIGCONT)
+
+
+def get_process_id(testbed, role):
+    return next(process.pid for process in testbed.list_processes() if (process.role, process.site) == (role, "east"))
+
+
+def test_requests_in_the_sockets_of_a_paused_agent_undo_nothing(testbed):
+    def run_scenario(agent_id):
+        client = costage.Client()
+        first, second, removed, renamed = (f"/outputs/demo/paused/{index}" for index in range(4))
+        save_file(first, b"1")
+        save_file(second, b"2")
+        # The job stays queued, so that its retry need not wait for workers to exit.
+        blocker, job = (client.submit(first, ["sleep", "100"], workers=24, processes=1, site="west") for _ in range(2))
+
+        def remove_then_save():
+            with pytest.raises(FileNotFoundError):
+                client.remove_output(removed)
+            save_file(removed, b"kept")
+
+        def rename_then_save():
+            with pytest.raises(FileNotFoundError):
+                client.rename_output(renamed, f"{renamed}.old")
+            save_file(renamed, b"kept")
+
+        def register_twice():
+            client.register_dataset("selection", first)
+            client.register_dataset("selection", second)
+
+        def cancel_then_retry():
+            job.cancel()
+            job.retry()
+
+        steps = [remove_then_save, rename_then_save, register_twice, cancel_then_retry]
+        with ThreadPoolExecutor(8) as executor:
+            list(executor.map(client.stat, [first] * 64))  # Opens a connection for each step.
+            with pause_process(agent_id):
+                list(executor.map(lambda step: step(), steps))
+        time.sleep(DELIVERY_TIME)
+        assert [read_file(removed), read_file(renamed)] == [b"kept", b"kept"]
+        assert [dataset.paths for dataset in client.list_datasets()] == [(second,)]
+        assert not job.get_status().state.is_final
+        job.cancel()
+        blocker.cancel()
+
+    testbed.run_function("east", run_scenario, get_process_id(testbed, "agent"))
+
+
+def abandon_request(method, path, body=None, headers=None):
+    os.environ["COSTAGE_SITE"] = "east"
+    with contextlib.closing(GatewayConnection(timeout=1.5)) as connection, pytest.raises(TimeoutError):
+        connection.fetch_reply(method, path, body, headers)
+
+
+@require_programs("fusermount3")
+def test_writers_that_gave_up_at_an_isolated_site_undo_nothing(testbed, tmp_path):
+    paths = [f"/outputs/demo/isolated-{name}" for name in ("small", "large", "removed", "moved", "mounted")]
+    script = 'import sys; f = open(sys.argv[1], "w"); f.write("1"); print(flush=True); input(); f.close()'
+    with run_mount(testbed, "east", tmp_path / "mount"):
+        command = [sys.executable, "-c", script, f"{tmp_path}/mount{paths[4]}"]
+        with testbed.start_command("east", command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as writer:
+            writer.stdout.readline()
+            testbed.faults.partition_network("east")
+            try:
+                print(file=writer.stdin, flush=True)
+                requests = [
+                    ("PUT", paths[0], b"1"),
+                    ("PUT", paths[1], bytes(3 << 20)),
+                    ("DELETE", paths[2]),
+                    ("MOVE", paths[3], None, {"Destination": f"{paths[3]}.old"}),
+                ]
+                for call in [testbed.start_function("east", abandon_request, *request) for request in requests]:
+                    call.wait_for_result(60)
+                writer.kill()
+                writer.wait(30)
+                testbed.run_function("west", lambda: [save_file(path, b"2") for path in paths])
+            finally:
+                testbed.faults.heal_network()
+        testbed.run_function("east", save_file, "/outputs/demo/isolated/healed", b"")
+        time.sleep(2 * DELIVERY_TIME)
+        assert testbed.run_function("west", lambda: list(map(read_file, paths))) == [b"2"] * len(paths)
+
+
+def test_gateway_detects_a_client_that_closed_behind_a_partition(testbed, tmp_path):
+    def send_and_close(gateway_id):
+        os.environ["COSTAGE_SITE"] = "east"
+        with contextlib.closing(GatewayConnection()) as connection:
+            connection.fetch_reply("OPTIONS", "/")
+            os.kill(gateway_id, signal.SIGSTOP)
+            connection.request("PUT", path, b"1", {"Authorization": connection.authorization})
+            time.sleep(0.2)
+            (tmp_path / "sent").touch()
+            wait_until((tmp_path / "partitioned").exists)
+            # A reset is sent only once, so the gateway never receives it.
+            connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+
+    path, gateway_id = "/outputs/demo/unseen_close", get_process_id(testbed, "gateway")
+    try:
+        call = testbed.start_function("west", send_and_close, gateway_id)
+        wait_until((tmp_path / "sent").exists)
+        testbed.faults.partition_network("west", "east")
+        (tmp_path / "partitioned").touch()
+        call.wait_for_result(30)
+        time.sleep(1.0)
+        testbed.faults.heal_network()
+        testbed.run_function("west", save_file, path, b"2")
+    finally:
+        os.kill(gateway_id, signal.SIGCONT)
+    time.sleep(DELIVERY_TIME)
+    assert testbed.run_function("west", read_file, path) == b"2"
+
+
+def append_lines(open_file, name):
+    for index in range(5):
+        with open_file() as file:
+            file.write(f"{name} {index}\n".encode())
+
+
+@require_programs("fusermount3")
+def test_concurrent_appends_keep_every_acknowledged_byte(testbed, tmp_path):
+    path = "/outputs/demo/appended"
+    openers = {
+        "archive": lambda: costage.open(path, "ab"),
+        "west": lambda: fsspec.open(f"costage://{path}", "ab"),
+        "east": lambda: open(f"{tmp_path}/mount{path}", "ab"),  # noqa: SIM115
+    }
+
+    def interleave_appends():
+        with openers["east"]() as mounted, openers["archive"]() as file:
+            save_file(path, b"other\n", "ab")
+            for line in (b"a\n", b"b\n"):
+                file.write(b"python " + line)
+                file.fsync()
+                os.write(mounted.fileno(), b"mount " + line)
+                os.fsync(mounted.fileno())
+        return read_file(path)
+
+    with run_mount(testbed, "east", tmp_path / "mount"):
+        prefix = testbed.run_function("east", interleave_appends)
+        assert prefix == b"other\npython a\nmount a\npython b\nmount b\n"
+        for call in [testbed.start_function(site, append_lines, opener, site) for site, opener in openers.items()]:
+            call.wait_for_result(60)
+    lines = testbed.run_function("west", read_file, path).removeprefix(prefix).decode().splitlines()
+    assert sorted(lines) == sorted(f"{site} {index}" for site in openers for index in range(5))
+
+
+@require_programs("fusermount3")
+def test_update_in_place_fails_instead_of_dropping_a_later_version(testbed, tmp_path):
+    def update_file(path):
+        mounted_path = f"{tmp_path}/mount{path}"
+        for open_file, name, error_type in ((costage.open, path, ConflictError), (open, mounted_path, OSError)):
+            save_file(path, b"base")
+            with pytest.raises(error_type), open_file(name, "r+b") as file:
+                file.write(b"B")
+                save_file(path, b" appended", "ab")
+            assert read_file(path) == b"base appended"
+
+    with run_mount(testbed, "east", tmp_path / "mount"):
+        testbed.run_function("east", update_file, "/outputs/demo/updated")
+
+
+def test_http_preconditions_and_fragments_protect_the_output(testbed):
+    def send_requests(path):
+        connection = GatewayConnection()
+        send = connection.fetch_reply
+        send("PUT", path, b"1")
+        headers = send("HEAD", path).headers
+        for method in ("GET", "PUT", "DELETE", "MOVE", "COPY"):
+            stale_headers = {"If-Unmodified-Since": "Sat, 01 Jan 2005 00:00:00 GMT", "Destination": f"{path}.new"}
+            assert send(method, path, headers=stale_headers).status == 412
+        assert send("DELETE", path, headers={"If-None-Match": "*"}).status == 412
+        assert send("MOVE", path, headers={"Destination": f"{path}.new#b"}).status == 400
+        connection.request("DELETE", f"{path}#b", headers={"Authorization": connection.authorization})
+        assert connection.getresponse().status == 400
+        assert read_file(path) == b"1"
+        current_headers = {"If-Unmodified-Since": headers["Last-Modified"]}
+        assert GatewayConnection().fetch_reply("PUT", path, b"2", current_headers).status == 201
+
+        def generate_body():
+            yield b"stale"
+            time.sleep(0.5)
+            save_file(path, b"3")
+
+        send = GatewayConnection().fetch_reply
+        assert send("PUT", path, generate_body(), {"If-Match": send("HEAD", path).headers["ETag"]}).status == 412
+        assert read_file(path) == b"3"
+
+    testbed.run_function("east", send_requests, "/outputs/demo/conditional")
+
+
+def test_create_scope_renames_and_poll_scope_sees_only_locality(testbed):
+    def send_requests(path, creator, poller):
+        send = GatewayConnection().fetch_reply
+        for expected_status in (201, 403):
+            assert send("PUT", f"{path}.upload", b"1", creator).status == 201
+            assert send("MOVE", f"{path}.upload", headers=creator | {"Destination": path}).status == expected_status
+        reply = send("POST", "/api/v1/archiveinfo", json.dumps({"paths": [path]}), poller)
+        assert json.loads(reply.body) == [{"path": path, "locality": "DISK"}]
+        assert send("HEAD", path, headers=poller).status == 403
+
+    tokens = [testbed.issue_token(Identity("demo", (f"storage.{action}:/",))) for action in ("create", "poll")]
+    headers = [{"Authorization": f"Bearer {token}"} for token in tokens]
+    testbed.run_function("east", send_requests, "/outputs/demo/scoped", *headers)
+
+
+def test_append_does_not_complete_the_unfinished_version_of_another_writer(testbed):
+    def append_to_unfinished(path):
+        with costage.open(path, "ab") as file:
+            file.write(b" appended")
+            unfinished = costage.open(path, "wb")
+            unfinished.write(b"partial")
+            unfinished.fsync()
+            unfinished.abort()
+        return costage.Client().stat(path)
+
+    entry = testbed.run_function("east", append_to_unfinished, "/outputs/demo/unfinished")
+    assert (entry.size, entry.is_complete) == (len(b"partial appended"), False)
+
+
+def test_workers_that_append_to_one_output_complete_their_job(testbed):
+    def run_job(path):
+        save_file(f"{path}.input", b"1")
+        script = f"import costage\nfor _ in range(4):\n with costage.open({path!r}, 'ab') as file: file.write(b'x')"
+        status = costage.Client().submit(f"{path}.input", [sys.executable, "-c", script], workers=6).wait(90)
+        return status.state, status.reason, read_file(path)
+
+    assert testbed.run_function("east", run_job, "/outputs/demo/shared") == ("completed", "", b"x" * 24)
