@@ -9,10 +9,19 @@ from costage.broker.storage.outputs import OutputNames
 from costage.broker.storage.uploads import UploadManager
 from costage.model.errors import AccessDeniedError, ConflictError, UsageError
 from costage.model.identity import Identity
-from costage.model.jobs import JobState, JobStatus
+from costage.model.jobs import STARVATION_CODE, Job, JobState, JobStatus, find_stop_notice
 from costage.model.paths import get_job_output_directory
 from costage.model.state import Change
-from costage.model.tasks import add_finished_tasks, count_tasks, list_unfinished_tasks
+from costage.model.tasks import (
+    add_finished_tasks,
+    count_tasks,
+    decode_task_set,
+    encode_task_set,
+    get_unfinished_tasks,
+    subtract_task_set,
+    unite_task_sets,
+)
+from costage.protocol.service_api import JobReport
 from costage.protocol.upload_api import FinishTask
 from costage.store.output_names import select_superseded_outputs
 
@@ -43,7 +52,7 @@ class TaskOutputs:
         job, status = context.state.jobs[identity.job_id], context.state.job_statuses[identity.job_id]
         if index not in range(count_tasks(job)):
             raise UsageError(f"invalid task index {index}: job {job.job_id} has {count_tasks(job)} tasks")
-        if index not in list_unfinished_tasks(job, status):
+        if subtract_task_set(encode_task_set([index]), get_unfinished_tasks(job, status)):
             raise ConflictError(f"task {index} of job {job.job_id} has already finished")
         directory = f"{get_job_output_directory(job.user, job.job_id)}/{index}"
         outputs = [self._uploads.get_staged_output(identity, content_id) for content_id in request.content_ids]
@@ -73,3 +82,24 @@ class TaskOutputs:
             else:
                 cursors[job_id] = outputs[-1].path
             remaining_count -= len(outputs) + 1
+
+
+def merge_task_results(job: Job, status: JobStatus, report: JobReport) -> JobStatus:
+    """Return `status` with the finished and the failed tasks in the `report` of the agent that runs its attempt."""
+    finished_tasks = report.finished_tasks or b""
+    if not report.state.is_final:
+        return replace(status, finished_tasks=unite_task_sets(status.finished_tasks, finished_tasks))
+    merged, failed_tasks = status, encode_task_set(report.failed_worker_indexes)
+    if report.finished_tasks is not None and not job.spec.output_globs:
+        # Such tasks share a directory, so the agent may find at the end that they overwrote each other's files.
+        merged = replace(merged, finished_tasks=subtract_task_set(merged.finished_tasks, failed_tasks))
+    notice = find_stop_notice(status.notices, job.spec.on_revoke)
+    if notice and notice.reason_code == STARVATION_CODE and not failed_tasks:
+        finished_tasks = b""  # A starved worker that no supervisor noticed may have skipped files, in any task.
+    elif report.state is JobState.COMPLETED or (failed_tasks and not job.spec.files_per_task):
+        finished_tasks = subtract_task_set(get_unfinished_tasks(job, merged), failed_tasks)
+    finished_tasks = unite_task_sets(merged.finished_tasks, finished_tasks)
+    failed_indexes = tuple(sorted(decode_task_set(subtract_task_set(failed_tasks, finished_tasks))))
+    merged = replace(merged, finished_tasks=finished_tasks, failed_worker_indexes=failed_indexes)
+    # A job that has already ended without success keeps an unfinished task for its retry.
+    return status if status.state.is_final and not get_unfinished_tasks(job, merged) else merged

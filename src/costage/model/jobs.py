@@ -10,6 +10,8 @@ from costage.model.records import Record
 ANY_SITE = "any"
 OVERRUN_CODE = "time_limit"
 STARVATION_CODE = "starved"
+TASKS_LOST_CODE = "tasks_lost"
+"""A job with `files_per_task` has lost running tasks with their supervisor or machine, and is queued again for them."""
 NOTICE_PERIOD = 2.0
 """The time from a revocation notice to SIGTERM, in which reads raise `ReservationRevokedError`."""
 
@@ -59,6 +61,8 @@ class JobSpec(msgspec.Struct, frozen=True, omit_defaults=True):
     name: str | None = None
     label: str | None = None
     process_count: int | None = None
+    files_per_task: int | None = None
+    """None gives each process one task, its share."""
     cpu_count: int | None = None
     memory_size: int | None = None
     on_revoke: RevokePolicy = RevokePolicy.STOP
@@ -115,6 +119,21 @@ class JobPlan(Record, frozen=True):
     attempt: int = 0
     has_parity: bool = True
     """False if the dataset fits the cache only without parity."""
+
+
+class TaskGrant(Record, frozen=True):
+    """What the agent may start of a job with `files_per_task`. It changes often, so it is not part of the plan.
+
+    It is committed no later than the launch, and removed with the plan. Without one, every task may start.
+    """
+
+    job_id: int
+    version: int
+    """Increases with each change, from 1. The agent's reports quote it."""
+    width: int
+    """The number of tasks that may run at once; their slots and bandwidth are booked. A decrease stops no task."""
+    ready_tasks: bytes
+    """A bitmap of the tasks whose files are sealed and pinned. It may keep tasks that have ended."""
 
 
 class NoticeKind(enum.StrEnum):
@@ -180,7 +199,7 @@ class JobStatus(Record, frozen=True):
     notices: tuple[Notice, ...] = ()
     failed_worker_indexes: tuple[int, ...] = ()
     worker_indexes: tuple[int, ...] | None = None
-    """The shares that this attempt runs; None means all."""
+    """The shares that this attempt runs; None means all. Always None with `files_per_task`."""
     is_launched: bool = False
     """The agent has reported that this attempt runs."""
     retry_id: str = ""

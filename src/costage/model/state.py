@@ -6,7 +6,7 @@ from typing import Any
 import msgspec
 
 from costage.model.file_table import FileTable
-from costage.model.jobs import Job, JobPlan, JobStatus, RecallCharge
+from costage.model.jobs import Job, JobPlan, JobStatus, RecallCharge, TaskGrant
 from costage.model.records import (
     PROVISIONAL_GENERATION_BASE,
     ClusterMap,
@@ -58,6 +58,7 @@ Change = (
     | ReplicaRemoval
     | Restripe
     | Server
+    | TaskGrant
     | Upload
     | UserPolicy
 )
@@ -133,6 +134,7 @@ class ClusterState:
         self.jobs: dict[int, Job] = {}
         self.job_statuses: dict[int, JobStatus] = {}
         self.job_plans: dict[int, JobPlan] = {}
+        self.task_grants: dict[int, TaskGrant] = {}
         self.output_tombstones: dict[str, OutputTombstone] = {}
         self.purges: dict[str, Purge] = {}
         self.observers: list[Observer] = []
@@ -159,6 +161,7 @@ class ClusterState:
             "UserPolicy": self.user_policies,
             "Job": self.jobs,
             "JobPlan": self.job_plans,
+            "TaskGrant": self.task_grants,
             "JobStatus": self.job_statuses,
         }
 

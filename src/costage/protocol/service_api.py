@@ -49,6 +49,11 @@ class JobReport(msgspec.Struct, frozen=True):
     failed_worker_indexes: tuple[int, ...] = ()
     finished_tasks: bytes | None = None
     """A bitmap of the tasks that have succeeded in this attempt; None if the agent has lost its records."""
+    exited_tasks: bytes = b""
+    """A bitmap of the tasks that need no input and no slot any more: saving, finished, failed or lost."""
+    held_worker_count: int | None = None
+    """The most workers that the job can occupy until a grant after `grant_version` widens it; None means all."""
+    grant_version: int = 0
 
 
 class AgentReply(msgspec.Struct, frozen=True):

@@ -8,7 +8,7 @@ from costage.model.identity import Identity
 from costage.model.paths import parse_job_output_path
 from costage.model.records import Output
 from costage.model.state import ClusterState
-from costage.model.tasks import list_unfinished_tasks
+from costage.model.tasks import count_tasks, list_unfinished_tasks
 from costage.store.namespace import Namespace
 
 _MIN_DEPTH = 3
@@ -23,7 +23,7 @@ def select_superseded_outputs(state: ClusterState, job_id: int | None, outputs: 
     if (status := state.job_statuses.get(job_id or 0)) is None or not status.attempt:
         return []
     indexes: set[int | None] = set(list_unfinished_tasks(state.jobs[status.job_id], status))
-    if status.worker_indexes is None:
+    if len(indexes) == count_tasks(state.jobs[status.job_id]):
         indexes.add(None)
     return [
         output

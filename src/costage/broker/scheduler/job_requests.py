@@ -22,7 +22,7 @@ from costage.model.paths import is_output_path
 from costage.model.records import FileFailure
 from costage.model.segments import SegmentKind
 from costage.model.state import Change
-from costage.model.tasks import count_tasks, list_unfinished_tasks
+from costage.model.tasks import count_finished_tasks, count_tasks
 from costage.protocol.admin_api import SetJobPriority
 from costage.protocol.job_api import CancelJob, GetJob, JobView, ListJobs, ReleaseReservation, RetryJob, SubmitJob
 from costage.store.environments import RETRY_WINDOW, may_run_again
@@ -222,7 +222,6 @@ class JobRequests:
         self._lifecycle.requeue_job(
             job.job_id,
             Reason("retry", f"attempt {status.attempt + 2}, after the job was {status.state}"),
-            worker_indexes=status.failed_worker_indexes or status.worker_indexes,
             retry_id=request.condition.request_id,
             notices=(),
         )
@@ -270,7 +269,7 @@ class JobRequests:
             ended_at=status.ended_at,
             attempt=status.attempt,
             task_count=count_tasks(job),
-            completed_task_count=count_tasks(job) - len(list_unfinished_tasks(job, status)),
+            completed_task_count=count_finished_tasks(job, status),
             source_sizes=assessment.source_sizes or {},
             recall_size=assessment.recall_size,
             notices=status.notices,

@@ -28,6 +28,7 @@ def validate_spec(spec: JobSpec) -> None:
     for name, value, limit in (
         ("worker count", spec.worker_count, MAX_WORKER_COUNT),
         ("process count", spec.process_count, spec.worker_count or MAX_WORKER_COUNT),
+        ("number of files per task", spec.files_per_task, 2**31),
         ("rate in bytes per second", spec.rate, 1e15),
         ("time limit in seconds", spec.time_limit, MAX_TIME_LIMIT),
         ("CPU count", spec.cpu_count, 2**16),
@@ -36,6 +37,8 @@ def validate_spec(spec: JobSpec) -> None:
     ):
         if value is not None and not 1e-3 <= value <= limit:
             raise UsageError(f"invalid {name} {value:g}: expected a positive number of at most {limit:g}")
+    if spec.files_per_task and (spec.process_count or spec.kind is not JobKind.COMPUTE):
+        raise UsageError("--files-per-task needs a command, and one process a worker: omit --processes")
     for name, text in (("name", spec.name), ("label", spec.label)):
         if text is not None and not (0 < len(text) <= MAX_NAME_LENGTH and text.isprintable()):
             raise UsageError(f"invalid job {name} {text[:40]!r}: expected 1 to {MAX_NAME_LENGTH} printable characters")
@@ -89,6 +92,8 @@ def build_job(now: float, resources: Resources, identity: Identity, request: Sub
     needs_files = {"file", "files"} & set(list_placeholders(spec.command))
     if needs_files and (spec.process_count or worker_count) > len(files.rows):
         worker_count = len(files.rows)
+    if spec.files_per_task:
+        worker_count = min(worker_count, -(-len(files.rows) // spec.files_per_task))
     rate = spec.rate or float(max(int(min(DEFAULT_RATE, total_rate / worker_count)), 1))
     return Job(
         job_id=0 if request.is_dry_run else resources.context.state.next_job_id,

@@ -9,9 +9,10 @@ from costage.broker.scheduler.fair_share import FairShare
 from costage.broker.scheduler.job_input import JobInput
 from costage.broker.scheduler.reasons import Assessment, Reason
 from costage.broker.scheduler.resources import Resources
+from costage.broker.tasks import merge_task_results
 from costage.model.jobs import (
     OVERRUN_CODE,
-    STARVATION_CODE,
+    TASKS_LOST_CODE,
     JobKind,
     JobState,
     JobStatus,
@@ -21,7 +22,7 @@ from costage.model.jobs import (
     find_stop_notice,
 )
 from costage.model.state import Change
-from costage.model.tasks import add_finished_tasks, count_tasks, decode_task_set, encode_task_set, list_unfinished_tasks
+from costage.model.tasks import count_tasks, list_unfinished_tasks
 from costage.protocol.service_api import JobReport
 
 MAX_ATTEMPT_COUNT = 10
@@ -97,7 +98,7 @@ class JobLifecycle:
         indexes = tuple(list_unfinished_tasks(job, status))
         fields |= {
             "attempt": status.attempt + 1,
-            "worker_indexes": indexes if len(indexes) < count_tasks(job) else None,
+            "worker_indexes": indexes if len(indexes) < count_tasks(job) and not job.spec.files_per_task else None,
         }
         fields |= {"site": None, "started_at": None, "ended_at": None, "is_launched": False}
         self._set_state(job_id, JobState.QUEUED, reason, failed_worker_indexes=(), **fields)
@@ -147,8 +148,10 @@ class JobLifecycle:
         job, status = booking.job, self._statuses[booking.job.job_id]
         self.release_booking(now, job.job_id)
         should_requeue = (
-            state is JobState.REVOKED
-            and job.spec.on_revoke is RevokePolicy.REQUEUE
+            (
+                reason.code == TASKS_LOST_CODE
+                or (state is JobState.REVOKED and job.spec.on_revoke is RevokePolicy.REQUEUE)
+            )
             and reason.code != OVERRUN_CODE
             and not status.state.is_final
             and status.attempt + 1 < MAX_ATTEMPT_COUNT
@@ -168,17 +171,18 @@ class JobLifecycle:
         is_running = self._statuses[job_id].state is JobState.RUNNING
         if is_running:
             self._add_notices(job_id, report.notices)
+        status = self._statuses[job_id]
+        if (
+            is_owner
+            and (is_running or report.state.is_final)
+            and (merged := merge_task_results(booking.job, status, report)) != status
+        ):
+            self._context.apply(merged)
         if is_owner and report.state.is_final:
             self._record_end(now, booking, report, now - booking.started_at)
         elif is_running:
             if site == booking.site and not self._statuses[job_id].is_launched:
                 self._context.apply(replace(self._statuses[job_id], is_launched=True))
-            status = self._statuses[job_id]
-            if (
-                is_owner
-                and (updated := add_finished_tasks(status, decode_task_set(report.finished_tasks or b""))) != status
-            ):
-                self._context.apply(updated)
             self._apply_notices(now, booking)
 
     def _record_end(self, now: float, booking: Booking, report: JobReport, runtime: float) -> None:
@@ -188,18 +192,6 @@ class JobLifecycle:
             self._resources.runtimes.record_runtime(booking.job_input, runtime)
         if notice := find_stop_notice(status.notices, booking.job.spec.on_revoke):
             state, reason = JobState.REVOKED, Reason(notice.reason_code, notice.reason)
-        # A starved worker that no supervisor noticed may have skipped files and exited with 0, in any task.
-        has_succeeded = report.state is JobState.COMPLETED and reason.code != STARVATION_CODE
-        if report.finished_tasks is not None and not booking.job.spec.output_globs:
-            # Such tasks share a directory, so the agent may find at the end that they overwrote each other's files.
-            finished_indexes = decode_task_set(status.finished_tasks).difference(report.failed_worker_indexes)
-            status = replace(status, finished_tasks=encode_task_set(finished_indexes))
-        indexes = set(list_unfinished_tasks(booking.job, status))
-        failed_indexes = indexes.intersection(report.failed_worker_indexes)
-        # A job that has already ended without success keeps an unfinished task for its retry.
-        if failed_indexes or (has_succeeded and status.state is JobState.RUNNING):
-            status = add_finished_tasks(status, indexes - failed_indexes)
-            self._context.apply(replace(status, failed_worker_indexes=tuple(sorted(failed_indexes))))
         self.end_attempt(now, booking, state, reason)
 
     def find_input_failure(self, job_input: JobInput) -> Reason | None:
