@@ -43,7 +43,7 @@ def reader():
 def locate_file(state, reader, tmp_path):
     """Return a function that looks the file up at `east`, and returns it with the size of the reply."""
     create_security_directory(tmp_path, [])
-    follower = SimpleNamespace(state=state, namespace=SimpleNamespace(get_file=lambda path: FILE))
+    follower = SimpleNamespace(state=state, may_be_old=False, namespace=SimpleNamespace(get_file=lambda path: FILE))
     config, authority = SimpleNamespace(get_distance=lambda *sites: 0.0), load_authority(tmp_path)
     capability = authority.issue_service_capability("agent")
     authority.issue_capability = lambda claims: capability

@@ -31,7 +31,7 @@ def write_config(directory, agent_ports):
         security_directory=str(directory),
         sites=[config.SiteConfig(site) for site in SITES],
         links=[config.LinkConfig(("local", "far"), 1, 0.1), config.LinkConfig(("local", "near"), 1, 0.01)],
-        etcd=[config.EtcdConfig(f"etcd-{site}", site, f"{site}.invalid:1", "", f"{site}.invalid:2") for site in SITES],
+        etcd=[config.EtcdConfig(f"etcd-{site}", site, f"{site}.invalid:1") for site in SITES],
         brokers=list_processes(config.ProcessConfig, "broker"),
         agents=[config.ProcessConfig(site, site, f"127.0.0.1:{port}", "") for site, port in agent_ports.items()],
         servers=list_processes(config.ServerConfig, "server", 10**9, 10**8),
