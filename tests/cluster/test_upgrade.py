@@ -1,0 +1,78 @@
+"""What release 0.1.0 stored opens whole, moves to layouts that survive a host, and then does survive one."""
+
+import json
+import os
+import subprocess
+import sys
+
+import pytest
+
+import costage
+from costage.client.session import Session
+from costage.protocol.user_api import LocateFiles
+from costage.testbed import wait_until
+from costage.testbed.tape_content import generate_content
+from tests.cluster import write_release_data
+from tests.cluster.conftest import run_testbed
+
+RELEASE_COMMIT = "8d81a88"
+FILES = write_release_data.INPUTS | write_release_data.OUTPUTS
+
+
+@pytest.fixture
+def upgraded_testbed(tmp_path, pytestconfig):
+    archive = subprocess.run(
+        f"git archive {RELEASE_COMMIT} src", shell=True, cwd=pytestconfig.rootpath, capture_output=True
+    )
+    if archive.returncode:
+        pytest.skip(f"this checkout lacks the commit {RELEASE_COMMIT}")
+    subprocess.run(["tar", "-x", "-C", tmp_path], input=archive.stdout, check=True)
+    command = [sys.executable, write_release_data.__file__, tmp_path / "testbed"]
+    package_path = subprocess.check_output(command, env=os.environ | {"PYTHONPATH": str(tmp_path / "src")}, text=True)
+    assert package_path.startswith(str(tmp_path))
+    with run_testbed(tmp_path / "testbed", write_release_data.build_topology(disks_per_host=4)) as testbed:
+        yield testbed
+
+
+def check_files(sizes):
+    for path, size in sizes.items():
+        with costage.open(path, timeout=20) as file:
+            assert file.read() == generate_content(path, 0, size)
+
+
+def save_output(path, size):
+    with costage.open(path, "wb", timeout=20) as file:
+        file.write(generate_content(path, 0, size))
+
+
+def list_shapes():
+    layouts = Session().call(LocateFiles(list(FILES), site="east", should_stage=False)).cluster_map.layouts.values()
+    return {(layout.data_count, layout.parity_count) for layout in layouts if layout.site == "east"}
+
+
+def test_data_of_the_first_release_moves_to_layouts_that_survive_a_host(upgraded_testbed):
+    testbed, tape_log = upgraded_testbed, upgraded_testbed.read_tape_log()
+
+    def run_admin(*arguments):
+        return testbed.run_command("east", ["costage", "admin", *arguments]).stdout
+
+    testbed.run_function("east", check_files, FILES)
+    testbed.run_function("east", wait_until, lambda: list_shapes() == {(4, 2)}, interval=0.5)
+    assert "east survives any 2 disks or any 1 host" in run_admin("check")
+
+    host = testbed.list_hosts("east")[0]
+    assert "lasts" in run_admin("maintenance", host, "--for", "1h")
+    testbed.faults.kill_process(host)
+    testbed.run_function("east", save_output, "/outputs/demo/new", 20 * 2**20)
+    for process in testbed.list_processes("blockserver", "archive"):
+        testbed.faults.kill_process(process.name)
+    testbed.run_function("east", check_files, FILES | {"/outputs/demo/new": 20 * 2**20})
+
+    def list_lost_sites():
+        return {
+            each["site"] for each in json.loads(run_admin("status", "--json"))["servers"] if each.get("state") == "lost"
+        }
+
+    wait_until(list_lost_sites, interval=1.0)
+    assert list_lost_sites() == {"archive"}
+    assert testbed.read_tape_log() == tape_log
