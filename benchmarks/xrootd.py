@@ -18,6 +18,7 @@ xrd.port {port}
 xrd.network nodnr
 xrd.sched mint 8 maxt 2048 avlt 512
 xrootd.async off
+oss.preread 128 qsize 1024
 all.adminpath {directory}
 all.pidpath {directory}
 oss.localroot {data_directory}

@@ -9,7 +9,7 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable
-from concurrent.futures import Future
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
@@ -22,6 +22,8 @@ from benchmarks.goodput.worker import JobFile, OpenFunction
 
 READ_AHEAD_TIME = 2.0
 _RETRY_INTERVAL = 0.1
+_CACHE_BLOCK_SIZE = 4 * 2**20
+_PREFETCH_BLOCK_COUNT = 8
 _ONLY_IF_CACHED = "?only-if-cached=1"
 
 
@@ -32,30 +34,29 @@ def _check_reply(status: Any, response: Any) -> Any:
 
 
 class XrootdFile:
-    """Consecutive reads of one length are pipelined `read_ahead_size` ahead."""
+    """Consecutive reads of one length are issued `read_ahead_size` ahead."""
 
     def __init__(self, url: str, read_ahead_size: float = 0) -> None:
         self._file = client.File()
         _check_reply(*self._file.open(url, client.flags.OpenFlags.READ))
-        self._size = _check_reply(*self._file.stat()).size
+        self.size = _check_reply(*self._file.stat()).size
         self._read_ahead_size = read_ahead_size
         self._offset = self._requested_offset = 0
         self._replies: deque[tuple[int, int, Future[Any]]] = deque()
+        # The binding's asynchronous reads leak their buffers (XRootD 5.9.2).
+        self._reader = ThreadPoolExecutor(1)
 
     def seek(self, offset: int) -> None:
         self._offset = offset
 
     def read(self, length: int) -> bytes:
-        length = min(length, self._size - self._offset)
+        length = min(length, self.size - self._offset)
         if not self._replies or self._replies[0][:2] != (self._offset, length):
             self._replies.clear()
             self._requested_offset = self._offset
-        while self._requested_offset < min(self._offset + length + self._read_ahead_size, self._size):
-            reply: Future[Any] = Future()
-            extent = self._requested_offset, min(length, self._size - self._requested_offset)
-            status = self._file.read(*extent, callback=lambda *values, reply=reply: reply.set_result(values[:2]))
-            _check_reply(status, None)
-            self._replies.append((*extent, reply))
+        while self._requested_offset < min(self._offset + length + self._read_ahead_size, self.size):
+            extent = self._requested_offset, min(length, self.size - self._requested_offset)
+            self._replies.append((*extent, self._reader.submit(self._file.read, *extent)))
             self._requested_offset += length
         self._offset += length
         return _check_reply(*self._replies.popleft()[2].result())
@@ -64,8 +65,7 @@ class XrootdFile:
         return [chunk.buffer for chunk in _check_reply(*self._file.vector_read(ranges))]
 
     def close(self) -> None:
-        while self._replies:
-            self._replies.pop()[2].result()
+        self._reader.shutdown(cancel_futures=True)
         self._file.close()
 
 
@@ -109,14 +109,14 @@ def load_client(job: JobFile) -> OpenFunction:
 
 
 def _prefetch_file(address: str, path: str) -> None:
-    """XCache fetches the rest of a file that has been read from, for as long as it is open."""
+    """Read one byte of each block, which makes XCache fetch it. Raise unless the file is then complete."""
     url = f"root://{address}/{path}"
     with closing(XrootdFile(url)) as file:
-        while True:
-            file.read_ranges([(0, 1)])
-            with suppress(OSError):
-                return XrootdFile(url + _ONLY_IF_CACHED).close()
-            time.sleep(_RETRY_INTERVAL)
+        ranges = [(offset, 1) for offset in range(0, file.size, _CACHE_BLOCK_SIZE)]
+        for index in range(0, len(ranges), _PREFETCH_BLOCK_COUNT):
+            file.read_ranges(ranges[index : index + _PREFETCH_BLOCK_COUNT])
+    time.sleep(_RETRY_INTERVAL)
+    XrootdFile(url + _ONLY_IF_CACHED).close()
 
 
 def _evict_file(address: str, path: str) -> None:

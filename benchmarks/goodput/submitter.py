@@ -77,8 +77,8 @@ def submit_workers(client: costage.Client, job_file: worker.JobFile, **options: 
 
 
 def collect_workers(handle: JobHandle) -> list[worker.WorkerResult]:
-    """Return what the workers have printed. Those of a revoked job may do so after its end."""
-    chunks = handle.read_logs(follow=handle.last_status.state.is_final)
+    """Return what the workers of an ended job have printed. Those of a revoked job may do so after its end."""
+    chunks = handle.read_logs(follow=True)
     ordered_chunks = sorted((chunk for chunk in chunks if chunk.stream == "stdout"), key=lambda chunk: chunk.log_name)
     return worker.parse_results(b"".join(chunk.data for chunk in ordered_chunks))
 
@@ -130,6 +130,8 @@ def _run_job(run: Run, job: Job) -> JobResult:
         )
         result.job_id = handle.id
         _watch_job(run, job, handle, result)
+        if not handle.last_status.state.is_final:
+            handle.cancel()
         result.workers = collect_workers(handle)
         if result.state == "completed":
             expected_size = job_file.compute_output_size(job_file.sizes)
@@ -142,7 +144,7 @@ def _run_job(run: Run, job: Job) -> JobResult:
 def submit_jobs(run: Run, run_job: Callable[[Run, Job], JobResult] = _run_job) -> list[JobResult]:
     def report_progress(job: Job) -> JobResult:
         result = run_job(run, job)
-        print(f"{result.end_time - run.start_time:.0f} s: {job.name} {result.state} {result.reason}", file=sys.stderr)
+        sys.stderr.write(f"{result.end_time - run.start_time:.0f} s: {job.name} {result.state} {result.reason}\n")
         return result
 
     with ThreadPoolExecutor(len(run.workload.jobs)) as pool:
