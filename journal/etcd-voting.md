@@ -22,5 +22,33 @@ What shaped it:
 - A running member shows only what it has applied, and its leader may have died before it announced the last commit.
   Only one delta is in flight at a time, so an agent may be ahead of such a member by one.
 
-Remaining limit: the old disk goes unnoticed if everything that has the missing deltas is unreachable. An agent does not
-fsync each delta, so after its own power loss it may lack the last 30 s.
+## A site vouched for itself (A10, A11)
+
+The rule above took silence for evidence. With east rolled back whole, west behind and archive dead, two of three sites
+answered and none objected. The survivors' disks then look exactly as after a power loss, so no rule over their contents
+separates the two cases.
+
+| Option | Result |
+| --- | --- |
+| Ignore witnesses of the member's own site | With three sites this waits for all of them, also after a mere process restart. Accepting one other site leaves the fault, since west is the one that is behind. |
+| Compare the disk's last write with the time at which a witness lost the quorum | Fails for a snapshot taken just before the partition, which is the reported case. |
+| Chosen: a marker of the boot id, an inode number and its change time; without it, wait for every member | A process restart costs nothing. A reboot while a member is absent waits for it or for an operator. |
+
+The first table rejected the marker because a power loss changes the boot id. That was the wrong trade: the wait costs
+time, and the vote cost acknowledged outputs. It still misses a snapshot reverted in place without a reboot, for which the
+agents' objection remains. A verified member must also refuse to join an unverified voter, which may have started while
+everyone answered. A member with an empty disk now answers, or the others would wait for it forever.
+
+Agents use the same marker. Listings always need confirmation, because a running agent that is cut off lists a grown
+directory just as wrongly as a restored one. During an etcd outage all agents together confirm the catalog.
+
+## Newer and older etcd (E2)
+
+- Of the options used, only the one that skips the peers' SAN check changed its name, in 3.6. The gateway keeps the proto
+  field names. Only 3.4.16 and 3.5.30 could be run.
+- The changelogs of 3.4, 3.5 and 3.6 list a fix for stale reads after a pause. Reads now include the deletion of an absent
+  key, which sends them through Raft in every version. The cost, an fsync for each batch of lookups, is not measured.
+- A lost watch event gave no wrong answer, because deltas are chained, but the test showed lookups stalling until the
+  next delta, up to 10 s. A heartbeat beyond the revision of a head that was read now reveals the gap.
+- The launcher still searches etcd's files for its own head key. Starting a copy with `--force-new-cluster` would avoid that,
+  but copies up to 8 GiB and drops entries whose commit index is not yet saved, which may be acknowledged ones. Not tried.

@@ -33,3 +33,22 @@ hash of the owner and the upload id, and recovery recomputes it.
 
 It takes the leader key like a broker and rewrites etcd, so it works whether or not brokers run and needs no new path
 in them. Unfinished jobs fail instead of returning to the queue: they may have run since the backup.
+
+## Late servers, cached files and names (A8, A9)
+
+The search skipped lost servers and ended, after which audits erased what those servers brought back. It now stays open.
+So that one dead server does not stop all collection, an open recovery protects only generations from before it. An output
+that a user removes meanwhile is recorded, or a late server would bring it back.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Where does a rename survive? | Merging the live state helps only `--force`. Rewriting the manifest in place can tear it, and a longer path does not fit. | A label file, written after the commit, so that a rename does not wait for disks. |
+| Was an output removed, or lost? | Absence of pieces would silently drop the name of a lost output. | Only a server's tombstone removes a name. |
+| The mover refuses a recall that the state has forgotten. | Trusting every order would disable that guard for good. | For one window after a recovery, recalls carry `copies_lost`, and start only after the search. |
+
+What failed: when a layout is unknown and a data block is missing, the stripe width must be guessed. A wrong guess is safe,
+since tags refuse its result, but takes a 30 s timeout. With random guesses two tests took 86 and 74 s; with the known widths
+first, 27 and 15 s. The first still took 116 s in one run, before copies from two partial replicas set `combines_sources`,
+and 23 s in one run after it. These are single runs on a busy machine.
+
+The same test showed 26 deltas a second: restripes of damaged cached files were started and aborted on each tick.
