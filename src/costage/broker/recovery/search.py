@@ -405,7 +405,7 @@ class PieceSearch:
         destination = CopyReplica(generation, layout)
         request = CopyFile(content_id, file.size, sources, destination, servers, RequestClass.REPAIR, record)
         copier = random.choice([each for each in servers if each.site == layout.site])
-        await ServerAdmin(self._pool, copier).copy_file(request)
+        await ServerAdmin(self._pool, copier).copy_file(replace(request, combines_sources=len(sources) > 1))
         return generation
 
 

@@ -68,7 +68,8 @@ class RestripeManager:
                     layout_id=layout.layout_id,
                     is_durable=False,
                 )
-                context.apply(Restripe(generation, target))
+                if self._get_source(target):
+                    context.apply(Restripe(generation, target))
             elif is_urgent or size <= _EVICTION_FRACTION * context.space.get_capacity(site):
                 context.request_space(layout, replica, is_urgent=is_urgent)
             size += replica.size
