@@ -18,7 +18,7 @@ import pytest
 import uproot
 
 import costage
-from costage.model.layout import BLOCK_SIZE
+from costage.model.striping.geometry import BLOCK_SIZE
 from costage.protocol.token_discovery import discover_token
 from costage.testbed import ArchiveFile, wait_until
 from costage.testbed.interfaces import GatewayConnection, get_gateway_address, run_mount

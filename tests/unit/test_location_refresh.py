@@ -12,9 +12,9 @@ from msgspec.structs import replace
 from costage.agent.lookups import LookupService
 from costage.client.locations import Locator, RemoteFile
 from costage.model.identity import Identity
-from costage.model.layout import build_layout
 from costage.model.records import Capability, FileInfo, Replica, ReplicaState, Server, ServerState
 from costage.model.state import ClusterState
+from costage.model.striping.domains import build_layout
 from costage.protocol.capabilities import load_authority
 from costage.protocol.pki import create_security_directory
 from costage.protocol.user_api import Locations

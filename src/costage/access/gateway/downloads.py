@@ -21,8 +21,8 @@ from costage.access.gateway.tls_transport import TlsTransport
 from costage.client.client import Client
 from costage.client.ranges import Range
 from costage.client.reading import InputFile
-from costage.model.layout import BLOCK_SIZE
-from costage.model.tags import Buffer
+from costage.model.striping.geometry import BLOCK_SIZE
+from costage.model.striping.tags import Buffer
 from costage.protocol.user_api import Entry, LocateFiles
 
 CONTENT_TYPE = "application/octet-stream"
