@@ -85,6 +85,17 @@ def test_warnings_about_unreserved_reads_keep_the_rate_and_become_rarer():
     assert [(notice.kind, notice.rate) for notice in notices] == [(NoticeKind.WARNING, RATE)] * 4
 
 
+def test_wait_inside_a_request_of_the_mount_has_its_own_cause():
+    recorder = WaitRecorder(Counters())
+    request, recall = Wait(Cause.ROUND_TRIP, 1.0, 0.0, str), Wait(Cause.UNRESERVED, 1.1, 0.0, str)
+    recorder.begin_wait(1.0, request)
+    recorder.begin_wait(1.1, recall)
+    recorder.end_wait(1.6, recall)
+    recorder.end_wait(1.7, request)
+    totals = recorder.counters.totals
+    assert (totals[Cause.ROUND_TRIP], totals[Cause.UNRESERVED]) == pytest.approx((0.2, 0.5))
+
+
 def test_overlapping_waits_of_threads_count_once():
     recorder = WaitRecorder(Counters())
     waits = [Wait(Cause.DATA, 1.0, 0.1, str) for _ in range(8)]

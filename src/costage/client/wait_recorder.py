@@ -10,6 +10,8 @@ from costage.client.starvation import Cause
 _MAX_UPDATE_INTERVAL = 1.0
 """During a longer one the process was suspended or a computation held the GIL, which is not a wait for data."""
 _DETAIL_DELAY = 1.0
+_CAUSE_RANKS = {Cause.UNRESERVED: 1, Cause.ROUND_TRIP: 2}
+"""Of concurrent or nested waits, the one with the lowest rank counts. Faults have rank 0."""
 
 
 @dataclass(slots=True, eq=False)
@@ -51,7 +53,7 @@ class WaitRecorder:
         previous_time, self._updated_at = self._updated_at, now
         if not self._waits:
             return
-        wait = min(self._waits, key=lambda each: (each.cause is Cause.UNRESERVED, each.started_at + each.latency))
+        wait = min(self._waits, key=lambda each: (_CAUSE_RANKS.get(each.cause, 0), each.started_at + each.latency))
         duration, age = min(now - previous_time, _MAX_UPDATE_INTERVAL), now - wait.started_at
         late_time = min(max(age - wait.latency, 0.0), duration)
         self.counters.totals[wait.cause] += late_time

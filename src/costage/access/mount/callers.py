@@ -1,5 +1,6 @@
 """Attributes the waits and the failures of requests on the way to a read to the calling worker."""
 
+import contextlib
 import errno
 import functools
 import os
@@ -10,12 +11,14 @@ from pathlib import Path
 from costage.access.mount.abi import Opcode
 from costage.access.mount.channel import Handler, Reply, Request
 from costage.client.reservation_monitor import ReservationMonitor
+from costage.client.starvation import Cause
+from costage.client.wait_recorder import Wait
 from costage.client.worker_share import WorkerId, current_worker
 from costage.model.errors import CostageError, ReservationRevokedError
 
 REVOKED_READ_DELAY = 60.0
 """After a revocation a read blocks until the job's SIGTERM. It fails after this long, in case no signal comes."""
-_READ_OPCODES = Opcode.LOOKUP, Opcode.READDIRPLUS, Opcode.GETXATTR, Opcode.OPEN, Opcode.READ
+_READ_OPCODES = Opcode.LOOKUP, Opcode.READDIRPLUS, Opcode.OPEN, Opcode.READ
 _NAMING_OPCODES = Opcode.CREATE, Opcode.SETATTR, Opcode.RENAME, Opcode.RENAME2
 """Like an open, they may begin an output, which belongs to the caller's task."""
 _RESOURCE_ERRORS = errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.ENOSPC, errno.EIO
@@ -39,11 +42,13 @@ class Callers:
         }
 
     def _run_handler(self, handler: Handler, request: Request) -> Reply | None:
-        # A read counts for the worker that opened its handle.
-        if request.opcode != Opcode.READ:
+        # The kernel's read-ahead may outlive its caller.
+        with contextlib.suppress(ProcessLookupError):
             current_worker.set(self._identify_worker(request.thread_id))
         try:
-            return handler(request)
+            # The caller also waits while the mount computes. A wait for the cluster inside it has its own cause.
+            with self._monitor.measure_wait(Wait(Cause.ROUND_TRIP, time.monotonic(), 0.0, str)):
+                return handler(request)
         except ReservationRevokedError:
             time.sleep(REVOKED_READ_DELAY)
             raise

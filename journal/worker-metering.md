@@ -1,0 +1,41 @@
+# Measuring a worker's waiting
+
+## Problem
+
+Each process had its own meter, which saw only reads of located files (A25 to A27). `tests/cluster/test_waiting.py` on
+8d81a88 gave no notice in 25 s for a loop of `costage cat` on servers at 10%, a paused mount, a paused supervisor, a listing
+without agents, a wait outside the dataset, or random reads 30 ms away. A refused open left the job `completed` (A17).
+
+## Options
+
+Only the first was built. The others were rejected by argument.
+
+| Option | Assessment |
+| --- | --- |
+| **Counters in `/dev/shm`, added up by the supervisor** | Needs no network, so it works at a cut-off site. A wait costs 4.5 µs and a byte count 1.4 µs (`timeit`, best of 5, on a busy machine). The imports add 12 ms to each command. |
+| Counters in the job directory | It may be on NFS or full, where a store can block or raise SIGBUS. |
+| Each process reports to the agent | Fails when agents are paused, which is one of the faults to report. |
+| The supervisor reports by RPC, not in a file | A partition between a compute node and its agent would look like a silent supervisor. |
+
+Under `reserve()` there is no supervisor. The meter's history is therefore in the counter file, and a process continues the
+first file that no live process has locked.
+
+## Decisions
+
+- Waiting is counted whole, by cause, and the largest cause selects the notice. Subtracting round trips, as before, turned 96% of
+  waiting into 11% and stated a rate that nobody got (A26).
+- A wait outside the dataset is a warning. A revocation would end every job that opens one cold calibration file. Lookups of
+  outputs count the same, or a save during an etcd outage would revoke its job.
+- A stalled mount makes all of its running workers count as waiting, also one that only computes. Requests wait in the kernel, and
+  no unprivileged interface reliably says whose they are.
+- The first window starts at the first read, not at the open: 5 s of set-up followed by greedy reads at 95% of the rate met the
+  definition of starvation.
+- Processes share which agents were mute. Otherwise each short process would wait 2 s for the same agent, which now counts.
+- Locations fetched ahead have their own cache, with two batches a worker (C10). 20 workers need 5,120 entries, and shared 4,096.
+  They now read 15,000 files of 100 kB in 31 to 32 s on a busy machine, limited by the one mount process.
+
+## Wrong guesses
+
+- The first test slowed the servers to 2%. One `cat` then lasted a whole window, and the old meter caught it.
+- With only the client library's waits counted, those 20 workers got 2.4 of 50 MB/s and no notice. The mount's own work on a
+  request now counts too.
