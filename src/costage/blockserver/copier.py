@@ -98,12 +98,16 @@ class Copier:
             if not record and (request.has_source_record or not request.size):
                 record = await _fetch_source_record(reader.pool, request, servers)
             numbers = [number for piece in missing_blocks.values() for number in piece]
+            # A rebuild from parity needs whole stripes anyway. As a scan, its operands count against the window.
+            is_rebuild = request.sources == [request.destination]
             source_numbers = {
                 operand
                 for name in missing_blocks.keys() & servers.keys()
                 for number in missing_blocks[name]
                 for operand in (
-                    [number] if number >= 0 else layout.get_data_blocks(request.size, layout.get_stripe_index(number))
+                    [number]
+                    if number >= 0 and not is_rebuild
+                    else layout.get_data_blocks(request.size, layout.get_stripe_index(number))
                 )
             }
             file = SourceFile(request.content_id, request.size, b"", request.sources, servers)
