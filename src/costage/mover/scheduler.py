@@ -152,6 +152,9 @@ class DriveScheduler:
         self._sweep.clear()
         returned_ids, confirmed_results = set(report.returned_file_ids), set(report.results)
         self._returned = {key: order for key, order in self._returned.items() if order.file.file_id not in returned_ids}
+        self._returned |= {
+            key: order for key, order in self._orders.items() if order.is_withdrawn and key not in self._spool
+        }
         commands: list[Command] = []
         for content_id, result in list(self._results.items()):
             if result in confirmed_results:

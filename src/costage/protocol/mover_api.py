@@ -16,6 +16,8 @@ class RecallOrder(msgspec.Struct, frozen=True):
     """By the movers that had the order before."""
     may_have_copy: bool = False
     """A mover may have written the file to block servers just before it lost its spool, so no read may start yet."""
+    is_withdrawn: bool = False
+    """Nobody needs the file any more, so the mover returns the order unless it has begun to read it."""
 
 
 class RecallResult(msgspec.Struct, frozen=True):
@@ -43,7 +45,7 @@ class MoverReport(ChangeRequest[MoverOrders], frozen=True):
     spooled_file_ids: tuple[int, ...] = ()
     """Files with bytes in the spool. Another mover would read those bytes from tape again."""
     returned_file_ids: tuple[int, ...] = ()
-    """Orders that the mover will not read, because its drive failed."""
+    """Orders that the mover will not read, because its drive failed or they are withdrawn."""
     results: tuple[RecallResult, ...] = ()
     wait_seconds: float = 0.0
     """Delay the reply for up to this long while there are no orders."""

@@ -29,6 +29,8 @@ class ServerHeartbeat(msgspec.Struct, frozen=True):
     """Why the server cannot store pieces, such as ENOSPC."""
     inventory_id: str = ""
     host: str = ""
+    disk_rate: float | None = None
+    """The bytes that a hard disk has recently moved in a second of long runs; None for flash, or before any run."""
 
 
 class ReplicaKey(msgspec.Struct, frozen=True, array_like=True, order=True, gc=False):
@@ -54,6 +56,14 @@ class JobReport(msgspec.Struct, frozen=True):
     held_worker_count: int | None = None
     """The most workers that the job can occupy until a grant after `grant_version` widens it; None means all."""
     grant_version: int = 0
+
+
+class DiskLoad(msgspec.Struct, frozen=True):
+    """What one job has taken from all block servers of a site, as a mean over the last few seconds."""
+
+    disk_count: float
+    """Disk busy seconds a second."""
+    sent_rate: float
 
 
 class AgentReply(msgspec.Struct, frozen=True):
@@ -88,6 +98,10 @@ class AgentReport(ChangeRequest[AgentReply], frozen=True):
     jobs: tuple[JobReport, ...] = ()
     link_rates: dict[str, float] = msgspec.field(default_factory=dict)
     """The rate achieved towards each other site while that link had a backlog."""
+    disk_loads: dict[int, DiskLoad] = msgspec.field(default_factory=dict)
+    """By job id, for the reserved reads at this site's servers, wherever the job runs."""
+    writing_disk_count: float = 0.0
+    """The disk busy seconds a second that recalls, fills and outputs take."""
     pending_repair_count: int = 0
     """Sealed replicas that, as of `sequence`, lack a block that their layout assigns to a server."""
     usable_cpu_count: int | None = None
