@@ -37,5 +37,7 @@ first file that no live process has locked.
 ## Wrong guesses
 
 - The first test slowed the servers to 2%. One `cat` then lasted a whole window, and the old meter caught it.
-- With only the client library's waits counted, those 20 workers got 2.4 of 50 MB/s and no notice. The mount's own work on a
-  request now counts too.
+- With only the client library's waits counted, those 20 workers got 2.4 of 50 MB/s and no notice. Adding the time in the mount's
+  handlers changed nothing: a saturated mount's requests seem to wait for the GIL before their handlers. Each request is now also charged
+  the recent wake-up delay of the counter thread. On 8,000 files that gave a notice with the true rate, but only after 21 s, and it
+  stated 51% of waiting for workers that do little else. The waiting on a saturated mount is still underestimated.

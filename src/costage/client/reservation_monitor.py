@@ -8,6 +8,7 @@ import contextlib
 import copy
 import hashlib
 import logging
+import math
 import os
 import threading
 import time
@@ -41,6 +42,7 @@ MIN_ROUND_TRIP = 0.005
 """The plan's round trip inside a site. It covers the request handling in the client and the server."""
 MAX_REQUEST_SLACK = 2.0
 UPDATE_INTERVAL = 0.1
+_WAKE_DELAY_SMOOTHING = 0.1
 _REPORT_TIMEOUT = 0.5
 _FAILURE_REPORT_TIMEOUT = 10.0
 """Covers a failover to the agent of another site."""
@@ -63,6 +65,9 @@ class ReservationMonitor:
         self.round_trip = MIN_ROUND_TRIP
         self.version = -1
         """Changes whenever locations may have changed."""
+        self.wake_delay = 0.0
+        """The recent time for which a woken thread of this process has waited for a core and for the GIL."""
+        self._next_update_at = math.inf
         self._session = session
         self._policy = RevokePolicy.STOP
         self._notices: list[Notice] = []
@@ -204,6 +209,8 @@ class ReservationMonitor:
         return counters
 
     def _update_counters(self) -> float:
+        delay = min(max(time.monotonic() - self._next_update_at, 0.0), UPDATE_INTERVAL)
+        self.wake_delay += _WAKE_DELAY_SMOOTHING * (delay - self.wake_delay)
         with self._lock:
             now = time.monotonic()
             for recorder in self._recorders.values():
@@ -212,6 +219,7 @@ class ReservationMonitor:
                 self._heartbeat.record_heartbeat(now)
             self._receive_local_notices()
             self._check_meters(now)
+        self._next_update_at = time.monotonic() + UPDATE_INTERVAL
         return UPDATE_INTERVAL
 
     def _receive_local_notices(self) -> None:

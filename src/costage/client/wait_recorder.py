@@ -31,16 +31,19 @@ class WaitRecorder:
     def __init__(self, counters: Counters) -> None:
         self.counters = counters
         self.lag_meter = LagMeter()
-        self.used_at = self._updated_at = 0.0
+        self.used_at = self._updated_at = self._wait_ended_at = 0.0
         self._waits: list[Wait] = []
 
     def begin_wait(self, now: float, wait: Wait) -> None:
         self.update_counters(now)
+        if not self._waits:
+            self._updated_at = max(wait.started_at, self._wait_ended_at)
         self._waits.append(wait)
 
     def end_wait(self, now: float, wait: Wait) -> None:
         self.update_counters(now)
         self._waits.remove(wait)
+        self._wait_ended_at = now
 
     def record_bytes(self, now: float, byte_count: int, rate: float) -> None:
         self.update_counters(now)

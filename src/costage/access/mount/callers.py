@@ -45,9 +45,11 @@ class Callers:
         # The kernel's read-ahead may outlive its caller.
         with contextlib.suppress(ProcessLookupError):
             current_worker.set(self._identify_worker(request.thread_id))
+        # In a saturated mount, a request waits longer for the GIL before its handler than in it.
+        sent_at = time.monotonic() - self._monitor.wake_delay
         try:
             # The caller also waits while the mount computes. A wait for the cluster inside it has its own cause.
-            with self._monitor.measure_wait(Wait(Cause.ROUND_TRIP, time.monotonic(), 0.0, str)):
+            with self._monitor.measure_wait(Wait(Cause.ROUND_TRIP, sent_at, 0.0, str)):
                 return handler(request)
         except ReservationRevokedError:
             time.sleep(REVOKED_READ_DELAY)
