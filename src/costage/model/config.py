@@ -79,7 +79,7 @@ class SiteConfig(Section, frozen=True):
     compute_backend: str = "local"
     compute_options: dict[str, Any] = msgspec.field(default_factory=dict)
     data_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_DATA_COUNT)] | None = None
-    """The data blocks for each parity block in new layouts; by default the count that leaves the most space for data.
+    """The data blocks of a stripe in new layouts; by default the count that leaves the most space for data.
 
     1 stores two copies, which keep random readers on rate beside a slow server even at full load, but take 1.8 times
     the space of 8. Choose it where bandwidth is scarcer than space; see `journal/parity-or-copies.md`.

@@ -1,0 +1,73 @@
+# Failure domains and the second parity block
+
+## The problem
+
+Format 1 had one XOR parity block, ignored hosts, and changed row at every stripe. So a large file touched every pair of
+disks: one stopped host of three (B1), or any two of 40 disks (B2), made all of them unreadable, and no disk read more than
+1 MiB of a file before the next row.
+
+## The format
+
+Pieces, tags and data blocks are unchanged. A layout gains `stripes_per_row`, whose default of 1 is format 1, and may have a
+second parity block, numbered 2^32 below the first. So there is one geometry and no conversion code: old data is an ordinary
+layout that survives less than its site allows, and the restripe that drains already used moves it. The same rule handles a
+site that grows and a host that is lost for good. `tests/cluster/test_upgrade.py` runs 8d81a88 to write its data.
+
+The second parity block weights block n by 2^(n mod 255), not by its column. Decoding then needs no layout, and operands may
+come from any site.
+
+ISA-L is called through ctypes in pyeclib's wheel. That relies on the wheel's file names, which the pinned version fixes.
+cffi takes read-only buffers more simply, but took 70 ms to import. Encoding costs 0.023 CPU-s/GB for 8+1 and 0.029 for 8+2;
+decoding and verifying two blocks of each stripe costs 0.046.
+
+## How often a file changes row
+
+`python -m benchmarks.layouts`, five hosts of eight disks, one run on a busy machine. Fill is the used fraction of all disks
+when the first is full.
+
+| Stripes a row | Fill of 1 GB disks | 64 GB | 2 TB | Disks under a 2 GiB file | Such files damaged by 3 lost disks |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 98.3% | 99.9% | 100% | 40 | 92.2% |
+| 8 | 92.4% | 99.5% | 99.9% | 40 | 31.9% |
+| 16 | 84.9% | 99.0% | 99.9% | 40 | 18.4% |
+| 64 | 64.1% | 96.3% | 99.6% | 34 | 5.3% |
+| 256 | 54.2% | 89.2% | 98.8% | 10 | 1.2% |
+
+Two lost disks damage none. On real disks 64 costs 0.4% of the space; 256 would confine a hot file to ten disks. A fixed 64
+wastes a third of a small cache, so the value follows the disks' size, and keeps whole runs of 16 from 0.54 GB. The effect on
+read rates was not measured here.
+
+## What parity costs
+
+The same command models an LRU cache of 2 PB before 9 PB of tape, in datasets of 2 TB.
+
+| Code | Data | Jobs that recall, at Zipf 0.6 | 1.0 | 1.4 |
+| --- | --- | --- | --- | --- |
+| none | 2.00 PB | 59.7% | 23.6% | 3.6% |
+| 8+1 | 1.78 PB | 62.6% | 25.4% | 4.0% |
+| 8+2 | 1.60 PB | 65.1% | 27.0% | 4.3% |
+| 4+2 | 1.33 PB | 69.0% | 29.7% | 4.9% |
+| 2+2 | 1.00 PB | 74.4% | 33.8% | 6.1% |
+
+8+2 recalls 4 to 8% more than 8+1. Against that, one host outage under 8+1 cost a site's whole cache: 356 TB, or 31 hours of
+eight drives (computed). Layouts without parity were used only for a job that does not fit its site with parity. The first
+user's largest job is 1% of a site, so they gain nothing there.
+
+## Drains
+
+Outputs left a site (B4) because a replica that was unreadable without the draining servers counted as leaving, although a
+restripe reads from those servers. And a drain requested space for 256 restripes at once, which in a small cache is all of it;
+it now evicts only until restripes hold 1% of the site.
+
+## A lost host
+
+With as many hosts as a stripe needs, no cell can move, and the rows keep the host's name: it is used as it is when it returns.
+Restriping the cache at once would evict up to a quarter of it for what is usually a reboot, so only outputs move at once.
+
+## Rebuilds
+
+`python -m benchmarks.disks rebuild --file-size 500MB --file-count 10`, 20 modelled disks, single runs on a busy machine. With
+ten readers, three coordinators reached 200 MB and were killed by the memory limit: a window of 16 missing blocks held 128
+operands. Reading the stripes as an ordinary scan bounds that to 118 MB. With two readers, it raised the rate from 46 to
+73 MB/s, detection included, at 2.9 MB a seek and with disks 26% busy. That misses the target of 150 MB/s. With exactly five
+hosts, a rebuild reads from all disks but can write only to the lost disk's own host.
