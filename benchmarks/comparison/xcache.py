@@ -1,5 +1,7 @@
 """XRootD in place of costage: an XCache for each block server of a compute site, and an origin for each mover."""
 
+import signal
+import sys
 import tempfile
 from contextlib import ExitStack
 from functools import partial
@@ -9,6 +11,7 @@ from msgspec.structs import replace
 
 from benchmarks.comparison.batch import run_jobs
 from benchmarks.comparison.origin import BufferedDrive
+from benchmarks.comparison.queues import start_thread
 from benchmarks.goodput.record import RunRecord
 from benchmarks.goodput.runner import measure_run, start_testbed
 from benchmarks.goodput.workload import ARCHIVE_SITE, Workload
@@ -37,9 +40,9 @@ class XrootdProcesses:
         else:
             return
         directories = self._directory / process.name, Path(process.data_directory)
-        server = self._servers[process.name] = XrootdServer(start_command, process.address, *directories, settings)
-        server.start()
-        self._stack.callback(server.kill)
+        self._servers[process.name] = XrootdServer(start_command, process.address, *directories, settings)
+        self.restart_process(process.name)
+        self._stack.callback(self.kill_process, process.name)
 
     def pause_process(self, name: str) -> None:
         self._servers[name].pause()
@@ -49,6 +52,13 @@ class XrootdProcesses:
 
     def restart_process(self, name: str) -> None:
         self._servers[name].start()
+        start_thread(self._restart_after_crash, name)
+
+    def _restart_after_crash(self, name: str) -> None:
+        """Act as a service manager, because XRootD 5.9.2 can crash with `oss.preread`."""
+        if self._servers[name].process.wait() == -signal.SIGSEGV:
+            print(f"XRootD crashed on {name}; restarting it", file=sys.stderr)
+            self.restart_process(name)
 
 
 def get_spare_size(workload: Workload) -> int:

@@ -23,7 +23,8 @@ from benchmarks.goodput.worker import JobFile, OpenFunction
 READ_AHEAD_TIME = 2.0
 _RETRY_INTERVAL = 0.1
 _CACHE_BLOCK_SIZE = 4 * 2**20
-_PREFETCH_BLOCK_COUNT = 8
+_PREFETCH_BLOCK_COUNT = 2
+"""XCache prefetches further by itself. With `oss.preread`, short vectors of three or more ranges crash it."""
 _ONLY_IF_CACHED = "?only-if-cached=1"
 
 
