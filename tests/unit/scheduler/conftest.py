@@ -6,7 +6,7 @@ from collections import Counter
 import pytest
 
 from benchmarks.goodput.workload import File
-from benchmarks.scheduling.cluster_model import ClusterModel, build_model_config
+from benchmarks.simulation.cluster_model import ClusterModel, build_model_config
 from costage.model.jobs import JobSpec
 from costage.model.records import ReplicaState
 from costage.protocol.job_api import GetJob
@@ -23,10 +23,7 @@ class CheckedModel(ClusterModel):
     def step(self):
         super().step()
         for site in self.sites.values():
-            worker_count = sum(
-                len(self.state.job_statuses[job_id].worker_indexes or range(self.state.jobs[job_id].worker_count))
-                for job_id, _ in site.runs
-            )
+            worker_count = sum(run.count_workers() for run in site.runs.values())
             assert worker_count <= self.config.get_site(site.name).slots
 
     def submit(self, dataset, *, runtime=5.0, user="demo", **fields):
@@ -71,7 +68,7 @@ def create_model():
     """
     models = []
 
-    def create(file_counts, policy=None, cartridges=None, **topology_fields):
+    def create(file_counts, mount_policy=None, cartridges=None, **topology_fields):
         positions = itertools.count()
         files = [
             File(
@@ -83,7 +80,9 @@ def create_model():
             for name, file_count in file_counts.items()
             for index in range(file_count)
         ]
-        models.append(CheckedModel(build_model_config(Topology(**{"sites": SITES} | topology_fields)), files, policy))
+        models.append(
+            CheckedModel(build_model_config(Topology(**{"sites": SITES} | topology_fields)), files, mount_policy)
+        )
         return models[-1]
 
     yield create

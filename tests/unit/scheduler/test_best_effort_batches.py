@@ -3,7 +3,7 @@
 from unittest import mock
 
 from benchmarks.goodput.workload import File
-from benchmarks.scheduling.cluster_model import ClusterModel, build_model_config
+from benchmarks.simulation.cluster_model import ClusterModel, build_model_config
 from costage.broker.scheduler.cache_space import CacheSpace
 from costage.model.identity import Identity
 from costage.protocol.stage_api import StageFiles

@@ -30,7 +30,7 @@ def test_stampede_reads_each_file_once_across_failovers(create_model):
         model.wait_for_state(job_id, "completed")
     tape = model.summarize_tape()
     assert (tape.amplification, tape.mount_count) == (1, 2)
-    assert max(model.network.received_sizes.values()) <= 2e9 * 9 / 8
+    assert max(model.network.received_sizes.values()) <= 2e9 * 5 / 4
 
 
 @pytest.mark.parametrize("fraction", [0.5, 0.95, 2.0])

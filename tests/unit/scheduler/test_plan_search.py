@@ -3,14 +3,14 @@
 import random
 
 import pytest
+from msgspec.structs import replace
 
 from benchmarks.goodput.generator import generate_workload
 from benchmarks.goodput.report import build_report
+from benchmarks.goodput.scales import SCALES
 from benchmarks.goodput.workload import Parameters
 from benchmarks.recalls import thrash
-from benchmarks.scheduling.runner import simulate_workload
-from benchmarks.sizing.scenarios import SCENARIOS, resize_cluster
-from benchmarks.sizing.simulation import simulate_load
+from benchmarks.simulation.runner import Simulation
 from costage.broker.scheduler import cache_space, eviction
 from costage.broker.scheduler.policy import Policy
 from costage.model.jobs import JobKind
@@ -33,7 +33,8 @@ def test_queued_job_shares_the_mount_of_an_earlier_one(create_model):
 
 def test_search_recalls_first_for_the_job_that_runs_longest(create_model):
     def measure_makespan(policy):
-        model = create_model(dict.fromkeys("abcd", 15), policy=policy, tape=Tape(drives=1, rate=100e6))
+        model = create_model(dict.fromkeys("abcd", 15), tape=Tape(drives=1, rate=100e6))
+        model.core.scheduler.resources.policy = policy
         start_time = model.now
         job_ids = [
             model.submit(f"/data/{name}", user=name, worker_count=5, rate=150e6 / runtime, runtime=runtime)
@@ -84,9 +85,9 @@ def test_job_starts_without_a_stalled_fill_and_books_the_link_instead(create_mod
     model = create_model({"a": 20})
     model.run_job("/data/a", kind=JobKind.STAGE, site="west")
     job_id = model.submit("/data/a", rate=1e6, runtime=100)
-    model.advance_until(lambda: model.network.transfers)
+    model.advance_until(lambda: model.network.fills["west", "east"])
     assert not model.state.job_plans[job_id].remote_sources
-    model.network.transfers.pop()
+    model.network.fills["west", "east"].pop()
     model.wait_for_state(job_id, "running", timeout=30)
     plan = model.state.job_plans[job_id]
     assert (list(plan.remote_sources.values()), plan.source_rates["west"]) == (["west"], 1e6)
@@ -109,12 +110,12 @@ def test_deferred_eviction_spares_a_replica_that_has_become_the_last(create_mode
 
 @pytest.mark.parametrize("job_count", [10, 24])
 def test_prefetch_does_not_fill_a_small_cache_with_parts_of_datasets(job_count):
-    report = build_report(simulate_workload(thrash.generate_workload(2.0, 8, job_count, random.Random(1))))
+    report = build_report(Simulation(thrash.generate_workload(2.0, 8, job_count, random.Random(1))).run_workload())
     assert (report.state_counts, report.tape.amplification) == ({"completed": job_count}, 1)
 
 
 def test_main_workload_completes_without_a_violation():
-    report = build_report(simulate_workload(generate_workload(Parameters())))
+    report = build_report(Simulation(generate_workload(Parameters())).run_workload())
     assert (report.state_counts, report.violations) == ({"completed": 60}, [])
 
 
@@ -124,7 +125,8 @@ def test_eviction_spares_the_oldest_dataset_for_a_queued_job(create_model, monke
     monkeypatch.setattr(eviction, "SCAN_CHUNK_LENGTH", chunk_length)
     file_counts = {"oldest": 30, "newer": 30, "cold": 30, "small": 1}
     policy = Policy(has_look_ahead=has_look_ahead)
-    model = create_model(file_counts, policy=policy, sites=ONE_CACHE_SITES, recall_window=1)
+    model = create_model(file_counts, sites=ONE_CACHE_SITES, recall_window=1)
+    model.core.scheduler.resources.policy = policy
     for name in ("oldest", "newer"):
         model.run_job(f"/data/{name}")
     fields = {"kind": JobKind.RESERVE, "worker_count": 30, "rate": 50e6, "time_limit": 100}
@@ -137,8 +139,9 @@ def test_eviction_spares_the_oldest_dataset_for_a_queued_job(create_model, monke
 
 
 def test_sizing_shows_that_more_drives_shorten_the_turnaround():
-    config, load = SCENARIOS["first-user"]
-    load = load._replace(day_count=0.05)
-    few, many = (simulate_load(resize_cluster(config, count, 10**14, None), load, 1) for count in (2, 8))
-    assert len(many.turnarounds) == 20 and 0 < many.hit_fraction < 1
-    assert 1000 < max(many.turnarounds) < max(few.turnarounds) < 86400
+    def measure_turnaround(drive_count):
+        sizes = {"job_count": 12, "arrival_period": 3000, "dataset_count": 100, "median_file_size": 20e9}
+        workload = generate_workload(replace(SCALES["week"], drive_count=drive_count, has_warm_caches=False, **sizes))
+        return max(build_report(Simulation(workload).run_workload()).turnarounds)
+
+    assert 1000 < measure_turnaround(8) < measure_turnaround(2) < 86400

@@ -8,10 +8,9 @@ import time
 
 from benchmarks.goodput.report import get_percentile
 from benchmarks.goodput.workload import File
-from benchmarks.scheduling.cluster_model import ClusterModel
-from benchmarks.sizing.scenarios import SCENARIOS, resize_cluster
-from benchmarks.sizing.simulation import fill_caches
+from benchmarks.simulation.cluster_model import ClusterModel, build_model_config
 from costage.model.jobs import JobSpec
+from costage.testbed.topology import LinkConditions, Server, Site, Tape, Topology
 
 JOB_COUNT, JOBS_PER_STEP = 1000, 10
 DATASET_COUNT, CACHED_DATASET_COUNT = 240, 80
@@ -27,14 +26,17 @@ class TimedModel(ClusterModel):
 
 
 def create_model() -> TimedModel:
-    config = resize_cluster(SCENARIOS["target"][0], None, CACHED_DATASET_COUNT * DATASET_FILE_COUNT * FILE_SIZE, None)
+    servers = Server(125, CACHED_DATASET_COUNT * DATASET_FILE_COUNT * FILE_SIZE // 800, 600e6)
+    sites, tape = tuple(Site(f"site{index}", 1250, (servers,)) for index in range(8)), Tape("site0", 40, 400e6, 80, 45)
+    config = build_model_config(Topology(sites, default_link=LinkConditions(rate=12.5e9), tape=tape))
     files = (
         File(f"/data/{index // DATASET_FILE_COUNT:09d}/{index:09d}", FILE_SIZE, f"T{cartridge}", position)
         for index in range(DATASET_COUNT * DATASET_FILE_COUNT)
         for cartridge, position in [divmod(index, CARTRIDGE_FILE_COUNT)]
     )
     model = TimedModel(config, files)
-    fill_caches(model, [(config.sites[index % len(config.sites)].name, index) for index in range(CACHED_DATASET_COUNT)])
+    for start in range(0, CACHED_DATASET_COUNT * DATASET_FILE_COUNT, 100):
+        model.fill_cache(sites[start // DATASET_FILE_COUNT % len(sites)].name, range(start, start + 100), start)
     return model
 
 

@@ -1,20 +1,23 @@
 """The real broker core among modelled sites and drives, stepped in virtual time."""
 
 import random
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Callable, Iterable
 from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
 from benchmarks.goodput.workload import File
-from benchmarks.scheduling.hardware import DriveModel, JobRun, LinkKey, NetworkModel, SiteModel
+from benchmarks.simulation.jobs import JobProfile, JobRun
+from benchmarks.simulation.network import LinkKey, NetworkModel
+from benchmarks.simulation.sites import SiteModel
+from benchmarks.simulation.tape import Drive, LibraryMoverModel, MountPolicy, MoverModel, SharedLibrary
 from costage.broker.core import BrokerCore
-from costage.broker.scheduler.policy import Policy
 from costage.model.config import ClusterConfig, TapeConfig
 from costage.model.identity import Identity
 from costage.model.jobs import JobKind, JobSpec, JobState
-from costage.model.records import FileInfo
+from costage.model.records import FileInfo, ReplicaState
+from costage.model.shares import split_shares, split_workers
 from costage.model.state import ClusterState
 from costage.protocol.job_api import JobView, SubmitJob
 from costage.protocol.rpc_base import BrokerRequest, ChangeRequest, GetRevision
@@ -36,9 +39,8 @@ def build_model_config(topology: Topology, **config_values: Any) -> ClusterConfi
 
 
 class ClusterModel:
-    def __init__(self, config: ClusterConfig, files: Iterable[File], policy: Policy | None = None) -> None:
+    def __init__(self, config: ClusterConfig, files: Iterable[File], mount_policy: MountPolicy | None = None) -> None:
         self.config, tape = config, config.tape
-        self._policy = policy or Policy()
         self._catalog = Catalog()
         generator = random.Random(0)
         self._catalog.add_files(
@@ -52,10 +54,14 @@ class ClusterModel:
         self.sites = {
             item.site: SiteModel(item.site, self.config, self.state, self.network) for item in self.config.agents
         }
-        self.drives = {mover.name: DriveModel(mover, tape, self.network, self.tape_log) for mover in self.config.movers}
+        self._library = mount_policy and SharedLibrary(mount_policy)
+        self.drives: dict[str, MoverModel] = {}
+        for mover in config.movers:
+            parts = mover, Drive(mover.drive, tape, self.tape_log), self.network
+            self.drives[mover.name] = LibraryMoverModel(*parts, self._library) if self._library else MoverModel(*parts)
         self.unreachable: set[str] = set()
         """The names of sites and movers that are cut off."""
-        self.runtimes: dict[int, float] = {}
+        self.profiles: dict[int, JobProfile] = {}
         self.runs: dict[int, JobRun] = {}
         """The latest run of each job."""
         self._report_times: dict[str, float] = {}
@@ -69,7 +75,6 @@ class ClusterModel:
         if self._core is None:
             self.state.observers[:] = self._observers
             self._core = BrokerCore(self.config, self.state, Namespace(self._catalog, self.state), b"key", self.now)
-            self._core.scheduler.resources.policy = self._policy
         return self._core
 
     @property
@@ -89,9 +94,30 @@ class ClusterModel:
         return self.core.receive_request(self.now, identity, request)
 
     def submit_job(self, spec: JobSpec, runtime: float, user: str) -> JobView:
+        """Submit a job of which each task reads its files once, in `runtime`."""
         view = self.call(SubmitJob(spec, None), Identity(user))
-        self.runtimes[view.id] = runtime
+        job = self.state.jobs[view.id]
+        sizes = self.core.context.namespace.get_columns(job.file_ids).rows["size"].tolist()
+        if count := spec.files_per_task:
+            tasks = [list(range(len(sizes))[start : start + count]) for start in range(0, len(sizes), count)]
+        else:
+            tasks = split_shares(sizes, split_workers(job.worker_count, spec.process_count or job.worker_count))
+        task_sizes = [sum(sizes[index] for index in task) for task in tasks]
+        self.profiles[view.id] = JobProfile([runtime] * len(tasks), tasks, task_sizes)
         return view
+
+    def fill_cache(self, site: str, file_ids: Iterable[int], age: float) -> None:
+        """Add sealed replicas that were last used `age` ago, if they fit."""
+        context, state = self.core.context, self.state
+        new_ids = [file_id for file_id in file_ids if not state.files.get_replica(file_id, site)]
+        files = list(context.namespace.get_files(new_ids).values())
+        layout = max(context.servers.list_active_layouts(site), key=context.space.estimate_free_size)
+        if context.space.has_space(layout, files):
+            for file in files:
+                context.set_replica_state(context.create_replica(file, layout), ReplicaState.SEALED)
+            use_times = self.core.scheduler.resources.index.use_times
+            use_times[new_ids] = use_times[new_ids].clip(self.now - age)
+            self.core.take_changes()
 
     def advance(self, duration: float) -> None:
         for _ in range(round(duration / TIME_STEP)):
@@ -108,23 +134,35 @@ class ClusterModel:
         self.now += TIME_STEP
         sites = [site for site in self.sites.values() if site.name not in self.unreachable]
         self._launch_jobs()
-        read_rates: Counter[LinkKey] = Counter()
-        for site in self.sites.values():
-            site.advance_jobs(TIME_STEP)
-            for run in site.runs.values():
-                read_rates.update(run.read_rates)
+        read_rates = self._advance_jobs()
         for site in sites:
             site.start_fills([source.name for source in sites])
+        if self._library:
+            self._library.advance(self.now)
         for drive in self.drives.values():
             drive.advance(self.now)
-        booked_rates: Counter[LinkKey] = Counter()
-        for job_id, plan in self.state.job_plans.items():
-            if self.state.job_statuses[job_id].state is JobState.RUNNING:
-                booked_rates.update({(source, plan.site): rate for source, rate in plan.source_rates.items()})
-        self.network.advance(TIME_STEP, read_rates, booked_rates)
+        self.network.advance(TIME_STEP, read_rates, {name: site.spare_rate for name, site in self.sites.items()})
         if self.has_leader:
             self._send_reports(sites)
             self.run_tick()
+
+    def _advance_jobs(self) -> dict[LinkKey, float]:
+        """Return the rate that remote reads ask of each link."""
+        runs = [run for site in self.sites.values() for run in site.runs.values() if not run.state.is_final]
+        for run in runs:
+            run.follow_state(self.now - TIME_STEP)
+        rates, speeds = {run: run.sum_rates() for run in runs}, dict.fromkeys(runs, 1.0)
+        read_rates: defaultdict[LinkKey, float] = defaultdict(float)
+        for name, site in self.sites.items():
+            site_rates = {run: rates[run][name] for run in runs if rates[run].get(name)}
+            disk_speeds = site.serve_reads(site_rates)
+            for run, rate in site_rates.items():
+                link = name, run.plan.site
+                speeds[run] = min(speeds[run], disk_speeds.get(run, 1), self.network.read_fractions.get(link, 1))
+                read_rates[link] += rate * run.profile.link_factor
+        for run in runs:
+            run.advance(self.now - TIME_STEP, TIME_STEP, speeds[run])
+        return read_rates
 
     def run_tick(self) -> None:
         self.core.handle_tick(self.now)
@@ -138,7 +176,10 @@ class ClusterModel:
                 and plan.site not in self.unreachable
                 and (job_id, plan.attempt) not in self.sites[plan.site].runs
             ):
-                self.runs[job_id] = self.sites[plan.site].launch_job(self.now, plan, self.runtimes[job_id])
+                others = sorted({server.site for server in self.config.servers} - {plan.site})
+                output_link = plan.site, min(others, key=lambda site: self.config.get_distance(plan.site, site))
+                self.runs[job_id] = JobRun(self.state, plan, self.profiles[job_id], self.network, output_link)
+                self.sites[plan.site].runs[job_id, plan.attempt] = self.runs[job_id]
 
     def _is_report_due(self, name: str, has_news: bool) -> bool:
         if name in self.unreachable or not (has_news or self.now >= self._report_times.get(name, 0)):
@@ -155,4 +196,4 @@ class ClusterModel:
                 self.call(site.take_report(dict.fromkeys(failed_names, False)))
         for name, drive in self.drives.items():
             if self._is_report_due(name, bool(drive.results)):
-                drive.set_orders(self.call(drive.build_report(self.now)).orders)
+                drive.set_orders(self.call(drive.build_report(self.now)))

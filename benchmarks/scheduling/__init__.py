@@ -1,1 +1,0 @@
-"""Scheduling experiments: the real broker core in virtual time, with sites, links and drives modelled as rates."""

@@ -1,0 +1,53 @@
+"""Run a workload of the main benchmark in virtual time, with the real broker, and print its figures."""
+
+import argparse
+import math
+from statistics import mean
+
+from benchmarks.goodput.options import add_workload_options, build_workload
+from benchmarks.goodput.record import RunRecord
+from benchmarks.goodput.report import build_report, format_report, get_percentile
+from benchmarks.simulation.runner import DISK_EFFICIENCY, Simulation
+from benchmarks.simulation.tape import MountPolicy
+
+
+def format_turnarounds(record: RunRecord, cold_names: set[str]) -> str:
+    """A job that did not complete has no turnaround, and is counted instead."""
+    pairs = list(zip(record.workload.jobs, record.jobs, strict=True))
+    groups = {
+        "all jobs": record.jobs,
+        "cold jobs without tasks": [each for job, each in pairs if job.name in cold_names and not job.files_per_task],
+        "cold jobs with tasks": [each for job, each in pairs if job.name in cold_names and job.files_per_task],
+    }
+    lines = []
+    for label, results in groups.items():
+        times = [result.end_time - result.submit_time for result in results if result.state == "completed"]
+        if results:
+            lines.append(
+                f"turnaround of {label}: mean {mean(times or [math.nan]):.0f} s, "
+                f"p95 {get_percentile(times, 95):.0f} s, maximum {get_percentile(times, 100):.0f} s; "
+                f"{len(times)} of {len(results)} completed"
+            )
+    return "\n".join(lines)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser("python -m benchmarks.simulation", description=__doc__)
+    add_workload_options(parser, "week")
+    parser.add_argument(
+        "--shared-library", action="store_true", help="put the drives in a library that mounts like CTA"
+    )
+    parser.add_argument("--disk-efficiency", type=float, default=DISK_EFFICIENCY, help="of a disk's streaming rate")
+    options = parser.parse_args()
+    if not 0 < options.disk_efficiency <= 1:
+        parser.error(f"invalid --disk-efficiency {options.disk_efficiency}: expected more than 0 and at most 1")
+    mount_policy = MountPolicy() if options.shared_library else None
+    simulation = Simulation(build_workload(parser, options), mount_policy, options.disk_efficiency)
+    record = simulation.run_workload()
+    report = build_report(record)
+    print(format_report(report), format_turnarounds(record, simulation.cold_names), sep="\n")
+    return int(bool(report.violations))
+
+
+if __name__ == "__main__":
+    raise SystemExit(main())

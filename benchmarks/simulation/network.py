@@ -1,0 +1,83 @@
+"""A model of the links between sites. It moves no bytes."""
+
+import math
+from bisect import insort
+from collections import Counter, defaultdict, deque
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+
+from costage.model.config import ClusterConfig
+
+LinkKey = tuple[str, str]
+_MIN_UNRESERVED_FRACTION = 0.05
+
+
+@dataclass
+class Transfer:
+    remaining_size: float
+    on_completion: Callable[[], None]
+
+
+class NetworkModel:
+    """Remote reads take their rate first, then recalls and outputs, then fills. Each kind is served in order."""
+
+    def __init__(self, config: ClusterConfig) -> None:
+        self.rates = {(site.name, other.name): 1e18 for site in config.sites for other in config.sites}
+        self.rates |= {sites: link.rate for link in config.links for sites in (link.sites, link.sites[::-1])}
+        self.congestion: dict[LinkKey, float] = {}
+        """The remaining fraction of a link's rate."""
+        self.fill_rates = {site.name: math.inf for site in config.sites}
+        """The limit on all fills into a site."""
+        self.efficiency = 1.0
+        """The part of a link's unreserved rate that transfers use."""
+        self.writes: defaultdict[LinkKey, deque[Transfer]] = defaultdict(deque)
+        self.fills: defaultdict[LinkKey, deque[Transfer]] = defaultdict(deque)
+        self.received_sizes: Counter[str] = Counter()
+        self.write_rates: defaultdict[str, float] = defaultdict(float)
+        """By site, what recalls and outputs wrote in the latest step."""
+        self.saturated_links: set[LinkKey] = set()
+        self.read_fractions: dict[LinkKey, float] = {}
+        """For an overloaded link, the fraction of their rate that remote reads get."""
+        self.latency = 0.0
+        """From the last byte of a transfer, or from a tombstone, until its result is ready to be reported."""
+        self._time = 0.0
+        self._callbacks: list[tuple[float, Callable[[], None]]] = []
+
+    def call_later(self, callback: Callable[[], None]) -> None:
+        insort(self._callbacks, (self._time + self.latency, callback), key=lambda item: item[0])
+
+    def get_rate(self, link: LinkKey) -> float:
+        return self.rates[link] * self.congestion.get(link, 1.0)
+
+    def _send_bytes(self, link: LinkKey, queue: deque[Transfer], max_size: float) -> float:
+        sent_size = 0.0
+        while queue and sent_size + queue[0].remaining_size <= max_size:
+            sent_size += queue[0].remaining_size
+            self.call_later(queue.popleft().on_completion)
+        if queue:
+            queue[0].remaining_size -= max_size - sent_size
+            sent_size = max_size
+        self.received_sizes[link[1]] += int(sent_size) * (link[0] != link[1])
+        return sent_size
+
+    def advance(self, duration: float, read_rates: Mapping[LinkKey, float], spare_rates: Mapping[str, float]) -> None:
+        """`spare_rates` has what each site's disks have left for fills."""
+        self.saturated_links = {link for link, rate in read_rates.items() if rate > self.get_rate(link)}
+        self.read_fractions = {link: self.get_rate(link) / read_rates[link] for link in self.saturated_links}
+        for link, rate in read_rates.items():
+            self.received_sizes[link[1]] += int(min(rate, self.get_rate(link)) * duration) * (link[0] != link[1])
+        fill_budgets = {site: min(rate, spare_rates.get(site, 0)) * duration for site, rate in self.fill_rates.items()}
+        self.write_rates.clear()
+        for link in sorted({link for link, queue in (*self.writes.items(), *self.fills.items()) if queue}):
+            rate, site = self.get_rate(link), link[1]
+            budget = max(rate - read_rates.get(link, 0), _MIN_UNRESERVED_FRACTION * rate) * self.efficiency * duration
+            written_size = self._send_bytes(link, self.writes[link], budget)
+            self.write_rates[site] += written_size / duration
+            budget -= written_size
+            is_link_bound = budget <= fill_budgets[site]
+            fill_budgets[site] -= self._send_bytes(link, self.fills[link], min(budget, fill_budgets[site]))
+            if self.fills[link] and is_link_bound:  # Only block servers observe a link's rate.
+                self.saturated_links.add(link)
+        self._time += duration
+        while self._callbacks and self._callbacks[0][0] <= self._time:
+            self._callbacks.pop(0)[1]()
