@@ -40,6 +40,7 @@ def adapt_release() -> None:
     load_module("costage.testbed.topology")
     job_api = get_module("costage.protocol.job_api")
     job_api.SubmitJob = lambda spec, site, request_type=job_api.SubmitJob: request_type(spec, uuid.uuid4().hex, site)
+    get_module("costage.model.jobs").JobSpec.files_per_task = None
     tasks = load_module("costage.model.tasks")
     tasks.list_unfinished_tasks = lambda job, status: range(tasks.count_tasks(job))
     api = get_module("costage.protocol.service_api")
