@@ -117,6 +117,8 @@ class JobPlan(Record, frozen=True):
     source_rates: dict[str, float] = msgspec.field(default_factory=dict)
     """The job's total reserved rate from each source site, `site` included."""
     attempt: int = 0
+    disk_counts: dict[str, float] = msgspec.field(default_factory=dict)
+    """The booked disk busy seconds a second, for each source site with hard disks."""
     has_parity: bool = True
     """False if the dataset fits the cache only without parity."""
 

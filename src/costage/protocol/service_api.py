@@ -56,6 +56,8 @@ class JobReport(msgspec.Struct, frozen=True):
     held_worker_count: int | None = None
     """The most workers that the job can occupy until a grant after `grant_version` widens it; None means all."""
     grant_version: int = 0
+    read_size: int | None = None
+    """The bytes that the workers of this attempt have been given so far."""
 
 
 class DiskLoad(msgspec.Struct, frozen=True):
