@@ -198,6 +198,36 @@ def test_workers_start_together_as_the_submitter_with_mounts_and_outputs(testbed
     assert [entry["message"].split()[0] for entry in list_log_entries("agent-*")] == ["started", "attempt"]
 
 
+def test_each_worker_of_a_job_with_tasks_has_its_own_allocation(slurm, alice, python):
+    script = +" | sha256sum > sum; cd $COSTAGE_SUBMIT_DIRECTORY; echo {index} >> runs; "
+    script += "echo $SLURMD_NODENAME > started-{index}; until [ -e finish-{index} ]; do sleep 0.2; done"
+    job_id = alice.start_job(2, "--files-per-task 1 --cpus 4 --output sum", script)
+    assert slurm.list_jobs("%C") == ["4", "4"]
+    (node,) = wait_until(lambda: list(filter(None, alice.read_files("started-0"))))
+    slurm.run_command("scontrol", "update", f"NodeName={node}", "State=DOWN", "Reason=test")
+    for index in (1, 2, 3):
+        (alice.directory / f"finish-{index}").touch()
+    try:
+        wait_until(lambda: alice.get_status(job_id)["completed_task_count"] == 3, TIMEOUT)
+    finally:
+        slurm.run_command("scontrol", "update", f"NodeName={node}", "State=RESUME")
+    wait_until(lambda: alice.read_files("runs")[0].count("0") == 2, TIMEOUT)
+    assert slurm.list_jobs("%C") == ["4"]
+    (alice.directory / "finish-0").touch()
+    alice.wait_for_end(job_id, "completed")
+    assert sorted(alice.read_files("runs")[0].split()) == ["0", "0", "1", "2", "3"]
+    expected = [f"{hashlib.sha256(generate_content(path, 0, FILE_SIZE)).hexdigest()}  -" for path in PATHS]
+    assert alice.run_costage("cat", f"/outputs/{ALICE}/{job_id}/*/sum").stdout.splitlines() == expected
+
+
+def test_job_with_tasks_ends_at_scancel_or_if_no_worker_can_start(slurm, alice):
+    job_id = alice.start_job(2, "--files-per-task 1")
+    slurm.run_command("scancel", slurm.list_jobs()[0])
+    alice.wait_for_end(job_id, "cancelled", "cancelled")
+    job_id = alice.submit_job("--workers 3 --files-per-task 1 --memory 1TB", "true")
+    assert "check --cpus and --memory" in alice.wait_for_end(job_id, "failed", "launch_failed")["reason"]
+
+
 def test_failed_worker_does_not_stop_the_others(slurm, alice):
     job_id = alice.submit_job("--workers 2", "[ {index} = 0 ] && exit 3; sleep 1; touch finished")
     assert alice.wait_for_end(job_id, "failed", "worker_failed")["failed_worker_indexes"] == [0]

@@ -31,7 +31,7 @@ def test_report_has_the_usage_of_all_processes_of_a_worker(tmp_path):
     with subprocess.Popen([sys.executable, "-c", BUSY_PROGRAM], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as child:
         child.stdout.readline()
         meter.close()
-    report = decode_report((tmp_path / "report").read_bytes())
+    report = decode_report((tmp_path / "report").read_bytes(), SupervisorReport)
     [usage] = report.usages
     assert (report.is_final, usage.index, usage.read_size, usage.fault_wait_time) == (True, 3, 120, 0)
     assert usage.wait_time > 0 and usage.cpu_time > 0.15 and usage.peak_memory_size > 50e6

@@ -45,6 +45,12 @@ add_stage_parameters = _combine_decorators(
 add_job_parameters = _combine_decorators(
     add_stage_parameters,
     click.option("--workers", type=int, metavar="N", help="The number of workers."),
+    click.option(
+        "--files-per-task",
+        type=int,
+        metavar="N",
+        help="Run the command once for each N files, as soon as they are ready. --workers is then the most at once.",
+    ),
     click.option("--rate", metavar="RATE", help="The read rate of each worker, such as 50MB/s."),
     click.option("--time", metavar="DURATION", help="The time limit, such as 30m or 1h30m."),
     click.option(

@@ -17,6 +17,7 @@ from costage.client.client import Client
 @allow_incomplete_option
 @click.option("--output-directory", "output_directories", multiple=True, hidden=True)
 @click.option("--share", "shares", type=(int, int, int), multiple=True, hidden=True)
+@click.option("--has-tasks", is_flag=True, hidden=True)
 def command(directory: str, allow_incomplete: bool, **options: Any) -> None:
     """Show the cluster's files under DIRECTORY, until Ctrl-C or `fusermount3 -u DIRECTORY`."""
     # Deferred, because `costage --help` imports every command.

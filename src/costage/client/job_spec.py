@@ -45,6 +45,7 @@ class JobOptions(ReserveOptions, total=False):
     output: str | Sequence[str] | None
     output_size: str | None
     processes: int | None
+    files_per_task: int | None
     cpus: int | None
     memory: str | None
     directory: PathArgument | None
@@ -81,6 +82,7 @@ def build_job_spec(
         label=options.get("label"),
         worker_count=_check_count("workers", options.get("workers")),
         process_count=_check_count("processes", options.get("processes")),
+        files_per_task=_check_count("files_per_task", options.get("files_per_task")),
         cpu_count=_check_count("cpus", options.get("cpus")),
         rate=_parse_optional(parse_rate, options.get("rate")),
         time_limit=_parse_optional(parse_duration, options.get("time")),

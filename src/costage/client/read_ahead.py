@@ -62,19 +62,33 @@ class ReadAhead:
         self.lock = threading.Lock()
         self.budget = BlockBudget(get_budget_size())
         self._paths = _read_file_list()
-        self._path_indexes = {path: index for index, path in enumerate(self._paths)}
-        self._unclaimed_paths = set(self._paths)
+        self._next_paths: dict[str, str | None] = {}
+        self._unclaimed_paths: set[str] = set()
         self._successors: dict[RemoteFile, Stream] = {}
+        self.add_sequence(self._paths)
+
+    def add_sequence(self, paths: list[str]) -> None:
+        """Record that one worker will read `paths` in this order. A known path gets no second predecessor."""
+        with self.lock:
+            for previous_path, path in zip([None, *paths], paths, strict=False):
+                if path not in self._next_paths:
+                    self._next_paths[path] = None
+                    self._unclaimed_paths.add(path)
+                    if previous_path:
+                        self._next_paths[previous_path] = path
+
+    def _iterate_later_paths(self, path: str) -> Iterator[str]:
+        while next_path := self._next_paths.get(path):
+            yield (path := next_path)
 
     def list_next_paths(self, path: str, count: int) -> list[str]:
         """Return up to `count` paths that follow `path` in the share, and that no stream has started."""
-        first_index = self._path_indexes.get(path, len(self._paths)) + 1
-        paths = map(self._paths.__getitem__, range(first_index, len(self._paths)))
+        paths = self._iterate_later_paths(path)
         return list(itertools.islice(filter(self._unclaimed_paths.__contains__, paths), count))
 
     def list_lookup_paths(self, path: str, count: int) -> list[str]:
         """Return the paths to locate together with `path`. Threads open a small share in any order."""
-        is_small_share = path in self._path_indexes and len(self._paths) <= count
+        is_small_share = len(self._paths) <= count and path in self._paths
         return self._paths if is_small_share else self.list_next_paths(path, count)
 
     def open_stream(self, context: ReadContext, file: RemoteFile) -> "Stream":

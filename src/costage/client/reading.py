@@ -258,6 +258,15 @@ class InputFile(io.BufferedIOBase):
             yield chunk
 
 
+def announce_files(session: Session, paths: list[str]) -> None:
+    """Start locating files that one worker will read in this order, and let read-ahead continue into each."""
+    context, prefetcher = _process_state.get_context(session)
+    # An output is located at each open, since it may change until then.
+    if paths := [path for path in paths if not is_output_path(path)]:
+        prefetcher.read_ahead.add_sequence(paths)
+        context.locator.start_lookup(paths[:LOOKUP_BATCH_SIZE], -math.inf)
+
+
 def open_input(session: Session, path: str, *, timeout: float | None = None) -> InputFile:
     """Open a file, and request its recall if it is cold. `timeout` limits each wait, in seconds."""
     return InputFile(session, path, timeout)

@@ -30,7 +30,7 @@ from costage.client.counters import (
 from costage.client.session import Session
 from costage.client.starvation import RateMeter
 from costage.client.wait_recorder import Wait, WaitRecorder
-from costage.client.worker_share import WorkerId, get_worker_id, get_worker_thread_count, is_share_path
+from costage.client.worker_share import WorkerId, get_task_index, get_worker_id, get_worker_thread_count, is_share_path
 from costage.model import errors
 from costage.model.errors import CostageError, ReservationRevokedError, UnavailableError
 from costage.model.jobs import Notice, RevokePolicy, find_stop_notice, format_notice
@@ -73,7 +73,7 @@ class ReservationMonitor:
         self._notices: list[Notice] = []
         self._error: CostageError | None = None
         """Raised by every read, once the job is revoked or has ended."""
-        self._has_reported_failure = False
+        self._reported_task_indexes: set[int | None] = set()
         self._last_report: tuple[threading.Thread, float] | None = None
         self._watch_retry_delay = 0.0
         self._lock = threading.RLock()
@@ -171,15 +171,15 @@ class ReservationMonitor:
         if isinstance(error, ReservationRevokedError):
             record_incident("revoked", message)
             return
-        is_recorded = record_incident("read_error", message)
+        task_index = get_task_index(get_worker_id())
+        if record_incident("read_error", message, task_index) and self._is_supervised:
+            return
         with self._lock:
-            if self._session.job_id is not None and not self._has_reported_failure:
-                self._has_reported_failure = True
-                worker_index = os.environ.get("COSTAGE_WORKER_INDEX")
+            if self._session.job_id is not None and task_index not in self._reported_task_indexes:
+                self._reported_task_indexes.add(task_index)
                 timeout = _REPORT_TIMEOUT if isinstance(error, errors.CostageTimeoutError) else _FAILURE_REPORT_TIMEOUT
-                self._start_report(ReportReadFailure(int(worker_index) if worker_index else None, message), timeout)
-        if not is_recorded:
-            self._wait_for_report()
+                self._start_report(ReportReadFailure(task_index, message), timeout)
+        self._wait_for_report()
 
     def _get_recorder(self) -> WaitRecorder:
         if (recorder := self._caller_recorders.get(worker_id := get_worker_id())) is None:

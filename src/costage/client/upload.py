@@ -17,7 +17,7 @@ from xxhash import xxh3_64_intdigest
 
 from costage.client.io_thread import get_io_loop, submit_coroutine
 from costage.client.session import LOOKUP_ATTEMPT_TIMEOUT, Session, current_caller_check
-from costage.client.worker_share import WorkerId, current_worker
+from costage.client.worker_share import get_task_index, get_worker_id
 from costage.model.checksums import Hasher
 from costage.model.errors import (
     ConflictError,
@@ -53,16 +53,6 @@ _RETRY_DELAY = 0.2
 
 _logger = logging.getLogger(__name__)
 _pools: dict[Hashable, tuple[ConnectionPool, StragglerSet]] = {}
-
-
-def _find_task_index(session: Session) -> int | None:
-    """Return the task for which the calling thread acts. A job's mount acts for several."""
-    if os.environ.get("COSTAGE_JOB_ID") != str(session.job_id):
-        return None
-    if isinstance(worker_id := current_worker.get(), WorkerId):
-        return worker_id.share_index
-    index_text = os.environ.get("COSTAGE_WORKER_INDEX", "")
-    return int(index_text) if index_text.isdecimal() else None
 
 
 class _Source:
@@ -115,7 +105,8 @@ class Uploader:
         self._overwrite = overwrite
         self._on_progress = on_progress
         self._is_staged = is_staged
-        self._task_index = _find_task_index(session)
+        is_worker = os.environ.get("COSTAGE_JOB_ID") == str(session.job_id)
+        self._task_index = get_task_index(get_worker_id()) if is_worker else None
         self._reported_size = 0
         self._started_at = 0.0
         self._has_warned = False

@@ -18,6 +18,24 @@ class WorkerId(NamedTuple):
 
 current_worker: ContextVar[WorkerId | int | None] = ContextVar("worker", default=None)
 """The caller on whose behalf a thread of a mount reads, or the thread on whose behalf a parallel transfer does."""
+UNKNOWN_CALLER_ID = -1
+"""A caller of a mount that descends from none of its workers, such as a process that a container daemon started."""
+
+_tasks: dict[int, tuple[int, frozenset[str]]] = {}
+"""In a job's mount: by worker index, the index and the files of the running task. Otherwise a task is a share."""
+
+
+def assign_task(worker_index: int, task_index: int, paths: list[str]) -> None:
+    _tasks[worker_index] = task_index, frozenset(paths)
+
+
+def get_task_index(worker_id: WorkerId | int) -> int | None:
+    if isinstance(worker_id, int):
+        index_text = os.environ.get("COSTAGE_TASK_INDEX", "")
+        return int(index_text) if index_text.isdecimal() else None
+    if worker_id.caller_id == UNKNOWN_CALLER_ID:
+        return None
+    return _tasks[worker_id.share_index][0] if worker_id.share_index in _tasks else worker_id.share_index
 
 
 def get_worker_id() -> WorkerId | int:
@@ -30,7 +48,8 @@ def get_worker_thread_count() -> int:
 
 
 def is_share_path(path: str) -> bool:
-    return path in _load_share(os.environ.get("COSTAGE_FILE_LIST", ""))
+    is_assigned = any(path in paths for _, paths in list(_tasks.values()))
+    return is_assigned or path in _load_share(os.environ.get("COSTAGE_FILE_LIST", ""))
 
 
 @functools.lru_cache(maxsize=1)

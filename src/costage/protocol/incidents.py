@@ -23,10 +23,14 @@ class Incident(msgspec.Struct, frozen=True):
     version: int = 1
 
 
-def record_incident(kind: IncidentKind, message: str) -> bool:
-    """Append an incident before its error is raised. Return False if no supervisor will see it."""
+def record_incident(kind: IncidentKind, message: str, task_index: int | None = None) -> bool:
+    """Append an incident before its error is raised. Return False if no supervisor will see it.
+
+    Without `task_index`, a mount's incident fails all tasks that use the mount.
+    """
     try:
-        with open(os.environ[INCIDENT_FILE_VARIABLE], "ab") as file:
+        path = Path(os.environ[INCIDENT_FILE_VARIABLE])
+        with open(path if task_index is None else path.with_name(f"{task_index}.incidents"), "ab") as file:
             if file.tell() < _FILE_SIZE_MAX:
                 file.write(msgspec.json.encode(Incident(kind, message[:_MESSAGE_LENGTH_MAX])) + b"\n")
     except (KeyError, OSError):

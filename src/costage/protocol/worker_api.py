@@ -17,6 +17,17 @@ class Reservation(msgspec.Struct, frozen=True):
     notices: tuple[Notice, ...]
 
 
+class TaskStart(msgspec.Struct, frozen=True):
+    """What a supervisor tells its mount before a task starts."""
+
+    worker_index: int
+    task_index: int
+    output_directory: str
+    paths: list[str]
+    next_paths: list[str]
+    """The files of the task that the worker will probably run next."""
+
+
 class WatchReservation(Request[Reservation], frozen=True):
     known_version: int = -1
     wait_seconds: float = 0.0
@@ -35,7 +46,7 @@ class ReportNotice(Request[None], frozen=True):
 class ReportReadFailure(Request[None], frozen=True):
     """A read raised an error, so the job fails whatever its exit status."""
 
-    worker_index: int | None
+    task_index: int | None
     message: str
 
 

@@ -1,4 +1,7 @@
-"""`python -m costage.worker JOB_DIRECTORY`: runs all of the job's shares or, as a Slurm task, the one of its rank."""
+"""`python -m costage.worker JOB_DIRECTORY [RANK]`
+
+With a rank, it takes ready tasks. Otherwise it runs all of the job's shares or, as a Slurm task, one of them.
+"""
 
 import os
 import resource
@@ -7,7 +10,7 @@ from pathlib import Path
 
 import msgspec
 
-from costage.worker.job_directory import JobDirectory, Launch
+from costage.worker.job_directory import JobDirectory, Launch, Share
 from costage.worker.supervisor import Supervisor
 
 # The variables that describe the allocation replace the submitter's.
@@ -24,8 +27,13 @@ def main() -> None:
     # Each share holds three descriptors.
     _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
-    shares = launch.shares if rank is None else [launch.shares[int(rank)]]
-    Supervisor(directory, launch, shares, int(rank or 0)).run_shares()
+    if launch.supervisor_width:
+        rank = sys.argv[2]
+        first_index = int(rank) % launch.worker_count
+        workers = [Share(first_index + offset, 1, []) for offset in range(launch.supervisor_width)]
+    else:
+        workers = launch.shares if rank is None else [launch.shares[int(rank)]]
+    Supervisor(directory, launch, workers, int(rank or 0)).run_tasks()
     # Skips the interpreter's finalization, for which the job's end would wait.
     os._exit(0)
 

@@ -12,7 +12,7 @@ STREAMS = ("stdout", "stderr")
 
 
 class Share(msgspec.Struct, frozen=True):
-    """The work of one process."""
+    """The work of one task."""
 
     index: int
     thread_count: int
@@ -29,6 +29,20 @@ class Launch(msgspec.Struct, frozen=True, kw_only=True):
     output_directory: str
     """`/outputs/USER/JOB`"""
     grace_period: float
+    worker_count: int = 1
+    """Of the whole job, in processes."""
+    task_count: int = 1
+    supervisor_width: int | None = None
+    """With `files_per_task`, the workers of each supervisor, which take `shares` in turn."""
+
+
+class Assignments(msgspec.Struct, frozen=True):
+    """What the supervisors of a job with `files_per_task` may start."""
+
+    grant_version: int
+    ready_tasks: bytes
+    widths: dict[int, int]
+    """By rank, the number of tasks that a supervisor may run at once. Any other supervisor ends after its tasks."""
 
 
 class ShareResult(msgspec.Struct, frozen=True):
@@ -42,20 +56,38 @@ class ShareResult(msgspec.Struct, frozen=True):
 
 
 class JobDirectory:
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, rank: int | None = None) -> None:
+        """`rank` selects the handle and the log of a supervisor that is started by itself."""
         self.path = path
+        self.rank = rank
+        self.suffix = "" if rank is None else f".{rank}"
+        self.assignments_path = path / "assignments"
         self.launch_path = path / "launch.json"
         self.token_path = path / "token"
         self.locations_path = path / "locations"
         self.config_snapshot_path = path / "config"
         self.heads_path = path / "heads"
-        self.handle_path = path / "handle"
+        self.handle_path = path / f"handle{self.suffix}"
         """Identifies the supervisors to the compute backend. Its creation commits the launch."""
         self.run_path = path / "run"
-        self.supervisor_log_path = self.run_path / "supervisor.log"
+        self.supervisor_log_path = self.run_path / f"supervisor{self.suffix}.log"
+
+    def list_ranks(self) -> list[int]:
+        """Return the ranks of the supervisors that were started by themselves."""
+        return sorted(
+            int(path.suffix[1:])
+            for path in self.path.glob("handle.*")
+            if path.stem == "handle" and path.suffix[1:].isdecimal()
+        )
+
+    def get_task_path(self, task_index: int, suffix: str) -> Path:
+        return self.run_path / f"{task_index}.{suffix}"
+
+    def get_progress_path(self, supervisor_rank: int) -> Path:
+        return self.run_path / f"{supervisor_rank}.progress"
 
     def get_log_path(self, share_index: int, stream: str) -> Path:
-        return self.run_path / f"{share_index}.{stream}"
+        return self.get_task_path(share_index, stream)
 
     def get_results_path(self, supervisor_rank: int) -> Path:
         """Return the JSON Lines file of a supervisor's `ShareResult`s."""

@@ -94,6 +94,9 @@ class SupervisorMeter:
         self._workers |= workers
         self._shares[share.index] = _ShareState(reaper_id, list(workers.values()))
 
+    def resume_share(self, share_index: int) -> None:
+        self._shares[share_index].is_running = True
+
     def finish_share(self, share_index: int) -> None:
         """Issue no more notices for a share whose commands have ended."""
         self._shares[share_index].is_running = False

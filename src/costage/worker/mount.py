@@ -5,10 +5,14 @@ import os
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 from collections.abc import Callable
 from pathlib import Path
 
+import msgspec
+
+from costage.protocol.worker_api import TaskStart
 from costage.worker.errors import ShareError
 
 UNMOUNT_TIMEOUT = 5.0
@@ -24,7 +28,21 @@ class Mount:
         self._log_path = log_path
         with log_path.open("wb") as log:
             arguments = [sys.executable, "-I", "-m", "costage", "mount", self.directory, *options]
-            self._process = subprocess.Popen(arguments, env=environment, stdout=log, stderr=log)
+            self._process = subprocess.Popen(
+                arguments, env=environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log
+            )
+        self._lock = threading.Lock()
+
+    def announce_task(self, start: TaskStart) -> None:
+        """Return once the mount attributes the worker's requests to the task."""
+        assert self._process.stdin and self._process.stdout
+        with self._lock, contextlib.suppress(BrokenPipeError):
+            self._process.stdin.write(msgspec.json.encode(start) + b"\n")
+            self._process.stdin.flush()
+            if self._process.stdout.readline():
+                return
+        self._process.wait()
+        self.raise_if_exited()
 
     def wait_until_ready(self, raise_if_failed: Callable[[], None]) -> None:
         """Wait without a timeout: the mount needs an agent, and the supervisor's meter counts a delay."""

@@ -1,6 +1,6 @@
-"""Runs shares of a job on one machine, and records how each ended.
+"""Runs tasks of a job on one machine, and records how each ended.
 
-It needs no agent, so a job survives the agent's restart. One supervisor serves all of a machine's shares and imports
+It needs no agent, so a job survives the agent's restart. One supervisor serves all of a machine's workers and imports
 the client library only to save outputs, so a launch costs one interpreter start-up, not one a worker.
 """
 
@@ -8,9 +8,11 @@ import contextlib
 import os
 import shutil
 import signal
+import sys
 import threading
 import time
-from collections.abc import Iterable, Sequence
+from collections import deque
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
 import msgspec
@@ -20,7 +22,7 @@ from costage.model.jobs import NOTICE_PERIOD, STARVATION_CODE, Notice, format_no
 from costage.model.linux import become_subreaper
 from costage.model.shares import list_placeholders, needs_mount
 from costage.protocol.incidents import INCIDENT_FILE_VARIABLE, read_first_incident
-from costage.protocol.worker_api import Reservation
+from costage.protocol.worker_api import Reservation, TaskStart
 from costage.worker.collisions import CollisionWatcher
 from costage.worker.command import expand_commands
 from costage.worker.errors import ShareError
@@ -32,8 +34,11 @@ from costage.worker.process_tree import kill_descendants
 from costage.worker.processes import ProcessSet
 from costage.worker.publication import preload_client, publish_outputs
 from costage.worker.reaper import DRAIN_TIMEOUT, CommandRequest
+from costage.worker.task_queue import ProgressRecorder, TaskQueue
 
-_POLL_INTERVAL = 0.2
+_POLL_INTERVAL = 0.05
+_MAX_PENDING_SAVE_COUNT = 4
+"""For each worker. It hides the round trips of short tasks' saves, and bounds the scratch space in an outage."""
 
 
 class _GracePeriodExpiredError(BaseException):
@@ -42,16 +47,23 @@ class _GracePeriodExpiredError(BaseException):
 
 class Supervisor:
     def __init__(self, directory: JobDirectory, launch: Launch, shares: list[Share], rank: int) -> None:
+        """`shares` has one for each worker. Those of a job with `files_per_task` have no files."""
         self._directory = directory
         self._launch = launch
         self._shares = shares
         self._results_path = directory.get_results_path(rank)
+        self._results_lock = threading.Lock()
         self._mount_log_path = directory.run_path / f"{rank}.mount_log"
         self._mount_incident_path = directory.run_path / f"{rank}.mount_incidents"
         self._mount_list_path = directory.run_path / f"{rank}.mount_files"
         self._mount: Mount | None = None
         self._collision_watcher: CollisionWatcher | None = None
-        self._worker_count = int(launch.environment["COSTAGE_WORKER_COUNT"])
+        self._recorder = ProgressRecorder(directory.get_progress_path(rank))
+        self._queue = TaskQueue(directory, launch, rank, self._recorder) if launch.supervisor_width else None
+        self._task_indexes: dict[int, int] = {}
+        """By worker index, its latest task."""
+        self._has_failed = False
+        """A reaper or the job directory has failed, so further tasks would fail too."""
         become_subreaper()
         self._processes = ProcessSet(len(shares))
         self._workers = {share.index: worker for share, worker in zip(shares, self._processes.workers, strict=True)}
@@ -61,7 +73,7 @@ class Supervisor:
             self._meter.add_share(share, self._workers[share.index].reaper_id)
         self._environment = launch.environment | {COUNTER_DIRECTORY_VARIABLE: str(self._meter.directory.path)}
 
-    def run_shares(self) -> None:
+    def run_tasks(self) -> None:
         signal.signal(signal.SIGALRM, self._handle_grace_expiry)
         signal.signal(signal.SIGTERM, self._handle_sigterm)
         # Exclusive creation stops a second run of the same shares, such as after an operator requeues the Slurm job.
@@ -74,11 +86,12 @@ class Supervisor:
                     self._start_mount(stack)
                 if self._launch.output_globs:
                     preload_client()
-                elif self._worker_count > 1:
+                elif self._launch.task_count > 1:
                     self._collision_watcher = CollisionWatcher(Path(self._launch.working_directory))
                 self._run_threads(os.fstat(results.fileno()))
             except ShareError as error:
-                for share in self._shares:
+                print(error, file=sys.stderr)
+                for share in () if self._queue else self._shares:
                     self._append_result(ShareResult(share.index, error.reason_code, str(error)))
             signal.setitimer(signal.ITIMER_REAL, 0)
             os.fsync(results.fileno())
@@ -92,9 +105,9 @@ class Supervisor:
             "COSTAGE_WORKER_INDEX": str(self._shares[0].index),
             INCIDENT_FILE_VARIABLE: str(self._mount_incident_path),
         }
-        options = []
+        directories = [f"--output-directory={self._launch.output_directory}/{share.index}" for share in self._shares]
+        options = ["--has-tasks"] if self._queue else directories
         for share in self._shares:
-            options.append(f"--output-directory={self._launch.output_directory}/{share.index}")
             options += ["--share", *map(str, (self._workers[share.index].reaper_id, share.index, share.thread_count))]
         self._mount = stack.enter_context(contextlib.closing(Mount(environment, self._mount_log_path, options)))
         self._meter.watch_mount(self._mount.is_running)
@@ -103,20 +116,25 @@ class Supervisor:
     def _log_notice(self, share_index: int, notice: Notice) -> None:
         """A process that uses the client library logs the notice itself."""
         if self._mount:
-            with contextlib.suppress(OSError), self._directory.get_log_path(share_index, "stderr").open("a") as log:
+            task_index = self._task_indexes.get(share_index, share_index)
+            with contextlib.suppress(OSError), self._directory.get_log_path(task_index, "stderr").open("a") as log:
                 print(format_notice(self._environment["COSTAGE_JOB_ID"], notice), file=log)
 
     def _run_threads(self, results_status: os.stat_result) -> None:
         # Daemon threads, because one that is saving an output at an isolated site never returns.
-        threads = [threading.Thread(target=self._record_share, args=[share], daemon=True) for share in self._shares]
+        threads = [threading.Thread(target=self._run_worker, args=[share], daemon=True) for share in self._shares]
         for thread in threads:
             thread.start()
         try:
             for thread in threads:
                 while thread.is_alive():
+                    if self._queue:
+                        self._queue.load_assignments()
                     thread.join(_POLL_INTERVAL)
                     if self._should_stop(results_status):
                         self._handle_sigterm()
+                    if self._queue and not self._can_run_tasks():
+                        self._queue.close()
         except _GracePeriodExpiredError:
             deadline = time.monotonic() + DRAIN_TIMEOUT
             for thread in threads:
@@ -142,83 +160,129 @@ class Supervisor:
         self._processes.kill_commands()
         raise _GracePeriodExpiredError
 
-    def _record_share(self, share: Share) -> None:
+    def _can_run_tasks(self) -> bool:
         try:
-            self._run_share(share)
-            result = ShareResult(share.index, replaced_files=self._list_replaced_files(share))
-        except ShareError as error:
-            result = ShareResult(share.index, error.reason_code, str(error))
-        except OSError as error:
-            result = ShareResult(share.index, "supervisor_failed", str(error))
-        self._meter.finish_share(share.index)
-        self._append_result(result)
+            self._check_outcome(0, self._mount_incident_path)
+        except ShareError:
+            return False
+        return not self._has_failed
 
-    def _list_replaced_files(self, share: Share) -> tuple[str, ...]:
+    def _iterate_tasks(self, worker: Share) -> Iterator[tuple[Share, Share | None]]:
+        if not self._queue:
+            self._recorder.record_start(worker.index)
+            yield worker, None
+            return
+        self._meter.finish_share(worker.index)
+        # After a failure, the agent starts another supervisor for the remaining tasks.
+        while self._can_run_tasks() and (tasks := self._queue.take_task(worker.index)):
+            self._meter.resume_share(worker.index)
+            yield tasks
+            self._queue.release_worker()
+
+    def _run_worker(self, worker: Share) -> None:
+        saves: deque[threading.Thread] = deque()
+        for task, next_task in self._iterate_tasks(worker):
+            self._task_indexes[worker.index] = task.index
+            with self._record_failure(task):
+                has_run = self._run_task(worker.index, task, next_task)
+                saves.append(threading.Thread(target=self._finish_task, args=[task, has_run], daemon=True))
+                saves[-1].start()
+            self._meter.finish_share(worker.index)
+            self._recorder.record_exit(task.index)
+            if len(saves) > _MAX_PENDING_SAVE_COUNT:
+                saves.popleft().join()
+        for thread in saves:
+            thread.join()
+
+    @contextlib.contextmanager
+    def _record_failure(self, task: Share) -> Iterator[None]:
+        try:
+            yield
+        except ShareError as error:
+            self._has_failed |= error.reason_code == "workers_lost"
+            self._append_result(ShareResult(task.index, error.reason_code, str(error)))
+        except OSError as error:
+            self._has_failed = True
+            self._append_result(ShareResult(task.index, "supervisor_failed", str(error)))
+
+    def _finish_task(self, task: Share, has_run: bool) -> None:
+        launch, private_directory = self._launch, self._directory.get_task_path(task.index, "work")
+        with self._record_failure(task):
+            # The task's result vouches for its standard output.
+            stdout_path = self._directory.get_log_path(task.index, "stdout")
+            with contextlib.suppress(FileNotFoundError), open(stdout_path, "rb") as stdout:
+                os.fsync(stdout.fileno())
+            if launch.output_globs and has_run:
+                names = find_outputs(private_directory, launch.output_globs)
+                publish_outputs(private_directory, names, launch.output_directory, task.index)
+            self._append_result(ShareResult(task.index, replaced_files=self._list_replaced_files(task)))
+            self._recorder.record_success(task.index)
+            shutil.rmtree(private_directory, ignore_errors=True)
+
+    def _list_replaced_files(self, task: Share) -> tuple[str, ...]:
         if not self._collision_watcher:
             return ()
         runs_per_file = "file" in list_placeholders(self._launch.command)
-        command_count = self._worker_count * (len(share.paths) if runs_per_file else 1)
-        return tuple(self._collision_watcher.list_replaced_files(self._worker_count, command_count))
+        command_count = self._launch.task_count * (len(task.paths) if runs_per_file else 1)
+        return tuple(self._collision_watcher.list_replaced_files(self._launch.task_count, command_count))
 
     def _append_result(self, result: ShareResult) -> None:
-        with self._results_path.open("ab") as results:
+        # Threads' appends are not atomic over NFS.
+        with self._results_lock, self._results_path.open("ab") as results:
             results.write(msgspec.json.encode(result) + b"\n")
 
-    def _get_share_path(self, share: Share, suffix: str) -> Path:
-        return self._directory.run_path / f"{share.index}.{suffix}"
+    def _run_task(self, worker_index: int, task: Share, next_task: Share | None) -> bool:
+        """Return whether the task has run any command."""
+        launch, directory = self._launch, Path(self._launch.working_directory)
+        if self._mount and self._queue:
+            output_directory, next_paths = (
+                f"{launch.output_directory}/{task.index}",
+                next_task.paths if next_task else [],
+            )
+            self._mount.announce_task(TaskStart(worker_index, task.index, output_directory, task.paths, next_paths))
+        command: Sequence[str] = launch.command
+        if launch.output_globs:
+            submit_directory, directory = directory, self._directory.get_task_path(task.index, "work")
+            directory.mkdir()
+            command = import_arguments(command, submit_directory, directory, launch.output_globs)
+        commands = self._expand_commands(task, command)
+        self._run_commands(worker_index, task, detect_overwrites(commands, directory, launch.output_globs), directory)
+        return bool(commands)
 
-    def _run_share(self, share: Share) -> None:
-        launch, submit_directory = self._launch, Path(self._launch.working_directory)
-        if not launch.output_globs:
-            self._run_commands(share, self._expand_commands(share, launch.command), submit_directory)
-            return
-        private_directory = self._get_share_path(share, "work")
-        private_directory.mkdir()
-        command = import_arguments(launch.command, submit_directory, private_directory, launch.output_globs)
-        if commands := self._expand_commands(share, command):
-            checked_commands = detect_overwrites(commands, private_directory, launch.output_globs)
-            self._run_commands(share, checked_commands, private_directory)
-            names = find_outputs(private_directory, launch.output_globs)
-            publish_outputs(private_directory, names, launch.output_directory, share.index)
-        shutil.rmtree(private_directory, ignore_errors=True)
-
-    def _expand_commands(self, share: Share, command: Sequence[str]) -> list[list[str]]:
+    def _expand_commands(self, task: Share, command: Sequence[str]) -> list[list[str]]:
         mounted_paths = []
-        list_path = self._get_share_path(share, "mounted_files")
+        list_path = self._directory.get_task_path(task.index, "mounted_files")
         if self._mount:
-            mounted_paths = [self._mount.directory + path for path in share.paths]
+            mounted_paths = [self._mount.directory + path for path in task.paths]
             _write_lines(list_path, mounted_paths)
-        link_directory = self._get_share_path(share, "links")
-        return expand_commands(command, share.index, mounted_paths, str(list_path), link_directory)
+        link_directory = self._directory.get_task_path(task.index, "links")
+        return expand_commands(command, task.index, mounted_paths, str(list_path), link_directory)
 
-    def _run_commands(self, share: Share, commands: Iterable[list[str]], directory: Path) -> None:
-        list_path, incident_path = self._get_share_path(share, "files"), self._get_share_path(share, "incidents")
-        _write_lines(list_path, share.paths)
+    def _run_commands(self, worker_index: int, task: Share, commands: Iterable[list[str]], directory: Path) -> None:
+        list_path, incident_path = (self._directory.get_task_path(task.index, name) for name in ("files", "incidents"))
+        _write_lines(list_path, task.paths)
         environment = self._environment | {
-            "COSTAGE_WORKER_INDEX": str(share.index),
-            "COSTAGE_WORKER_THREADS": str(share.thread_count),
+            "COSTAGE_WORKER_INDEX": str(worker_index),
+            "COSTAGE_WORKER_THREADS": str(task.thread_count),
+            "COSTAGE_TASK_INDEX": str(task.index),
             "COSTAGE_FILE_LIST": str(list_path),
-            "COSTAGE_OUTPUT_DIRECTORY": f"{self._launch.output_directory}/{share.index}",
+            "COSTAGE_OUTPUT_DIRECTORY": f"{self._launch.output_directory}/{task.index}",
             INCIDENT_FILE_VARIABLE: str(incident_path),
             "PWD": str(directory),
         }
         if self._mount:
             environment["COSTAGE_MOUNT"] = self._mount.directory
-        stdout_path, stderr_path = (str(self._directory.get_log_path(share.index, stream)) for stream in STREAMS)
+        stdout_path, stderr_path = (str(self._directory.get_log_path(task.index, stream)) for stream in STREAMS)
         is_private = bool(self._launch.output_globs)
         for arguments in commands:
             self._processes.raise_if_stopping()
             request = CommandRequest(arguments, str(directory), environment, stdout_path, stderr_path, is_private)
             try:
-                exit_status = self._workers[share.index].run_command(request)
+                exit_status = self._workers[worker_index].run_command(request)
             except ShareError:
                 self._check_outcome(0, incident_path)  # An incident is the cause of a SIGTERM.
                 raise
             self._check_outcome(exit_status, incident_path)
-        self._meter.finish_share(share.index)
-        # The share's result vouches for its standard output.
-        with contextlib.suppress(FileNotFoundError), open(stdout_path, "rb") as stdout:
-            os.fsync(stdout.fileno())
 
     def _check_outcome(self, exit_status: int, incident_path: Path) -> None:
         """Raise unless the command read all that it asked for and succeeded."""

@@ -13,7 +13,7 @@ from costage.access.mount.channel import Handler, Reply, Request
 from costage.client.reservation_monitor import ReservationMonitor
 from costage.client.starvation import Cause
 from costage.client.wait_recorder import Wait
-from costage.client.worker_share import WorkerId, current_worker
+from costage.client.worker_share import UNKNOWN_CALLER_ID, WorkerId, current_worker
 from costage.model.errors import CostageError, ReservationRevokedError
 
 REVOKED_READ_DELAY = 60.0
@@ -64,14 +64,17 @@ class Callers:
     def _identify_worker(self, thread_id: int) -> WorkerId:
         if not self._shares:
             return WorkerId(0, _MAX_UNSUPERVISED_WORKER_COUNT, os.getpgid(thread_id))
-        index, worker_count = self._find_share(thread_id, os.getpgid(thread_id))
+        share = self._find_share(thread_id, os.getpgid(thread_id))
+        index, worker_count = share or next(iter(self._shares.values()))
+        if share is None and len(self._shares) > 1:
+            return WorkerId(index, worker_count, UNKNOWN_CALLER_ID)
         return WorkerId(index, worker_count, thread_id if worker_count > 1 else 0)
 
-    def _search_ancestors(self, process_id: int, group_id: int) -> tuple[int, int]:
-        """`group_id` is part of the cache key, since thread ids are reused. Other callers count for the first share."""
+    def _search_ancestors(self, process_id: int, group_id: int) -> tuple[int, int] | None:
+        """`group_id` is part of the cache key, since thread ids are reused."""
         try:
             while process_id not in self._shares:
                 process_id = int(Path(f"/proc/{process_id}/stat").read_bytes().rpartition(b")")[2].split()[1])
         except OSError:
-            return next(iter(self._shares.values()))
+            return None
         return self._shares[process_id]

@@ -15,7 +15,7 @@ from costage.access.mount.tree import Tree, require_output_path
 from costage.client.read_ahead import get_budget_size
 from costage.client.reading import InputFile, open_input
 from costage.client.session import Session
-from costage.client.worker_share import WorkerId, current_worker, get_worker_id
+from costage.client.worker_share import WorkerId, current_worker, get_task_index, get_worker_id
 from costage.model.errors import CostageError, PathNotFoundError
 from costage.model.paths import is_output_path
 from costage.protocol.incidents import record_incident
@@ -182,7 +182,8 @@ class OpenFiles:
                 spool.handle_close(request.thread_id, (self.device_id, request.node_id))
             except CostageError as error:
                 # Shells ignore the result of `close`, and an exiting process cannot receive it.
-                record_incident("output_failed", str(error))
+                worker_id = self._handles[abi.UINT64_IN.unpack_from(request.body)[0]].worker_id
+                record_incident("output_failed", str(error), get_task_index(worker_id))
                 raise
         return []
 

@@ -19,6 +19,7 @@ from costage.access.mount.channel import Channel, Handler, Reply, Request, open_
 from costage.access.mount.files import OpenFiles
 from costage.access.mount.nodes import NodeTable
 from costage.access.mount.processes import get_program_name
+from costage.access.mount.tasks import follow_task_starts
 from costage.access.mount.tree import Tree
 from costage.client.client import Client
 from costage.client.queries import run_query
@@ -48,6 +49,7 @@ def serve_mount(
     direct_io: bool = False,
     output_directories: Sequence[str] = (),
     shares: Sequence[tuple[int, int, int]] = (),
+    has_tasks: bool = False,
 ) -> None:
     """Mount the cluster's namespace on `directory`, and return when it is unmounted."""
     monitor = get_monitor(client.session)
@@ -58,6 +60,8 @@ def serve_mount(
         tree.keep_directory(normalize_path(path))
     if identity.job_id and (list_path := os.environ.get("COSTAGE_FILE_LIST")):
         tree.load_inputs(Path(list_path).read_text(encoding="utf-8").split("\n")[:-1])
+    if has_tasks:
+        follow_task_starts(client.session, tree)
     files = OpenFiles(client.session, nodes, tree, CachePolicy(direct_io))
     operations = _Operations(nodes, tree, files)
     with open_device(directory) as descriptor:

@@ -30,6 +30,11 @@ class ComputeBackend(Protocol):
     No supervisor runs unless the handle file names it, so a start that an agent crash interrupted can be repeated.
     """
 
+    holds_idle_slots: bool
+    """Whether a supervisor's workers occupy their slots until it exits, also while they run nothing."""
+    progress_interval: float
+    """The time between two reads of a supervisor's progress file."""
+
     async def start_supervisors(self, directory: JobDirectory, account: Account, allocation: Allocation) -> None:
         """Create the handle file durably, or raise `CostageError` or `OSError` and start nothing."""
 
@@ -47,4 +52,5 @@ class ComputeBackend(Protocol):
 
 
 def build_supervisor_command(python: str, directory: JobDirectory) -> list[str]:
-    return [python, "-I", "-X", "utf8", "-m", "costage.worker", str(directory.path)]
+    command = [python, "-I", "-X", "utf8", "-m", "costage.worker", str(directory.path)]
+    return command if directory.rank is None else [*command, str(directory.rank)]

@@ -18,14 +18,15 @@ from costage.model.durable import create_directory, write_file
 from costage.model.errors import UsageError
 from costage.protocol.heads import Head, get_head_path
 from costage.protocol.user_api import Locations
-from costage.worker.job_directory import JobDirectory, Launch, ShareResult
-from costage.worker.report import SupervisorReport, decode_report
+from costage.worker.job_directory import Assignments, JobDirectory, Launch, ShareResult
+from costage.worker.report import Progress, SupervisorReport, decode_report
 
 RETENTION_TIME = 7 * 86400.0
 RETENTION_SIZE = 20 * 10**9
 """The directories of ended jobs are removed, oldest first, past this age or this total size."""
 
 _RESULTS_SIZE_MAX = 32 << 20
+_PROGRESS_SIZE_MAX = 1 << 16
 _SUPERVISOR_LOG_SIZE_MAX = 1 << 16
 
 
@@ -45,6 +46,10 @@ def create_job_directory(
 
 def write_locations(directory: JobDirectory, locations: Locations) -> None:
     _write_private_file(directory, directory.locations_path, msgspec.msgpack.encode(locations))
+
+
+def write_assignments(directory: JobDirectory, assignments: Assignments) -> None:
+    _write_private_file(directory, directory.assignments_path, msgspec.msgpack.encode(assignments))
 
 
 def write_head(directory: JobDirectory, content_id: int, head: Head) -> None:
@@ -100,8 +105,12 @@ def read_outcome(directory: JobDirectory) -> tuple[list[ShareResult], str]:
             # A share whose line was cut short has no result, and so fails.
             with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError, RecursionError):
                 results.append(msgspec.json.decode(line, type=ShareResult))
+    return _fail_colliding_shares(results), read_supervisor_error(directory)
+
+
+def read_supervisor_error(directory: JobDirectory) -> str:
     log = read_worker_file(directory.supervisor_log_path, 0, _SUPERVISOR_LOG_SIZE_MAX)
-    return _fail_colliding_shares(results), log.decode(errors="replace").strip().rpartition("\n")[2]
+    return log.decode(errors="replace").strip().rpartition("\n")[2]
 
 
 def _fail_colliding_shares(results: list[ShareResult]) -> list[ShareResult]:
@@ -125,9 +134,20 @@ def read_reports(directory: JobDirectory) -> dict[str, SupervisorReport]:
     reports = {}
     with contextlib.suppress(OSError):
         for path in directory.list_report_paths():
-            if report := decode_report(read_worker_file(path, 0, _RESULTS_SIZE_MAX)):
+            if report := decode_report(read_worker_file(path, 0, _RESULTS_SIZE_MAX), SupervisorReport):
                 reports[path.stem] = report
     return reports
+
+
+def read_progress(directory: JobDirectory, ranks: Iterable[int]) -> dict[int, Progress]:
+    """Return the readable progress of each of `ranks`."""
+    progresses = {}
+    for rank in ranks:
+        with contextlib.suppress(OSError):
+            data = read_worker_file(directory.get_progress_path(rank), 0, _PROGRESS_SIZE_MAX)
+            if progress := decode_report(data, Progress):
+                progresses[rank] = progress
+    return progresses
 
 
 def remove_secrets(directory: JobDirectory) -> None:

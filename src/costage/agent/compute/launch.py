@@ -7,15 +7,15 @@ from costage.agent.compute.tracker import Attempt
 from costage.model.config import SNAPSHOT_FILE_VARIABLE
 from costage.model.errors import PathNotFoundError
 from costage.model.jobs import Job
-from costage.model.paths import OUTPUT_ROOT
+from costage.model.paths import get_job_output_directory
 from costage.model.shares import split_shares, split_workers
-from costage.model.tasks import count_tasks
+from costage.model.tasks import count_tasks, get_task_slice
 from costage.protocol.heads import HEAD_DIRECTORY_VARIABLE
 from costage.store.namespace import Namespace
 from costage.worker.job_directory import JobDirectory, Launch, Share
 
-# The submitter's token would take precedence over the job's, and its Slurm allocation is not the job's.
-_DROPPED_PREFIXES = ("BEARER_TOKEN", "SLURM_")
+# The submitter's token would take precedence over the job's, and its Slurm allocation or task is not the job's.
+_DROPPED_PREFIXES = ("BEARER_TOKEN", "SLURM_", "COSTAGE_TASK_")
 _FIRST_PATH_COUNT = 4
 _MAX_FIRST_PATH_COUNT = 1024
 
@@ -28,6 +28,9 @@ def build_shares(job: Job, attempt: Attempt, namespace: Namespace) -> list[Share
     files = list(namespace.get_files(job.file_ids).values())
     if missing_count := len(job.file_ids) - len(files):
         raise PathNotFoundError(f"{missing_count} input files were removed or overwritten after the job's submission")
+    if files_per_task := job.spec.files_per_task:
+        paths = [file.path for file in files]
+        return [Share(index, 1, paths[get_task_slice(files_per_task, index)]) for index in attempt.share_indexes]
     thread_counts = split_workers(job.worker_count, count_tasks(job))
     shares = split_shares([file.size for file in files], thread_counts)
     return [
@@ -47,8 +50,15 @@ def list_first_paths(shares: list[Share]) -> list[str]:
 
 
 def build_launch(
-    job: Job, shares: list[Share], directory: JobDirectory, site_variables: dict[str, str], grace_period: float
+    job: Job,
+    shares: list[Share],
+    directory: JobDirectory,
+    site_variables: dict[str, str],
+    grace_period: float,
+    holds_idle_slots: bool,
 ) -> Launch:
+    worker_count = min(job.worker_count, count_tasks(job))
+    supervisor_width = 1 if holds_idle_slots else worker_count
     inherited = {name: value for name, value in job.spec.environment.items() if not name.startswith(_DROPPED_PREFIXES)}
     variables = {
         "BEARER_TOKEN_FILE": str(directory.token_path),
@@ -56,7 +66,8 @@ def build_launch(
         SNAPSHOT_FILE_VARIABLE: str(directory.config_snapshot_path),
         HEAD_DIRECTORY_VARIABLE: str(directory.heads_path),
         "COSTAGE_JOB_ID": str(job.job_id),
-        "COSTAGE_WORKER_COUNT": str(count_tasks(job)),
+        "COSTAGE_WORKER_COUNT": str(worker_count),
+        "COSTAGE_TASK_COUNT": str(count_tasks(job)),
         "COSTAGE_SUBMIT_DIRECTORY": job.spec.working_directory,
     }
     return Launch(
@@ -65,8 +76,11 @@ def build_launch(
         environment=inherited | site_variables | variables,
         shares=shares,
         output_globs=job.spec.output_globs,
-        output_directory=f"{OUTPUT_ROOT}/{job.user}/{job.job_id}",
+        output_directory=get_job_output_directory(job.user, job.job_id),
         grace_period=grace_period,
+        worker_count=worker_count,
+        task_count=count_tasks(job),
+        supervisor_width=supervisor_width if job.spec.files_per_task else None,
     )
 
 

@@ -81,6 +81,9 @@ async def _wait_for_process(process_id: int) -> None:
 class LocalBackend:
     """It enforces no limit on CPUs or memory."""
 
+    holds_idle_slots = False
+    progress_interval = 0.1
+
     def __init__(self, options: LocalOptions) -> None:
         self._options = options
         self._children: dict[Path, subprocess.Popen[bytes]] = {}

@@ -79,7 +79,7 @@ class JobRequests:
             [address] = (agent.address for agent in self._runner.config.agents if agent.site == plan.site)
             await self._follower.peers.client.call(address, request, token=current_token.get(), timeout=PEER_TIMEOUT)
             return
-        self._runner.tracker.handle_read_failure(job.job_id, request.worker_index, request.message)
+        self._runner.tracker.handle_read_failure(job.job_id, request.task_index, request.message)
         await self._runner.apply_effects()
 
     async def _issue_job_token(self, identity: Identity, request: IssueJobToken) -> str:

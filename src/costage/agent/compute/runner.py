@@ -26,16 +26,19 @@ from costage.agent.compute.launch import (
     list_first_paths,
 )
 from costage.agent.compute.local import LocalBackend, LocalOptions
+from costage.agent.compute.pool import JobProgress
 from costage.agent.compute.probes import probe_servers
 from costage.agent.compute.slurm import SlurmBackend, SlurmOptions
+from costage.agent.compute.supervisors import ShareSupervisors, Supervisors, TaskSupervisors
 from costage.agent.compute.tracker import Attempt, JobTracker, RunWorkers, StopWorkers, has_valid_rate
-from costage.agent.compute.watchdog import Watchdog
 from costage.agent.monitoring.job_rates import JobRates
 from costage.agent.reservations import Reservations
 from costage.model.config import ClusterConfig, ProcessConfig, SiteConfig, convert_section
 from costage.model.errors import CostageError, UnavailableError, UsageError
 from costage.model.identity import Identity
 from costage.model.jobs import Job, JobState
+from costage.model.shares import split_workers
+from costage.model.tasks import count_tasks, decode_task_set
 from costage.protocol.capabilities import Claims, RequestClass, load_authority
 from costage.protocol.service_api import JobReport
 from costage.protocol.tls import create_client_context
@@ -45,7 +48,7 @@ from costage.store.environments import fetch_environment
 from costage.store.etcd import CompactedError
 from costage.store.follower import StateFollower
 from costage.transfer.pool import ConnectionPool
-from costage.worker.job_directory import JobDirectory
+from costage.worker.job_directory import JobDirectory, Share
 from costage.worker.report import REPORT_INTERVAL
 
 KILL_DELAY = 2.0
@@ -104,6 +107,7 @@ class JobRunner:
         self._save_lock = asyncio.Lock()
         self._tasks = asyncio.TaskGroup()
         self._active: dict[int, Attempt] = {}
+        self._supervisors: dict[int, Supervisors] = {}
         self._stop_delays: dict[int, asyncio.Future[float]] = {}
         self.tracker = JobTracker(process.site, follower.state, self._store.load_attempts(), self._has_handle)
         self.reservations = Reservations(config, follower.state, self.tracker)
@@ -164,10 +168,10 @@ class JobRunner:
             except OSError as error:
                 shortage = scratch.ScratchShortage(f"cannot read the job directory: {error}", None, False)
             self._shortage = shortage
-            if shortage and shortage.job_id and shortage.job_id in self._active:
+            if shortage and shortage.job_id and shortage.job_id in self._supervisors:
                 interruption = Interruption(JobState.FAILED, "scratch_full", shortage.reason)
                 self._scratch_interruptions.setdefault(shortage.job_id, interruption)
-                await self._backend.kill_job(running[shortage.job_id])
+                await self._supervisors[shortage.job_id].kill_workers()
             await asyncio.sleep(scratch.CHECK_INTERVAL)
 
     async def _synchronize_tracker(self) -> None:
@@ -213,21 +217,46 @@ class JobRunner:
             _logger.info("stopping the workers in %g s", command.delay, extra={"job_id": command.job_id})
             self._stop_delays[command.job_id].set_result(command.delay)
 
+    def _attach_supervisors(self, attempt: Attempt, directory: JobDirectory) -> Supervisors:
+        job_id, state = attempt.job_id, self._follower.state
+
+        async def start_supervisor(directory: JobDirectory) -> None:
+            job = state.jobs[job_id]
+            account = await asyncio.to_thread(resolve_account, self.config.get_user(job.user))
+            await self._backend.start_supervisors(directory, account, build_allocation(job, [Share(0, 1, [])]))
+
+        def get_rate() -> float:
+            return self.reservations.build_reservation(state.jobs[job_id]).rate if job_id in state.jobs else 0.0
+
+        if attempt.max_width:
+            get_grant = functools.partial(self.tracker.get_grant, job_id)
+            return TaskSupervisors(self._backend, directory, attempt, get_grant, get_rate, start_supervisor)
+        job = state.jobs.get(job_id)
+        thread_counts = dict(enumerate(split_workers(job.worker_count, count_tasks(job) or 1))) if job else {}
+        return ShareSupervisors(
+            self._backend, directory, {index: thread_counts.get(index, 1) for index in attempt.share_indexes}
+        )
+
+    def _handle_progress(self, job_id: int, progress: JobProgress) -> None:
+        if self.tracker.handle_progress(job_id, progress):
+            self.has_work.set()
+
     async def _run_workers(self, attempt: Attempt, directory: JobDirectory) -> None:
-        job_id, interruption, watchdog = attempt.job_id, None, Watchdog()
+        job_id, interruption = attempt.job_id, None
         if not directory.handle_path.exists():
             try:
                 await self._launch_workers(attempt, directory)
             except (CostageError, OSError) as error:
                 interruption = Interruption(JobState.FAILED, "launch_failed", str(error))
         if directory.handle_path.exists():
-            stop_task = self._tasks.create_task(self._stop_on_request(directory, self._stop_delays[job_id]))
-            report_task = self._tasks.create_task(self._poll_reports(job_id, directory, watchdog))
-            interruption = await self._backend.wait_for_exit(directory)
+            supervisors = self._supervisors[job_id] = self._attach_supervisors(attempt, directory)
+            stop_task = self._tasks.create_task(self._stop_on_request(supervisors, self._stop_delays[job_id]))
+            report_task = self._tasks.create_task(self._poll_reports(job_id, supervisors))
+            interruption = await supervisors.wait_for_exit(functools.partial(self._handle_progress, job_id))
             stop_task.cancel()
             interruption = self._scratch_interruptions.get(job_id, interruption)
             report_task.cancel()
-            await self._receive_reports(job_id, directory, watchdog)
+            await self._receive_reports(job_id, self._supervisors.pop(job_id))
         await asyncio.to_thread(directories.remove_secrets, directory)
         results, supervisor_error = await asyncio.to_thread(directories.read_outcome, directory)
         fields = {"job_id": job_id, "reason": interruption.reason if interruption else supervisor_error}
@@ -238,22 +267,18 @@ class JobRunner:
         self.has_work.set()
         await asyncio.to_thread(shutil.rmtree, directory.heads_path, ignore_errors=True)
 
-    async def _poll_reports(self, job_id: int, directory: JobDirectory, watchdog: Watchdog) -> None:
+    async def _poll_reports(self, job_id: int, supervisors: Supervisors) -> None:
         while True:
             await asyncio.sleep(REPORT_INTERVAL)
-            await self._receive_reports(job_id, directory, watchdog)
-            with contextlib.suppress(OSError):
-                results, _ = await asyncio.to_thread(directories.read_outcome, directory)
-                if self.tracker.handle_results(job_id, results):
-                    self.has_work.set()
+            await self._receive_reports(job_id, supervisors)
 
-    async def _receive_reports(self, job_id: int, directory: JobDirectory, watchdog: Watchdog) -> None:
-        for notice in watchdog.handle_reports(await asyncio.to_thread(directories.read_reports, directory)):
+    async def _receive_reports(self, job_id: int, supervisors: Supervisors) -> None:
+        for notice in await supervisors.read_notices():
             if (job := self._follower.state.jobs.get(job_id)) and has_valid_rate(notice, job):
                 self.tracker.handle_notice(job_id, notice)
                 self.reservations.wakeups.notify_key(job_id)
                 self.has_work.set()
-        if usages := watchdog.list_usages():
+        if usages := supervisors.watchdog.list_usages():
             self.job_rates.record_progress(time.time(), job_id, 0, sum(usage.read_size for usage in usages))
 
     async def _fetch_job(self, attempt: Attempt) -> Job | None:
@@ -278,7 +303,12 @@ class JobRunner:
             "COSTAGE_SITE": self.site,
             "COSTAGE_RESERVATION": msgspec.json.encode(self.reservations.build_reservation(job)).decode(),
         }
-        launch = build_launch(job, shares, directory, variables, self.config.grace_period)
+        launch = build_launch(
+            job, shares, directory, variables, self.config.grace_period, self._backend.holds_idle_slots
+        )
+        if attempt.max_width and (grant := self.tracker.get_grant(job.job_id)):
+            ready_indexes = decode_task_set(grant.ready_tasks)
+            shares = [share for share in shares if share.index in ready_indexes][: job.worker_count]
         locations = self._locate_paths(Identity(job.user, job.scopes, job.job_id), list_first_paths(shares), self.site)
         probes = self._tasks.create_task(probe_servers(self._pool, locations))
         account = await asyncio.to_thread(resolve_account, self.config.get_user(job.user))
@@ -287,7 +317,10 @@ class JobRunner:
         save_head = functools.partial(directories.write_head, directory)
         self._tasks.create_task(fetch_heads(self._head_pool, locations, job.worker_count, job.rate, save_head))
         await asyncio.to_thread(directories.write_config_snapshot, directory, self._config_path)
-        await self._backend.start_supervisors(directory, account, build_allocation(job, shares))
+        if attempt.max_width:
+            await asyncio.to_thread(directories.commit_handle, directory, "each supervisor has its own handle")
+        else:
+            await self._backend.start_supervisors(directory, account, build_allocation(job, shares))
         _logger.info("started attempt %d in %s", attempt.attempt, directory.path, extra={"job_id": job.job_id})
         self._tasks.create_task(self._update_locations(directory, probes))
 
@@ -296,13 +329,13 @@ class JobRunner:
             with contextlib.suppress(OSError):
                 await asyncio.to_thread(directories.write_locations, directory, locations)
 
-    async def _stop_on_request(self, directory: JobDirectory, stop_delay: asyncio.Future[float]) -> None:
+    async def _stop_on_request(self, supervisors: Supervisors, stop_delay: asyncio.Future[float]) -> None:
         await asyncio.sleep(await asyncio.shield(stop_delay))
-        await self._backend.terminate_job(directory)
+        await supervisors.terminate_workers()
         await asyncio.sleep(self.config.grace_period)
         while True:
             await asyncio.sleep(KILL_DELAY)
-            await self._backend.kill_job(directory)
+            await supervisors.kill_workers()
 
     async def _maintain_directories(self) -> None:
         """Renew the tokens of running jobs, and remove old directories."""

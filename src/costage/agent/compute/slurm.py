@@ -1,4 +1,4 @@
-"""The backend that runs each job as one Slurm allocation, with a task for each process."""
+"""The backend that runs a job's shares as one Slurm allocation, and each worker of a job with tasks as its own."""
 
 import asyncio
 import logging
@@ -51,6 +51,9 @@ class SlurmOptions(Section, frozen=True):
 
 
 class SlurmBackend:
+    holds_idle_slots = True
+    progress_interval = 0.5
+
     def __init__(self, options: SlurmOptions) -> None:
         self._options = options
         self._environment = {"PATH": os.environ["PATH"]}
@@ -201,7 +204,7 @@ class SlurmBackend:
 
 def _get_job_name(directory: JobDirectory) -> str:
     """Unlike its id, which a reset of the controller's state gives to another job, the name is unique."""
-    return f"costage-{directory.path.name}"
+    return f"costage-{directory.path.name}{directory.suffix}"
 
 
 def _read_slurm_id(directory: JobDirectory) -> str:

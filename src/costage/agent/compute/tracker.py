@@ -6,9 +6,11 @@ import msgspec
 from msgspec.structs import replace
 
 from costage.agent.compute.backend import Interruption
+from costage.agent.compute.pool import JobProgress
 from costage.model.jobs import (
     NOTICE_PERIOD,
     STARVATION_CODE,
+    TASKS_LOST_CODE,
     Job,
     JobKind,
     JobPlan,
@@ -17,10 +19,11 @@ from costage.model.jobs import (
     Notice,
     NoticeKind,
     RevokePolicy,
+    TaskGrant,
     find_stop_notice,
 )
 from costage.model.state import Change, ClusterState
-from costage.model.tasks import count_tasks, decode_task_set, encode_task_set
+from costage.model.tasks import count_tasks, decode_task_set, encode_task_set, list_unfinished_tasks, subtract_task_set
 from costage.protocol.service_api import JobReport
 from costage.worker.job_directory import ShareResult
 
@@ -29,6 +32,8 @@ MAX_WARNING_COUNT = 8
 MAX_REASON_LENGTH = 2000
 # All workers of a job measure about the same shortfall, which is worth one notice.
 _MIN_RATE_REDUCTION = 0.05
+_LOSS_CODES = ("workers_lost", "terminated", "mount_failed")
+"""Failures of a task that its command did not cause."""
 
 
 class Attempt(msgspec.Struct, frozen=True):
@@ -45,7 +50,8 @@ class Attempt(msgspec.Struct, frozen=True):
     read_failures: dict[int, str] = msgspec.field(default_factory=dict)
     is_stopping: bool = False
     outcome: JobReport | None = None
-    finished_tasks: bytes = b""
+    max_width: int = 0
+    """The worker count of a job with `files_per_task`; otherwise 0."""
 
     @property
     def has_workers(self) -> bool:
@@ -93,6 +99,10 @@ class JobTracker:
         self._site = site
         self._state = state
         self._attempts = {attempt.job_id: attempt for attempt in attempts}
+        self._progress: dict[int, JobProgress] = {}
+        """Not saved, since the supervisors' files have it."""
+        self._unstarved_tasks: dict[int, bytes] = {}
+        """By job id, the tasks that had exited before any starvation was known."""
         self._is_synchronized = False
         self._changed_ids: dict[int, None] = {}
         self._records: dict[int, Attempt | None] = {}
@@ -123,12 +133,16 @@ class JobTracker:
         return effects
 
     def _build_report(self, attempt: Attempt) -> JobReport:
+        progress = self._progress.get(attempt.job_id) or JobProgress()
         return attempt.outcome or JobReport(
             attempt.job_id,
             attempt.attempt,
             JobState.RUNNING,
             notices=attempt.notices,
-            finished_tasks=attempt.finished_tasks,
+            finished_tasks=progress.finished_tasks,
+            exited_tasks=progress.exited_tasks,
+            held_worker_count=progress.held_worker_count,
+            grant_version=progress.grant_version,
         )
 
     def _save_attempt(self, attempt: Attempt) -> Attempt:
@@ -162,19 +176,33 @@ class JobTracker:
     def _adopt_plan(self, plan: JobPlan, may_have_launched: bool) -> None:
         job, status = self._state.jobs[plan.job_id], self._state.job_statuses[plan.job_id]
         attempt = Attempt(job.job_id, plan.attempt, job.submitted_at, job.spec.on_revoke)
-        share_indexes = status.worker_indexes or tuple(range(count_tasks(job)))
+        share_indexes = tuple(list_unfinished_tasks(job, status)) or tuple(range(count_tasks(job)))
         if status.state is JobState.ADMITTED and status.attempt == plan.attempt:
             return
         is_new = not (may_have_launched or status.is_launched or find_revocation(status.notices))
         if (is_new and self.is_desired(attempt)) or self._has_handle(attempt):
-            attempt = self._save_attempt(replace(attempt, share_indexes=share_indexes))
+            attempt = self._save_attempt(
+                replace(
+                    attempt, share_indexes=share_indexes, max_width=job.worker_count if job.spec.files_per_task else 0
+                )
+            )
             self._commands.append(RunWorkers(attempt))
             self._reconcile_workers(attempt)
             return
         # A second start could repeat the command's side effects. For a job that has ended, this only frees the plan.
         reason = f"the agent of {self._site} has no record of the job's workers"
         outcome = JobReport(job.job_id, plan.attempt, JobState.FAILED, "workers_lost", reason, (), share_indexes)
+        if job.spec.files_per_task:
+            outcome = replace(outcome, reason_code=TASKS_LOST_CODE, failed_worker_indexes=())
         self._save_attempt(replace(attempt, outcome=outcome))
+
+    def get_grant(self, job_id: int) -> TaskGrant | None:
+        """Return what the running attempt may start, or None while the state may be old."""
+        if not self._is_synchronized:
+            return None
+        attempt, grant = self._attempts[job_id], self._state.task_grants.get(job_id)
+        grant = grant or TaskGrant(job_id, 0, attempt.max_width, encode_task_set(attempt.share_indexes))
+        return grant if self.is_desired(attempt) and not attempt.is_stopping else replace(grant, width=0)
 
     def _reconcile_workers(self, attempt: Attempt) -> None:
         status = self._get_status(attempt)
@@ -236,7 +264,8 @@ class JobTracker:
         attempt, message = self._find_running_attempt(job_id), message[:MAX_REASON_LENGTH]
         if attempt and attempt.has_workers:
             indexes = [index for index in attempt.share_indexes if index == share_index]
-            indexes = indexes or sorted(set(attempt.share_indexes) - decode_task_set(attempt.finished_tasks))
+            finished_tasks = self._progress.get(job_id, JobProgress()).finished_tasks
+            indexes = indexes or sorted(set(attempt.share_indexes) - decode_task_set(finished_tasks))
             self._save_attempt(replace(attempt, read_failures=dict.fromkeys(indexes, message) | attempt.read_failures))
         elif attempt and self._state.jobs[job_id].spec.kind is JobKind.RESERVE:
             outcome = JobReport(job_id, attempt.attempt, JobState.FAILED, "read_error", message, attempt.notices)
@@ -244,21 +273,23 @@ class JobTracker:
 
     def find_task_failure(self, job_id: int, task_index: int) -> str | None:
         """Return why the task must not finish. A process that has no incident file reports only to the agent."""
-        if (attempt := self._attempts.get(job_id)) is None:
+        if (attempt := self._attempts.get(job_id)) is None or task_index not in attempt.share_indexes:
             return None
-        notice = find_stop_notice(attempt.notices, attempt.on_revoke)
-        is_starved = notice and notice.reason_code == STARVATION_CODE
-        return notice.reason if notice and is_starved else attempt.read_failures.get(task_index)
+        notice = _find_starvation(attempt)
+        if notice and subtract_task_set(encode_task_set([task_index]), self._unstarved_tasks.get(job_id, b"")):
+            return notice.reason
+        return attempt.read_failures.get(task_index)
 
-    def handle_results(self, job_id: int, results: Iterable[ShareResult]) -> bool:
-        """Record the tasks that have succeeded while others still run. Return whether there are new ones."""
+    def handle_progress(self, job_id: int, progress: JobProgress) -> bool:
+        """Return whether the job's report has changed."""
         attempt = self._attempts[job_id]
-        indexes = {result.index for result in results if not result.reason_code}.intersection(attempt.share_indexes)
-        indexes = {index for index in indexes if not self.find_task_failure(job_id, index)}
-        finished_tasks = encode_task_set(indexes | decode_task_set(attempt.finished_tasks))
-        if has_changed := finished_tasks != attempt.finished_tasks:
-            self._save_attempt(replace(attempt, finished_tasks=finished_tasks))
-        return has_changed
+        if not _find_starvation(attempt):
+            self._unstarved_tasks[job_id] = progress.exited_tasks
+        doubtful_tasks = subtract_task_set(progress.finished_tasks, self._unstarved_tasks.get(job_id, b""))
+        for tasks in (doubtful_tasks, encode_task_set(attempt.read_failures)):
+            progress = replace(progress, finished_tasks=subtract_task_set(progress.finished_tasks, tasks))
+        previous, self._progress[job_id] = self._progress.get(job_id), progress
+        return progress != previous
 
     def handle_exit(
         self, job_id: int, results: Iterable[ShareResult], interruption: Interruption | None = None, error: str = ""
@@ -266,8 +297,19 @@ class JobTracker:
         """No worker is left. `error` is what the supervisor printed, and explains the shares without a result."""
         attempt = self._attempts[job_id]
         failures = _list_failures(attempt, results, error)
-        self._save_attempt(replace(attempt, outcome=_decide_outcome(attempt, failures, interruption)))
+        started_indexes = decode_task_set(self._progress.pop(job_id, JobProgress()).started_tasks)
+        self._unstarved_tasks.pop(job_id, None)
+        if attempt.max_width:
+            outcome = _decide_task_outcome(attempt, failures, interruption, started_indexes)
+        else:
+            outcome = _decide_outcome(attempt, failures, interruption)
+        self._save_attempt(replace(attempt, outcome=outcome))
         self._changed_ids[job_id] = None
+
+
+def _find_starvation(attempt: Attempt) -> Notice | None:
+    notice = find_stop_notice(attempt.notices, attempt.on_revoke)
+    return notice if notice and notice.reason_code == STARVATION_CODE else None
 
 
 def _list_failures(attempt: Attempt, results: Iterable[ShareResult], error: str) -> list[ShareResult]:
@@ -278,6 +320,19 @@ def _list_failures(attempt: Attempt, results: Iterable[ShareResult], error: str)
     reason = f"its supervisor ended without a result: {error or 'it was killed, or its machine failed'}"
     shares = (by_index.get(index) or ShareResult(index, "workers_lost", reason) for index in attempt.share_indexes)
     return [share for share in shares if share.reason_code]
+
+
+def _decide_task_outcome(
+    attempt: Attempt, failures: list[ShareResult], interruption: Interruption | None, started_indexes: set[int]
+) -> JobReport:
+    """`failures` also has the tasks that never started."""
+    failures = sorted(failures, key=lambda each: (each.reason_code in _LOSS_CODES, each.index not in started_indexes))
+    outcome = _decide_outcome(attempt, failures, interruption)
+    if outcome.state is JobState.FAILED and not interruption and outcome.reason_code in _LOSS_CODES:
+        outcome = replace(outcome, reason_code=TASKS_LOST_CODE)
+    return replace(
+        outcome, failed_worker_indexes=tuple(sorted(started_indexes.intersection(outcome.failed_worker_indexes)))
+    )
 
 
 def _decide_outcome(attempt: Attempt, failures: list[ShareResult], interruption: Interruption | None) -> JobReport:
@@ -295,8 +350,9 @@ def _decide_outcome(attempt: Attempt, failures: list[ShareResult], interruption:
         state, reason_code, reason = interruption.state, interruption.reason_code, interruption.reason
     elif failures:
         state, reason_code = JobState.FAILED, failures[0].reason_code[:64]
-        reason = f"{len(failures)} of {len(attempt.share_indexes)} workers failed; "
-        reason += f"worker {failures[0].index}: {failures[0].reason[:MAX_REASON_LENGTH]}"
+        unit = "task" if attempt.max_width else "worker"
+        reason = f"{len(failures)} of {len(attempt.share_indexes)} {unit}s failed; "
+        reason += f"{unit} {failures[0].index}: {failures[0].reason[:MAX_REASON_LENGTH]}"
     failed_indexes = tuple(failure.index for failure in failures)
     finished_tasks = encode_task_set(set(attempt.share_indexes).difference(failed_indexes))
     return JobReport(

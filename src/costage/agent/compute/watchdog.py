@@ -5,6 +5,7 @@ from collections.abc import Mapping
 from costage.model.jobs import Notice, NoticeKind, WorkerUsage
 from costage.worker.report import REPORT_INTERVAL, SupervisorReport
 
+UNRESPONSIVE_CODE = "unresponsive"
 MAX_MISSED_REPORT_COUNT = 5
 """A worker that gets no data is starved after this long, and a silent supervisor would not say so."""
 
@@ -17,6 +18,10 @@ class Watchdog:
     def list_usages(self) -> list[WorkerUsage]:
         usages = (usage for report in self._reports.values() for usage in report.usages)
         return sorted(usages, key=lambda usage: usage.index)
+
+    def list_silent_ranks(self) -> list[str]:
+        """Return the ranks for which the latest `handle_reports` has issued a notice."""
+        return [rank for rank, count in self._missed_counts.items() if count == MAX_MISSED_REPORT_COUNT]
 
     def handle_reports(self, reports: Mapping[str, SupervisorReport]) -> list[Notice]:
         """Return the new notices. Call it every `REPORT_INTERVAL`, with the readable reports by supervisor rank.
@@ -36,5 +41,5 @@ class Watchdog:
                     f"the supervisor of worker {indexes} has not reported for "
                     f"{MAX_MISSED_REPORT_COUNT * REPORT_INTERVAL:g} s: it is suspended, or its machine has failed"
                 )
-                notices.append(Notice(NoticeKind.REVOKED, "unresponsive", reason))
+                notices.append(Notice(NoticeKind.REVOKED, UNRESPONSIVE_CODE, reason))
         return notices

@@ -1,0 +1,27 @@
+"""Prepares a job's mount for each task that its supervisor starts, and for the one after it."""
+
+import threading
+
+import msgspec
+
+from costage.access.mount.tree import Tree
+from costage.client.reading import announce_files
+from costage.client.session import Session
+from costage.client.worker_share import assign_task
+from costage.protocol.worker_api import TaskStart
+
+
+def follow_task_starts(session: Session, tree: Tree) -> None:
+    """Read a `TaskStart` from each line of standard input, and answer with a line once the task can start."""
+
+    def prepare_tasks() -> None:
+        # Not `sys.stdin`, whose lock would stop the interpreter's exit.
+        with open(0, "rb", closefd=False) as lines, open(1, "wb", buffering=0, closefd=False) as replies:
+            for line in lines:
+                start = msgspec.json.decode(line, type=TaskStart)
+                assign_task(start.worker_index, start.task_index, start.paths)
+                tree.keep_directory(start.output_directory)
+                announce_files(session, start.paths + start.next_paths)
+                replies.write(b"\n")
+
+    threading.Thread(target=prepare_tasks, name="costage-tasks", daemon=True).start()

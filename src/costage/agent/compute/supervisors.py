@@ -1,0 +1,183 @@
+"""The supervisors of one launched attempt: a fixed allocation for shares, or a changing pool for tasks."""
+
+import asyncio
+import contextlib
+import logging
+import math
+import time
+from collections.abc import Awaitable, Callable
+
+from msgspec.structs import replace
+
+from costage.agent.compute import directories
+from costage.agent.compute.backend import ComputeBackend, Interruption
+from costage.agent.compute.pool import JobProgress, SupervisorPool, sum_progress
+from costage.agent.compute.tracker import Attempt
+from costage.agent.compute.watchdog import UNRESPONSIVE_CODE, Watchdog
+from costage.model.errors import CostageError
+from costage.model.jobs import JobState, Notice, NoticeKind, TaskGrant
+from costage.model.tasks import decode_task_set, encode_task_set
+from costage.worker.job_directory import Assignments, JobDirectory
+
+RESTART_DELAY = 10.0
+"""Between starts while supervisors keep failing beside one that works, as when Slurm has no room for more."""
+
+_logger = logging.getLogger(__name__)
+
+
+class ShareSupervisors:
+    """They start together, at the launch."""
+
+    def __init__(self, backend: ComputeBackend, directory: JobDirectory, thread_counts: dict[int, int]) -> None:
+        """`thread_counts` has the workers of each share that the attempt runs."""
+        self.watchdog = Watchdog()
+        self._backend = backend
+        self._directory = directory
+        self._thread_counts = thread_counts
+
+    async def wait_for_exit(self, handle_progress: Callable[[JobProgress], None]) -> Interruption | None:
+        async with asyncio.TaskGroup() as tasks:
+            polling = tasks.create_task(self._poll_progress(handle_progress))
+            interruption = await self._backend.wait_for_exit(self._directory)
+            polling.cancel()
+        return interruption
+
+    async def _poll_progress(self, handle_progress: Callable[[JobProgress], None]) -> None:
+        ranks, progresses = range(len(self._thread_counts) if self._backend.holds_idle_slots else 1), {}
+        while True:
+            await asyncio.sleep(self._backend.progress_interval)
+            progresses.update(await asyncio.to_thread(directories.read_progress, self._directory, ranks))
+            progress = sum_progress(progresses.values())
+            indexes = self._thread_counts.keys() - decode_task_set(progress.exited_tasks)
+            held_count = None if self._backend.holds_idle_slots else sum(map(self._thread_counts.__getitem__, indexes))
+            handle_progress(replace(progress, held_worker_count=held_count))
+
+    async def read_notices(self) -> list[Notice]:
+        return self.watchdog.handle_reports(await asyncio.to_thread(directories.read_reports, self._directory))
+
+    async def terminate_workers(self) -> None:
+        await self._backend.terminate_job(self._directory)
+
+    async def kill_workers(self) -> None:
+        await self._backend.kill_job(self._directory)
+
+
+class TaskSupervisors:
+    """They start and end with the job's width. The loss of one costs only its running tasks."""
+
+    def __init__(
+        self,
+        backend: ComputeBackend,
+        directory: JobDirectory,
+        attempt: Attempt,
+        get_grant: Callable[[], TaskGrant | None],
+        get_rate: Callable[[], float],
+        start_supervisor: Callable[[JobDirectory], Awaitable[None]],
+    ) -> None:
+        """`get_grant` returns None while the agent's state may be old."""
+        self.watchdog = Watchdog()
+        self._backend = backend
+        self._directory = directory
+        self._get_grant = get_grant
+        self._get_rate = get_rate
+        self._start_supervisor = start_supervisor
+        tasks = encode_task_set(attempt.share_indexes)
+        self._pool = SupervisorPool(tasks, attempt.max_width, backend.holds_idle_slots, directory.list_ranks())
+        self._written_assignments: Assignments | None = None
+        self._started_at = -math.inf
+        self._is_stopping = False
+        self._stopped_ranks: set[int] = set()
+        self._cancellation: Interruption | None = None
+        self._start_failure: Interruption | None = None
+        self._has_exit = asyncio.Event()
+
+    def _select_supervisor(self, rank: int) -> JobDirectory:
+        return JobDirectory(self._directory.path, rank)
+
+    async def wait_for_exit(self, handle_progress: Callable[[JobProgress], None]) -> Interruption | None:
+        pool = self._pool
+        async with asyncio.TaskGroup() as tasks:
+            for rank in pool.supervisors:
+                tasks.create_task(self._run_supervisor(rank))
+            while True:
+                await self._read_progress(list(pool.supervisors))
+                for rank in await self._apply_grant():
+                    tasks.create_task(self._run_supervisor(rank))
+                # Such a supervisor may wait in the backend's queue for a long time.
+                for rank in pool.supervisors.keys() - pool.assignments.widths.keys() - self._stopped_ranks:
+                    if pool.supervisors[rank] is None and self._select_supervisor(rank).handle_path.exists():
+                        self._stopped_ranks.add(rank)
+                        tasks.create_task(self._backend.terminate_job(self._select_supervisor(rank)))
+                handle_progress(progress := pool.build_progress())
+                if not pool.supervisors and (self._is_stopping or pool.is_exhausted):
+                    return self._cancellation or (None if progress.started_tasks else self._start_failure)
+                with contextlib.suppress(TimeoutError):
+                    await asyncio.wait_for(self._has_exit.wait(), self._backend.progress_interval)
+                self._has_exit.clear()
+
+    async def _read_progress(self, ranks: list[int]) -> None:
+        for rank, progress in (await asyncio.to_thread(directories.read_progress, self._directory, ranks)).items():
+            self._pool.handle_progress(rank, progress)
+
+    async def _apply_grant(self) -> list[int]:
+        if (grant := self._get_grant()) is None:
+            return []
+        is_delayed = self._pool.has_failed_starts and time.monotonic() < self._started_at + RESTART_DELAY
+        if ranks := self._pool.apply_grant(grant, may_start=not (self._is_stopping or is_delayed)):
+            self._started_at = time.monotonic()
+        if (assignments := self._pool.assignments) != self._written_assignments:
+            try:
+                await asyncio.to_thread(directories.write_assignments, self._directory, assignments)
+                self._written_assignments = assignments
+            except FileNotFoundError:
+                self._is_stopping = True  # The job directory is lost, and the supervisors stop by themselves.
+            except OSError as error:
+                _logger.warning("cannot write the assignments in %s: %s", self._directory.path, error)
+        return ranks
+
+    async def _run_supervisor(self, rank: int) -> None:
+        directory = self._select_supervisor(rank)
+        try:
+            if not directory.handle_path.exists():
+                await self._start_supervisor(directory)
+            interruption = await self._backend.wait_for_exit(directory)
+        except (CostageError, OSError) as error:
+            interruption = Interruption(JobState.FAILED, "launch_failed", str(error))
+        message = await asyncio.to_thread(directories.read_supervisor_error, directory)
+        reason = f"the supervisor ended before its first task: {message or 'it was killed, or its machine failed'}"
+        if rank not in self._stopped_ranks:
+            self._start_failure = interruption or Interruption(JobState.FAILED, "launch_failed", reason)
+            if interruption and interruption.state is JobState.CANCELLED and not self._is_stopping:
+                self._cancellation = interruption
+                await self.terminate_workers()
+        await self._read_progress([rank])
+        self._pool.handle_exit(rank)
+        self._has_exit.set()
+
+    async def read_notices(self) -> list[Notice]:
+        """An unresponsive supervisor is killed, and the job continues."""
+        reports = await asyncio.to_thread(directories.read_reports, self._directory)
+        ranks = {str(rank): rank for rank in self._pool.supervisors}
+        notices = self.watchdog.handle_reports(
+            {rank: report if rank in ranks else replace(report, is_final=True) for rank, report in reports.items()}
+        )
+        for rank in ranks.keys() & self.watchdog.list_silent_ranks():
+            self._stopped_ranks.add(ranks[rank])
+            await self._backend.kill_job(self._select_supervisor(ranks[rank]))
+        return [
+            replace(notice, kind=NoticeKind.WARNING, rate=self._get_rate())
+            if notice.reason_code == UNRESPONSIVE_CODE
+            else notice
+            for notice in notices
+        ]
+
+    async def terminate_workers(self) -> None:
+        self._is_stopping = True
+        await asyncio.gather(*map(self._backend.terminate_job, map(self._select_supervisor, self._pool.supervisors)))
+
+    async def kill_workers(self) -> None:
+        self._is_stopping = True
+        await asyncio.gather(*map(self._backend.kill_job, map(self._select_supervisor, self._pool.supervisors)))
+
+
+Supervisors = ShareSupervisors | TaskSupervisors

@@ -1,0 +1,172 @@
+"""Jobs with `--files-per-task`: each file counts once, whatever fails."""
+
+import hashlib
+import os
+import signal
+import subprocess
+from collections import Counter
+
+import psutil
+import pytest
+
+import costage
+from costage.testbed import ArchiveFile, LinkConditions, Server, Site, Tape, Topology, wait_until
+from costage.testbed.tape_content import generate_content
+from tests.programs import require_programs
+
+pytestmark = require_programs("fusermount3")
+
+PATHS = [f"/data/run/{index:02}" for index in range(12)]
+FILE_SIZE = 100_000
+TIMEOUT = 90
+SUM_SCRIPT = "echo {index} >> $shared/runs; cat {files} | sha256sum > sum"
+# The first runs of tasks 6 and 7 wait, so exactly the six tasks before them finish.
+WAITING_SCRIPT = f"""
+    {SUM_SCRIPT}
+    if [ {{index}} -ge 6 ] && [ ! -e $shared/finish ]; then
+        echo $$ > $shared/waiting-{{index}}
+        until [ -e $shared/finish ]; do sleep 0.1; done
+    fi
+"""
+
+
+@pytest.fixture(scope="module")
+def topology():
+    servers = (Server(2),)
+    return Topology(
+        (Site("archive", 0, servers), Site("east", 3, servers)),
+        default_link=LinkConditions(round_trip=0.004),
+        tape=Tape(drives=1, mount_time=0.1, seek_time=0.01),
+        grace_period=2.0,
+    )
+
+
+@pytest.fixture(scope="module", autouse=True)
+def archive_dataset(testbed):
+    testbed.archive_files(ArchiveFile(path, FILE_SIZE, "T1") for path in PATHS)
+
+
+def submit_tasks(script, directory, **options):
+    options = {"files_per_task": 1, "workers": 2, "rate": "1MB/s", "output": "sum", "directory": directory} | options
+    return costage.Client().submit("/data/run", ["sh", "-ec", f"shared={directory}; {script}"], site="east", **options)
+
+
+def start_waiting_job(directory, **options):
+    job = submit_tasks(WAITING_SCRIPT, directory, **options)
+    wait_until(lambda: sum(path.stat().st_size > 0 for path in directory.glob("waiting-*")) == 2, TIMEOUT)
+    wait_until(lambda: job.get_status().completed_task_count == 6, TIMEOUT)
+    return job.id
+
+
+def check_result(job_id, files_per_task=1):
+    client, root = costage.Client(), f"/outputs/demo/{job_id}"
+    status = client.get_job(job_id).wait(TIMEOUT)
+    assert status.state == "completed", status.reason
+    contents = [generate_content(path, 0, FILE_SIZE) for path in PATHS]
+    groups = [b"".join(contents[start : start + files_per_task]) for start in range(0, len(PATHS), files_per_task)]
+    sums = {
+        entry.path: client.open(entry.path).read(64).decode() for entry in client.list_directory(root, recursive=True)
+    }
+    assert sums == {f"{root}/{index}/sum": hashlib.sha256(data).hexdigest() for index, data in enumerate(groups)}
+    assert status.task_count == status.completed_task_count == len(groups)
+    return status
+
+
+def list_repeated_tasks(directory):
+    return sorted(int(index) for index, count in Counter((directory / "runs").read_text().split()).items() if count > 1)
+
+
+def test_command_runs_once_for_each_group_of_files(testbed, tmp_path):
+    script = "echo {index} $COSTAGE_TASK_INDEX/$COSTAGE_TASK_COUNT $(cat $COSTAGE_FILE_LIST); "
+    script += "[ $COSTAGE_WORKER_INDEX -lt $COSTAGE_WORKER_COUNT ] && [ $COSTAGE_WORKER_COUNT = 2 ]"
+    options = ["/data/run", "--site", "east", "--rate", "1MB/s", "--workers", "2", "--files-per-task", "5"]
+    result = testbed.run_command(
+        "east", ["costage", "run", *options, "--", "sh", "-c", script], cwd=tmp_path, check=True
+    )
+    expected = [" ".join([f"{index} {index}/3", *PATHS[5 * index : 5 * index + 5]]) for index in range(3)]
+    assert sorted(result.stdout.splitlines()) == expected
+    testbed.run_function(
+        "east", lambda: check_result(submit_tasks(SUM_SCRIPT, tmp_path, files_per_task=5, workers=99).id, 5)
+    )
+    for arguments, message in [(["--processes", "1"], "omit --processes"), (["--files-per-task", "0"], "from 1 to")]:
+        result = testbed.run_command("east", ["costage", "submit", *options, *arguments, "--", "true"])
+        assert result.returncode == 2 and message in result.stderr
+
+
+def test_tasks_continue_while_their_outputs_wait_to_be_saved(testbed, tmp_path):
+    job_id = testbed.run_function("east", start_waiting_job, tmp_path)
+    names = [process.name for process in testbed.list_processes("blockserver", "archive")]
+    for name in names:
+        testbed.faults.pause_process(name)
+    try:
+        (tmp_path / "finish").touch()
+        wait_until(lambda: len((tmp_path / "runs").read_text().split()) == len(PATHS), TIMEOUT)
+        assert (
+            testbed.run_function("east", lambda: costage.Client().get_job(job_id).last_status).completed_task_count == 6
+        )
+    finally:
+        for name in names:
+            testbed.faults.resume_process(name)
+    testbed.run_function("east", check_result, job_id)
+    assert list_repeated_tasks(tmp_path) == []
+
+
+def test_failure_and_refused_read_cost_only_their_own_tasks(testbed, tmp_path):
+    script = f"""
+        {SUM_SCRIPT}
+        [ -e $shared/finish ] || case {{index}} in
+            2) echo partial > $COSTAGE_MOUNT/outputs/demo/$COSTAGE_JOB_ID/partial; exit 3;;
+            5) cat $COSTAGE_MOUNT/outputs/other/private || true;;
+        esac
+    """
+
+    def run_twice():
+        job = submit_tasks(script, tmp_path)
+        status = job.wait(TIMEOUT)
+        assert (status.state, status.failed_worker_indexes, status.completed_task_count) == ("failed", (2, 5), 10)
+        assert "2 of 12 tasks failed; task 2: exit status 3" in status.reason
+        (tmp_path / "finish").touch()
+        check_result(job.retry().id)
+
+    testbed.run_function("east", run_twice)
+    assert list_repeated_tasks(tmp_path) == [2, 5]
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+def test_lost_supervisor_costs_only_its_running_tasks(testbed, tmp_path, signal_number):
+    job_id = testbed.run_function("east", start_waiting_job, tmp_path)
+    ancestors = psutil.Process(int((tmp_path / "waiting-6").read_text())).parents()
+    os.kill([process for process in ancestors if "costage.worker" in process.cmdline()][-1].pid, signal_number)
+    (tmp_path / "finish").touch()
+    testbed.run_function("east", check_result, job_id)
+    assert list_repeated_tasks(tmp_path) == [6, 7]
+
+
+def test_revocation_costs_only_the_running_tasks(testbed, tmp_path):
+    def revoke_and_retry():
+        job = costage.Client().get_job(start_waiting_job(tmp_path, time="1s"))
+        options = ["--site", "east", "--rate", "1MB/s", "--workers", "3"]
+        subprocess.run(["costage", "run", "/data/run", *options, "--", "true"], cwd=tmp_path, check=True)
+        status = job.wait(TIMEOUT)
+        assert (status.state, status.failed_worker_indexes, status.completed_task_count) == ("revoked", (6, 7), 6)
+        (tmp_path / "finish").touch()
+        check_result(job.retry().id)
+
+    testbed.run_function("east", revoke_and_retry)
+    assert list_repeated_tasks(tmp_path) == [6, 7]
+
+
+@pytest.mark.parametrize("finishes_without_agent", [False, True])
+def test_tasks_run_once_across_a_restart_of_the_agent(testbed, tmp_path, finishes_without_agent):
+    job_id = testbed.run_function("east", start_waiting_job, tmp_path)
+    testbed.faults.kill_process("agent-east")
+    try:
+        if finishes_without_agent:
+            (tmp_path / "finish").touch()
+            wait_until(lambda: len((tmp_path / "runs").read_text().split()) > 8, TIMEOUT)
+    finally:
+        testbed.faults.restart_process("agent-east")
+    testbed.wait_until_ready()
+    (tmp_path / "finish").touch()
+    assert testbed.run_function("east", check_result, job_id).attempt == 0
+    assert list_repeated_tasks(tmp_path) == []
