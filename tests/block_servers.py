@@ -7,7 +7,7 @@ import random
 import socket
 import time
 
-from costage.blockserver.piece import PieceFile
+from costage.blockserver.disk.piece import PieceFile
 from costage.blockserver.service import run_server
 from costage.model.config import ServerConfig, split_address
 from costage.model.striping.geometry import BLOCK_SIZE
@@ -48,7 +48,7 @@ class BlockServers:
         address = f"127.0.0.1:{listener.getsockname()[1]}"
         server = self.servers[name] = ServerConfig(name, site, address, str(self.directory / name), capacity, rate)
         self._tasks[name] = asyncio.create_task(
-            run_server(listener, server, self.security_directory, SITES, 1.0, self.servers, self.servers.values())
+            run_server(listener, server, self.security_directory, SITES, 1.0, self.servers.values())
         )
         return server
 

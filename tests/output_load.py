@@ -10,7 +10,7 @@ from pathlib import Path
 import psutil
 
 import costage
-from costage.blockserver.store import parse_piece_name
+from costage.blockserver.disk.store import parse_piece_name
 from costage.store.etcd import connect_etcd
 from costage.store.log import load_image, read_image, read_log_status
 from costage.testbed import wait_until

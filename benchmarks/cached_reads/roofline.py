@@ -9,7 +9,7 @@ import timeit
 
 from xxhash import xxh3_128_digest
 
-from costage.blockserver.reply import is_cached
+from costage.model.linux import PageCacheProbe
 from costage.model.striping.geometry import BLOCK_SIZE, PAGE_SIZE
 from costage.model.striping.tags import TAG_SIZE, tag_block, verify_block, verify_pages
 from costage.testbed.tape_content import generate_content
@@ -25,12 +25,13 @@ def main() -> None:
     page_tags = block.tags[: EXTENT_PAGE_COUNT * TAG_SIZE]
     with tempfile.TemporaryFile(buffering=0) as file:
         file.write(data)
+        probe = PageCacheProbe(file.fileno(), BLOCK_SIZE)
         steps = {
             "block: verify": lambda: verify_block(1, block),
             "block: copy": lambda: bytearray(data),
             "block: allocate and clear": lambda: bytearray(BLOCK_SIZE),
             "block: allocate only": lambda: allocate_bytes(BLOCK_SIZE),
-            "block: one page cache probe": lambda: is_cached(file.fileno(), 0),
+            "block: one page cache probe": lambda: probe.is_cached(0, BLOCK_SIZE),
             "block: the benchmark's check": lambda: xxh3_128_digest(data),
             "extent: read from the page cache": lambda: os.preadv(file.fileno(), [extent], 0, os.RWF_NOWAIT),
             "extent: verify": lambda: verify_pages(1, [(0, [(0, len(extent))])], extent, page_tags),

@@ -9,8 +9,8 @@ from pathlib import Path
 import pytest
 
 import costage
-from costage.blockserver.piece import PieceFile
-from costage.blockserver.store import parse_piece_name
+from costage.blockserver.disk.piece import PieceFile
+from costage.blockserver.disk.store import parse_piece_name
 from costage.model.config import split_address
 from costage.model.errors import AuthenticationError, ProtocolError
 from costage.model.striping.geometry import BLOCK_SIZE, PAGE_SIZE, count_blocks

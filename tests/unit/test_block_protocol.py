@@ -10,7 +10,7 @@ import uvloop
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from costage.blockserver.disk import WRITE_BUFFER_COUNT
+from costage.blockserver.disk.driver import WRITE_BUFFER_COUNT
 from costage.model.config import split_address
 from costage.model.errors import AccessDeniedError, AuthenticationError, CostageError, ProtocolError
 from costage.model.records import Capability
@@ -140,7 +140,7 @@ def test_silent_client_is_disconnected(run, cluster, monkeypatch):
         async with open_stream(cluster) as (reader, _), asyncio.timeout(5):
             return await reader.read()
 
-    monkeypatch.setattr("costage.blockserver.session.HANDSHAKE_TIMEOUT", 0.05)
+    monkeypatch.setattr("costage.blockserver.network.session.HANDSHAKE_TIMEOUT", 0.05)
     assert run(wait_for_close()) == b""
 
 

@@ -7,7 +7,7 @@ import signal
 
 import pytest
 
-from costage.blockserver.store import PendingWrite, PieceStore
+from costage.blockserver.disk.store import PendingWrite, PieceStore
 from costage.model.striping.geometry import BLOCK_SIZE
 from costage.model.striping.tags import tag_block
 from costage.protocol.block import DiskError, PieceKey
@@ -24,7 +24,7 @@ def write_piece(store, key, block_count=1):
 
 @pytest.fixture
 def store(tmp_path, monkeypatch):
-    monkeypatch.setattr("costage.blockserver.store.PROBE_INTERVAL", 0.0, raising=False)
+    monkeypatch.setattr("costage.blockserver.disk.store.PROBE_INTERVAL", 0.0, raising=False)
     store = PieceStore(tmp_path, 10**9)
     write_piece(store, KEY)
     return store

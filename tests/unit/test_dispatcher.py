@@ -4,7 +4,7 @@ from unittest import mock
 
 import pytest
 
-from costage.blockserver.dispatcher import Dispatcher
+from costage.blockserver.network.dispatcher import Dispatcher
 from costage.protocol.capabilities import Claims, RequestClass
 
 RATE = 50e6
@@ -18,9 +18,8 @@ class RemoteSender:
 
     def __init__(self):
         self.channel, self.queued_size, self.unsent_size = self, 0, 0
-        self.send_message = mock.Mock()
 
-    def send_reply(self, limit, priority):
+    def send_reply(self, limit):
         burst_size = max(INTERFACE_QUEUE_SIZE - self.queued_size, 0)
         self.queued_size += burst_size
         self.unsent_size += REPLY_SIZE - burst_size
@@ -40,7 +39,7 @@ class RemoteSender:
 def test_server_with_remote_readers_is_slow_only_if_its_interface_is(interface_rate, link_rate, interval):
     loop, sender = mock.Mock(), RemoteSender()
     with mock.patch("asyncio.get_running_loop", return_value=loop):
-        dispatcher = Dispatcher("east", RATE, 1.0)
+        dispatcher = Dispatcher("east", RATE, 1.0, mock.Mock(get_service_rate=lambda rate: rate))
     dispatcher.add_sender(sender, Claims("demo", 0, RequestClass.RESERVED_READ, rate=1e12), "west", 0.0)
     (dispatch_replies,) = loop.call_soon.call_args.args
     for step in range(200):

@@ -11,10 +11,10 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from costage.blockserver.disk import Disk
-from costage.blockserver.inventory import MAX_DAMAGE_COUNT, Inventory
-from costage.blockserver.scrubber import scrub_pieces
-from costage.blockserver.store import PendingWrite, PieceStore
+from costage.blockserver.disk.driver import Disk
+from costage.blockserver.disk.inventory import MAX_DAMAGE_COUNT, Inventory
+from costage.blockserver.disk.scrubber import scrub_pieces
+from costage.blockserver.disk.store import PendingWrite, PieceStore
 from costage.model.errors import UsageError
 from costage.model.striping.geometry import BLOCK_SIZE
 from costage.model.striping.tags import TAGS_SIZE
@@ -300,7 +300,7 @@ async def test_scrubber_finds_flipped_replaced_and_removed_pieces_at_its_rate(st
 
 
 async def test_hung_disk_is_reported(store, monkeypatch):
-    monkeypatch.setattr("costage.blockserver.disk.HUNG_DISK_TIMEOUT", 0)
+    monkeypatch.setattr("costage.blockserver.disk.driver.HUNG_DISK_TIMEOUT", 0)
     with contextlib.closing(Disk(store)) as disk:
         operation = disk.run(time.sleep, 0.01)
         assert "has not returned" in disk.get_read_error()

@@ -2,7 +2,7 @@ from collections import Counter
 
 import pytest
 
-from costage.blockserver.scheduler import SHORTAGE_DELAY, ReadScheduler
+from costage.blockserver.network.scheduler import SHORTAGE_DELAY, ReadScheduler
 from costage.protocol.capabilities import Claims, RequestClass
 
 

@@ -8,9 +8,9 @@ import time
 import msgspec
 
 from costage.blockserver.copier import Copier
-from costage.blockserver.disk import Disk
-from costage.blockserver.dispatcher import MIN_SEND_SIZE, Dispatcher
-from costage.blockserver.labels import LabelStore
+from costage.blockserver.disk.driver import Disk
+from costage.blockserver.disk.labels import LabelStore
+from costage.blockserver.network.dispatcher import MIN_SEND_SIZE, Dispatcher
 from costage.model.errors import ProtocolError, SupersededError
 from costage.protocol import block_admin
 from costage.protocol.block import MAX_MESSAGE_SIZE, DiskError, PieceKey

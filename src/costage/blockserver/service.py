@@ -8,31 +8,30 @@ import math
 import os
 import resource
 import socket
-from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from pathlib import Path
 
 from costage.blockserver.copier import Copier
-from costage.blockserver.disk import Disk
-from costage.blockserver.dispatcher import Dispatcher
+from costage.blockserver.disk.driver import Disk
+from costage.blockserver.disk.memory import choose_run_memory
+from costage.blockserver.disk.scrubber import MAX_SCRUB_RATE, SCRUB_FRACTION, run_scrubber
+from costage.blockserver.disk.store import PieceStore
 from costage.blockserver.management import Manager
-from costage.blockserver.relay import Relay
-from costage.blockserver.scrubber import MAX_SCRUB_RATE, SCRUB_FRACTION, run_scrubber
-from costage.blockserver.session import ServerContext, Session
-from costage.blockserver.store import PieceStore
-from costage.blockserver.substitute import Substitute
-from costage.blockserver.tunnel import Forwarder
+from costage.blockserver.network.dispatcher import Dispatcher
+from costage.blockserver.network.session import ServerContext, Session
+from costage.blockserver.network.tunnel import Forwarder
 from costage.model.config import ClusterConfig, ServerConfig, load_config, split_address
 from costage.model.durable import create_directory
 from costage.model.errors import UsageError
 from costage.model.striping.domains import MAX_SERVER_COUNT
 from costage.protocol import tls
 from costage.protocol.block import KEEPALIVE_INTERVAL
-from costage.protocol.capabilities import Claims, RequestClass, load_authority
-from costage.transfer.pool import ConnectionPool
+from costage.protocol.capabilities import load_authority
 
 logger = logging.getLogger(__name__)
 
 MAX_CONNECTIONS = 16384
+_DISK_TICK_INTERVAL = 0.25
 _DISK_CHECK_INTERVAL = 2.0
 _FLOW_EXPIRY_INTERVAL = 60.0
 _TOMBSTONE_EXPIRY_INTERVAL = 3600.0
@@ -50,9 +49,8 @@ async def run_service(config_path: Path, name: str) -> None:
     except OSError as error:
         raise UsageError(f"block server {name} cannot listen on {server.address}: {error.strerror}") from None
     site_names = frozenset(site.name for site in config.sites)
-    peers = {other.name: other for other in config.servers if other.site == server.site}
     site_share = compute_site_share(config, server)
-    await run_server(listener, server, config.security_directory, site_names, site_share, peers, config.servers)
+    await run_server(listener, server, config.security_directory, site_names, site_share, config.servers)
 
 
 def compute_site_share(config: ClusterConfig, server: ServerConfig) -> float:
@@ -68,21 +66,16 @@ async def run_server(
     security_directory: str | Path,
     site_names: frozenset[str],
     site_share: float,
-    peers: Mapping[str, ServerConfig],
     all_servers: Sequence[ServerConfig] = (),
 ) -> None:
     """Serve the connections of `listener` until cancellation, then close it."""
     with listener, _lock_directory(Path(server.data_directory)):
         authority = load_authority(security_directory)
-        disk = Disk(PieceStore(Path(server.data_directory), server.capacity))
-        dispatcher = Dispatcher(server.site, server.rate, site_share)
+        run_memory = choose_run_memory(max(sum(other.host == server.host for other in all_servers), 1))
+        disk = Disk(PieceStore(Path(server.data_directory), server.capacity), run_memory)
+        dispatcher = Dispatcher(server.site, server.rate, site_share, disk)
         client_context = tls.create_client_context(security_directory)
         copier = Copier(server, authority, client_context, all_servers)
-        # A relayed block replaces many reads of it, so it precedes them.
-        claims = Claims(server.name, math.inf, RequestClass.RESERVED_READ, rate=server.rate, is_service=True)
-        relay = Relay(ConnectionPool(server.site, authority.issue_capability(claims), client_context), peers)
-        repair_capability = authority.issue_service_capability(server.name, RequestClass.REPAIR)
-        substitute = Substitute(disk, ConnectionPool(server.site, repair_capability, client_context), peers)
         manager = Manager(disk, dispatcher, copier)
         tls_context = tls.create_server_context(security_directory)
         tls_context.num_tickets = 0  # No client resumes a session.
@@ -94,13 +87,16 @@ async def run_server(
             tls_context,
             disk,
             dispatcher,
-            relay,
-            substitute,
             Forwarder(server.site, all_servers, client_context),
             manager.handle_request,
         )
+
+        def tick_disk() -> None:
+            disk.handle_tick()
+            dispatcher.announce_slowdown()
+
         logger.info("serving %d pieces of disk %s", len(disk.store.inventory), disk.store.disk_id)
-        with contextlib.closing(disk), contextlib.closing(relay), contextlib.closing(substitute):
+        with contextlib.closing(disk):
             async with contextlib.aclosing(copier), asyncio.TaskGroup() as tasks:
                 tasks.create_task(run_scrubber(disk, min(server.rate * SCRUB_FRACTION, MAX_SCRUB_RATE)))
                 tasks.create_task(_repeat_call(_DISK_CHECK_INTERVAL, lambda: disk.run(disk.store.check_disk)))
@@ -108,7 +104,8 @@ async def run_server(
                     _repeat_call(_TOMBSTONE_EXPIRY_INTERVAL, lambda: disk.run(disk.store.expire_tombstones))
                 )
                 tasks.create_task(_repeat_call(_FLOW_EXPIRY_INTERVAL, dispatcher.scheduler.expire_flows))
-                tasks.create_task(_repeat_call(_FLOW_EXPIRY_INTERVAL, substitute.evict_copies))
+                tasks.create_task(_repeat_call(_FLOW_EXPIRY_INTERVAL, disk.scheduler.expire_jobs))
+                tasks.create_task(_repeat_call(_DISK_TICK_INTERVAL, tick_disk))
                 await _accept_connections(listener, context, tasks)
 
 

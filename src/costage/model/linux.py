@@ -1,11 +1,14 @@
 """The Linux system calls that Python 3.11 does not wrap."""
 
 import ctypes
+import mmap
 import os
 import struct
+import weakref
 
 _PR_SET_PDEATHSIG = 1
 _PR_SET_CHILD_SUBREAPER = 36
+_SYNC_FILE_RANGE_WRITE_AND_WAIT = 7
 _AT_FDCWD = -100
 _AT_STATX_DONT_SYNC = 0x4000
 _STATX_INO = 0x100
@@ -13,6 +16,11 @@ _STATX = struct.Struct("=32xQ96xII112x")
 """`stx_ino`, `stx_dev_major` and `stx_dev_minor`"""
 
 _libc = ctypes.CDLL(None, use_errno=True)
+_libc.mmap.restype = ctypes.c_ssize_t
+# These calls never block, so they keep the GIL.
+_RANGE_TYPES = ctypes.c_int, ctypes.c_ssize_t, ctypes.c_size_t
+_mincore = ctypes.PYFUNCTYPE(*_RANGE_TYPES, ctypes.c_char_p)(("mincore", _libc))
+_munmap = ctypes.PYFUNCTYPE(*_RANGE_TYPES)(("munmap", _libc))
 
 
 def call_libc(function_name: str, *arguments: object) -> int:
@@ -38,3 +46,23 @@ def get_cached_file_identity(path: str) -> tuple[int, int]:
     call_libc("statx", _AT_FDCWD, os.fsencode(path), _AT_STATX_DONT_SYNC, _STATX_INO, buffer)
     inode_number, major, minor = _STATX.unpack(buffer)
     return os.makedev(major, minor), inode_number
+
+
+def write_back_range(descriptor: int, offset: int, length: int) -> None:
+    """Write a range's dirty pages and wait for them. Unlike fsync, this makes nothing durable."""
+    arguments = ctypes.c_int64(offset), ctypes.c_int64(length), _SYNC_FILE_RANGE_WRITE_AND_WAIT
+    call_libc("sync_file_range", descriptor, *arguments)
+
+
+class PageCacheProbe:
+    """Tells which bytes of a file are in the page cache. A read with RWF_NOWAIT would start disk reads."""
+
+    def __init__(self, descriptor: int, size: int) -> None:
+        arguments = ctypes.c_size_t(size), mmap.PROT_READ, mmap.MAP_SHARED, descriptor, ctypes.c_int64(0)
+        self._address = call_libc("mmap", None, *arguments)
+        weakref.finalize(self, _munmap, self._address, size)
+
+    def is_cached(self, offset: int, length: int) -> bool:
+        padding = offset % mmap.PAGESIZE
+        flags = (ctypes.c_char * -(-(padding + length) // mmap.PAGESIZE))()
+        return not _mincore(self._address + offset - padding, padding + length, flags) and 0 not in flags.raw

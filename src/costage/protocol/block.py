@@ -35,6 +35,7 @@ MIN_SLACK, MAX_SLACK = -2.0, 30.0
 REPLY_HEADER = struct.Struct("<B3xIQIff")
 """Status, metadata length, request id, data length, queue delay in s, service rate in B/s. Metadata and data follow."""
 EXTENT = struct.Struct("<qII")
+BLOCK_NUMBER = struct.Struct("<q")
 
 CONNECTION_REQUEST_ID = 0
 """Marks a reply that concerns the connection: the challenge, a keepalive, or an error that closes it."""
@@ -47,6 +48,7 @@ SLOW_RATE_FRACTION = 0.5
 MAX_EXTENT_COUNT = 1024
 MAX_READ_SIZE = 4 * BLOCK_SIZE
 """The largest sum of extent lengths in one page read."""
+MAX_LOAD_BLOCK_COUNT = 64
 MAX_PENDING_REQUESTS = 4096
 """The most unanswered requests on one connection."""
 MAX_RECORD_SIZE = 1 << 16
@@ -68,6 +70,8 @@ class Operation(enum.IntEnum):
     WRITE_PIECE = 11
     SUBSTITUTE = 12
     FORWARD = 13
+    LOAD = 14
+    PING = 15
 
 
 WRITE_PREFIX = struct.Struct("<Q")
@@ -91,6 +95,8 @@ BODY_LENGTHS: dict[int, range] = {
     Operation.ABORT_WRITE: range(WRITE_PREFIX.size, WRITE_PREFIX.size + 1),
     Operation.RELAY: range(RELAY_BODY.size, RELAY_BODY.size + 1),
     Operation.SUBSTITUTE: range(SUBSTITUTE_PREFIX.size, 1024),
+    Operation.LOAD: range(BLOCK_NUMBER.size, BLOCK_NUMBER.size * MAX_LOAD_BLOCK_COUNT + 1, BLOCK_NUMBER.size),
+    Operation.PING: range(1),
     Operation.FORWARD: range(1, 65),
     Operation.MANAGE: range(1, MAX_MESSAGE_SIZE + 1),
 }
@@ -190,6 +196,14 @@ def encode_request_header(
 ) -> bytes:
     milliseconds = int(min(max(slack, MIN_SLACK), MAX_SLACK) * 1000)
     return REQUEST_HEADER.pack(operation, milliseconds, body_length, request_id, *key, block_number, grant)
+
+
+def encode_block_numbers(numbers: Sequence[int]) -> bytes:
+    return b"".join(map(BLOCK_NUMBER.pack, numbers))
+
+
+def decode_block_numbers(body: Buffer) -> list[int]:
+    return [number for (number,) in BLOCK_NUMBER.iter_unpack(body)]
 
 
 def encode_extents(extents: Sequence[Extent]) -> bytes:

@@ -7,8 +7,8 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Literal
 
-from costage.blockserver.piece import PieceFile
-from costage.blockserver.store import parse_piece_name
+from costage.blockserver.disk.piece import PieceFile
+from costage.blockserver.disk.store import parse_piece_name
 from costage.model.errors import UsageError
 from costage.model.striping.tags import TAGS_SIZE
 

@@ -17,8 +17,8 @@ from pathlib import Path
 
 import msgspec
 
-from costage.blockserver.inventory import Inventory
-from costage.blockserver.piece import FORMAT_VERSION, MAX_BLOCK_COUNT, PieceFile
+from costage.blockserver.disk.inventory import Inventory
+from costage.blockserver.disk.piece import FORMAT_VERSION, MAX_BLOCK_COUNT, PieceFile
 from costage.model.durable import create_directory, sync_directory, write_file
 from costage.model.errors import CostageError, IntegrityError, ProtocolError, UsageError
 from costage.model.striping.geometry import BLOCK_SIZE, PAGE_SIZE, get_stored_size
@@ -89,7 +89,9 @@ class PieceStore:
         self._unsaved_quarantine: dict[PieceKey, set[int]] = {}
         self._reserved_bytes = 0
         self._write_numbers = itertools.count(secrets.randbits(63))
-        shutil.rmtree(self._incoming_directory, ignore_errors=True)
+        # Version 0.1 kept temporary copies of other servers' blocks under `substitutes/`.
+        for temporary_directory in (self._incoming_directory, directory / "substitutes"):
+            shutil.rmtree(temporary_directory, ignore_errors=True)
         self._load_directory()
         self.check_disk()
 

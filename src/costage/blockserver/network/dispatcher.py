@@ -3,12 +3,14 @@
 import asyncio
 import math
 from collections import Counter, defaultdict, deque
+from collections.abc import Callable
 from typing import Protocol
 
-from costage.blockserver.channel import Channel
-from costage.blockserver.scheduler import Flow, Priority, ReadScheduler
+from costage.blockserver.disk.driver import Disk
+from costage.blockserver.network.channel import Channel
+from costage.blockserver.network.scheduler import Flow, Priority, ReadScheduler
 from costage.model.striping.geometry import BLOCK_SIZE
-from costage.protocol.block import CONNECTION_REQUEST_ID, SLOW_RATE_FRACTION
+from costage.protocol.block import SLOW_RATE_FRACTION
 from costage.protocol.capabilities import Claims, RequestClass
 
 MIN_SEND_SIZE = 1 << 16
@@ -28,16 +30,15 @@ _RATE_LIFETIME = 5.0
 class Sender(Protocol):
     channel: Channel
 
-    def send_message(self, request_id: int) -> None: ...
-
-    def send_reply(self, limit: int, priority: Priority) -> int:
+    def send_reply(self, limit: int) -> int:
         """Send up to `limit` bytes and return their count. A sender that cannot continue removes itself."""
 
 
 class Dispatcher:
     """Bounds the bytes that the kernel holds for the network interface, whatever its real rate is."""
 
-    def __init__(self, site: str, rate: float, site_share: float) -> None:
+    def __init__(self, site: str, rate: float, site_share: float, disk: Disk) -> None:
+        self.slowdown_callbacks: set[Callable[[], None]] = set()
         self.scheduler: ReadScheduler[Sender] = ReadScheduler(site, rate, site_share)
         self.queued_bytes = [0] * len(RequestClass)
         """The requested bytes of unfinished replies, by request class."""
@@ -45,7 +46,8 @@ class Dispatcher:
         self._configured_rate = self._measured_rate = rate
         self._slow_rate = SLOW_RATE_FRACTION * rate
         self._loop = asyncio.get_running_loop()
-        self._is_scheduled = False
+        self._disk = disk
+        self._is_scheduled = self._was_slow = False
         self._timer: asyncio.TimerHandle | None = None
         # An upper bound: the last measurement plus all later sends.
         self._backlog = self._kernel_size = 0
@@ -81,17 +83,28 @@ class Dispatcher:
         return not self._serve_sender(now, flow, sender)
 
     def get_service_rate(self) -> float:
-        is_current = self._loop.time() - self._rate_time < _RATE_LIFETIME
-        return self._measured_rate if is_current else self._configured_rate
+        """Return the configured rate, reduced as far as the interface or the disk is slow."""
+        return min(self._get_interface_rate(), self._disk.get_service_rate(self._configured_rate))
 
     def is_slow(self) -> bool:
         return self.get_service_rate() < self._slow_rate
 
+    def announce_slowdown(self) -> None:
+        """Call `slowdown_callbacks` if the server has become slow since the previous call."""
+        was_slow, self._was_slow = self._was_slow, self.is_slow()
+        if self._was_slow and not was_slow:
+            for callback in self.slowdown_callbacks:
+                self._loop.call_soon(callback)
+
     def estimate_load(self, request_class: RequestClass, excluded_bytes: int = 0) -> tuple[float, float]:
         """Return the queue delay of a new request, and the service rate."""
-        rate = self.get_service_rate()
         byte_count = sum(self.queued_bytes[: request_class + 1]) - excluded_bytes + self._backlog * self._is_saturated
-        return byte_count / rate, rate
+        delay = byte_count / self._get_interface_rate() + self._disk.estimate_backlog(request_class)
+        return delay, self.get_service_rate()
+
+    def _get_interface_rate(self) -> float:
+        is_current = self._loop.time() - self._rate_time < _RATE_LIFETIME
+        return self._measured_rate if is_current else self._configured_rate
 
     def _schedule_dispatch(self) -> None:
         if not self._is_scheduled:
@@ -128,8 +141,8 @@ class Dispatcher:
         if self._backlog >= window:
             self._measure_backlog(now, window)
             if self._is_saturated:
-                return min((self._backlog - window // 2) / self.get_service_rate(), _POLL_INTERVALS[1])
-        if count := sender.send_reply(limit, flow.priority):
+                return min((self._backlog - window // 2) / self._get_interface_rate(), _POLL_INTERVALS[1])
+        if count := sender.send_reply(limit):
             self.scheduler.charge_flow(now, flow, count)
             self._backlog += count
             self._kernel_size += count
@@ -142,7 +155,7 @@ class Dispatcher:
             limit = 2 * MIN_SEND_SIZE
         else:
             limit = _MAX_SEND_SIZE
-        window = max(2 * MIN_SEND_SIZE, int(self.get_service_rate() * _WINDOW_TIME))
+        window = max(2 * MIN_SEND_SIZE, int(self._get_interface_rate() * _WINDOW_TIME))
         # What the kernel holds cannot be cancelled, and delays the keepalives that report a slowdown.
         seems_slow = self._rate_samples[-1] < self._slow_rate and now - self._rate_time < _RATE_LIFETIME
         if not seems_slow and (flow.priority <= Priority.MARGIN or not self.scheduler.has_reserved_traffic(now)):
@@ -171,9 +184,6 @@ class Dispatcher:
         if self._sample_time >= _RATE_SAMPLE_TIME and self._sample_bytes > 0:
             # A sample is too low if the interface was idle between two measurements, so the highest one counts.
             self._rate_samples.append(self._sample_bytes / self._sample_time)
-            was_slow = self.is_slow()
             self._measured_rate, self._rate_time = max(self._rate_samples), now
-            if self.is_slow() and not was_slow:
-                for sender in self.scheduler.list_connections():
-                    self._loop.call_soon(sender.send_message, CONNECTION_REQUEST_ID)
+            self.announce_slowdown()
             self._sample_bytes, self._sample_time = 0, 0.0

@@ -5,7 +5,7 @@ import contextlib
 import ssl
 from collections.abc import Iterable
 
-from costage.blockserver.channel import WOULD_BLOCK, Channel
+from costage.blockserver.network.channel import WOULD_BLOCK, Channel
 from costage.model.config import split_address
 from costage.model.errors import UnavailableError
 from costage.model.striping.geometry import BLOCK_SIZE

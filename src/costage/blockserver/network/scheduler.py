@@ -45,7 +45,7 @@ class TokenBucket:
         self.ready_time = -math.inf
         self._burst_time = burst_time
 
-    def consume(self, now: float, byte_count: int) -> None:
+    def consume(self, now: float, byte_count: float) -> None:
         self.ready_time = max(self.ready_time, now - self._burst_time) + byte_count / self.rate
 
 
@@ -118,9 +118,6 @@ class ReadScheduler(Generic[Connection]):
             del flow.connections[connection]
             if not flow.connections:
                 del self._ready_flows[flow]
-
-    def list_connections(self) -> list[Connection]:
-        return list(self._connection_flows)
 
     def choose_flow(self, now: float) -> tuple[Flow[Connection] | None, float]:
         """Return the flow that sends next, and the time when a rate limit next releases a flow."""

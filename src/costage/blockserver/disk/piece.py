@@ -4,13 +4,19 @@ The index is only a cache. Each block carries its number and tags, so `scan_bloc
 in an append, a truncation or corruption. Stored blocks never move.
 """
 
+import contextlib
 import errno
+import fcntl
+import itertools
 import os
 import struct
+from collections.abc import Sequence
 from pathlib import Path
 
 from xxhash import xxh3_64_intdigest
 
+from costage.blockserver.disk.meter import Segment
+from costage.model.linux import PageCacheProbe
 from costage.model.striping.geometry import BLOCK_SIZE, PAGE_SIZE
 from costage.model.striping.tags import TAGS_SIZE, Buffer, TaggedBlock, count_pages, verify_block
 from costage.protocol.block import MAX_RECORD_SIZE, PieceKey
@@ -30,6 +36,9 @@ _PIECE_MAGIC = b"CSTP"
 _BLOCK_MAGIC = b"CSTB"
 _BLOCK_PREFIX_SIZE = BLOCK_HEADER.size + TAGS_SIZE
 MAX_BLOCK_COUNT = 1 << 20
+SLOT_SIZE = PAGE_SIZE + BLOCK_SIZE
+"""A buffer for a block as it is stored: the page that ends with its tags, and its data."""
+_serial_numbers = itertools.count()
 
 
 def _get_data_offset(previous_end: int) -> int:
@@ -53,20 +62,57 @@ class PieceFile:
         """The data offset and length of each block, by number."""
         self.end_offset = PIECE_HEADER.size
         """The end of the last block, where the index starts."""
-        self.is_in_memory = False
+        self.serial_number = next(_serial_numbers)
+        """Identifies this version of the piece: the store opens it again after each change."""
         self.has_read_error = False
         """Whether the disk has refused a read of a block, which may therefore still be intact."""
         self._advice = os.POSIX_FADV_NORMAL
+        self._probe: PageCacheProbe | None = None
 
     def __del__(self) -> None:
         # Replies in progress keep the file open through their references, also after its deletion.
         if self.descriptor >= 0:
             os.close(self.descriptor)
 
-    def set_advice(self, advice: int) -> None:
-        if advice != self._advice:
-            self._advice = advice
-            os.posix_fadvise(self.descriptor, 0, 0, advice)
+    def is_cached(self, offset: int, length: int) -> bool:
+        """Return whether a range of a committed piece is in the page cache. This does not block."""
+        if self._probe is None:
+            try:
+                self._probe = PageCacheProbe(self.descriptor, self.end_offset)
+            except OSError:
+                return False  # The read that follows reports a failed disk.
+        return self._probe.is_cached(offset, length)
+
+    def cache_segments(self, segments: Sequence[Segment], *, reads_ahead: bool) -> bool:
+        """Read `segments` into the page cache, and return whether all were read."""
+        try:
+            if (advice := os.POSIX_FADV_SEQUENTIAL if reads_ahead else os.POSIX_FADV_RANDOM) != self._advice:
+                self._advice = advice
+                os.posix_fadvise(self.descriptor, 0, 0, advice)
+            for offset, length in () if reads_ahead else sorted(segments):
+                os.posix_fadvise(self.descriptor, offset, length, os.POSIX_FADV_WILLNEED)
+            with open(os.devnull, "wb", buffering=0) as sink:
+                return all(os.sendfile(sink.fileno(), self.descriptor, *each) == each[1] for each in segments)
+        except OSError:
+            return False
+
+    def read_run(self, blocks: Sequence[Segment], slots: Sequence[memoryview]) -> bool:
+        """Read each of `blocks` into its page-aligned slot, past the page cache, and return whether all were read."""
+        ranges: list[tuple[int, int, list[memoryview]]] = []
+        for (offset, length), slot in sorted(zip(blocks, slots, strict=True), key=lambda pair: pair[0]):
+            is_adjacent = bool(ranges) and ranges[-1][1] == offset - PAGE_SIZE
+            start, _, buffers = ranges.pop() if is_adjacent else (offset - PAGE_SIZE, 0, [])
+            ranges.append((start, offset + length, [*buffers, slot[: (1 + count_pages(length)) * PAGE_SIZE]]))
+        try:
+            with open(f"/proc/self/fd/{self.descriptor}", "rb", buffering=0) as file:
+                with contextlib.suppress(OSError):  # Some file systems have only buffered reads.
+                    fcntl.fcntl(file, fcntl.F_SETFL, os.O_DIRECT)
+                return all(os.preadv(file.fileno(), buffers, start) >= end - start for start, end, buffers in ranges)
+        except OSError:
+            return False
+
+    def get_slot_offset(self, number: int, file_offset: int) -> int:
+        return file_offset - self.blocks[number][0] + PAGE_SIZE
 
     def get_size(self) -> int:
         return os.fstat(self.descriptor).st_size

@@ -1,16 +1,16 @@
 """The send side of one connection: queued reads, which the dispatcher releases, and messages, which go at once."""
 
-import asyncio
 import bisect
 import contextlib
+import functools
 import operator
 import socket
 
-from costage.blockserver.channel import WOULD_BLOCK, Channel
-from costage.blockserver.disk import Disk
-from costage.blockserver.dispatcher import Dispatcher
-from costage.blockserver.reply import NotCachedError, ReadReply
-from costage.blockserver.scheduler import Priority
+from costage.blockserver.disk.driver import Disk
+from costage.blockserver.network.channel import WOULD_BLOCK, Channel
+from costage.blockserver.network.dispatcher import Dispatcher
+from costage.blockserver.network.loads import Loader
+from costage.blockserver.network.reply import NotInMemoryError, ReadReply
 from costage.model.errors import CostageError, ProtocolError
 from costage.protocol.block import (
     CONNECTION_REQUEST_ID,
@@ -19,6 +19,7 @@ from costage.protocol.block import (
     REPLY_HEADER,
     STATUS_OK,
     BlockMissingError,
+    PieceKey,
     ServerBusyError,
     get_error_status,
 )
@@ -36,23 +37,29 @@ class Outbox:
         self.channel = channel
         self.claims = Claims("", 0)
         self.site = ""
+        self.loader = Loader(disk, self._send_result)
         self._dispatcher = dispatcher
         self._disk = disk
         self._reads: dict[int, ReadReply] = {}
         self._queue: list[ReadReply] = []
-        """The values of `_reads` in order of deadline, except that a reply in progress stays first."""
+        """The reads that do not wait for the disk, in order of deadline. A started reply stays first in any case."""
         self._queued_bytes = self._extent_count = 0
         self._messages = bytearray()
         self._is_blocked = self._is_loading = self._is_closed = False
 
     @property
     def has_reads(self) -> bool:
-        return bool(self._reads)
+        return bool(self._reads or self.loader.loads)
+
+    def announce_load(self) -> None:
+        if self.has_reads:
+            self.send_message(CONNECTION_REQUEST_ID)
 
     def set_claims(self, claims: Claims) -> None:
         self._dispatcher.queued_bytes[self.claims.request_class] -= self._queued_bytes
         self._dispatcher.queued_bytes[claims.request_class] += self._queued_bytes
         self.claims = claims
+        self.loader.set_claims(claims)
         self._dispatcher.scheduler.remove_connection(self)
         self._resume_sending()
 
@@ -71,8 +78,7 @@ class Outbox:
         self._reads[reply.request_id] = reply
         self._account_read(reply, 1)
         reply.deadline = deadline
-        is_in_progress = bool(self._queue) and (self._queue[0].is_started or self._is_loading)
-        bisect.insort(self._queue, reply, lo=is_in_progress, key=_get_deadline)
+        self._enqueue_reply(reply)
         if self._dispatcher.is_slow():
             self.send_message(CONNECTION_REQUEST_ID)
         elif self._queue[0] is reply:
@@ -81,6 +87,7 @@ class Outbox:
                 self._resume_sending()
 
     def cancel_read(self, request_id: int) -> None:
+        self.loader.cancel_load(request_id)
         reply = self._reads.get(request_id)
         if reply is not None and not reply.is_started:
             self._remove_read(reply)
@@ -97,19 +104,22 @@ class Outbox:
     def send_error(self, request_id: int, error: CostageError) -> None:
         self.send_message(request_id, str(error).encode(), get_error_status(error))
 
-    def send_reply(self, limit: int, priority: Priority) -> int:
+    def send_reply(self, limit: int) -> int:
         reply = self._queue[0]
         count = 0
         try:
             load = self._dispatcher.estimate_load(self.claims.request_class, reply.length)
-            count = reply.send_data(self._disk.store, self.channel, limit, *load)
+            count = reply.send_data(self._disk, self.channel, limit, *load)
             if reply.is_finished:
                 self._remove_read(reply)
+                self.loader.record_reply(reply)
         except WOULD_BLOCK:
             self._wait_writable()
-        except NotCachedError:
-            self._is_loading = True
-            self._disk.load_reply(reply, priority).add_done_callback(lambda future: self._finish_load(reply, future))
+        except NotInMemoryError as error:
+            self._is_loading = reply.is_started
+            if not reply.is_started:
+                del self._queue[0]
+            self.loader.fetch_segments(reply, error.segments, functools.partial(self._continue_read, reply))
         except CostageError as error:
             self._fail_read(reply, error)
         except OSError:
@@ -125,6 +135,7 @@ class Outbox:
         self._dispatcher.scheduler.remove_connection(self)
         for reply in list(self._reads.values()):
             self._remove_read(reply)
+        self.loader.close()
         with contextlib.suppress(OSError):
             # `SSLSocket.shutdown` would also switch the receiving task to the raw stream.
             socket.socket.shutdown(self.channel.socket, socket.SHUT_RDWR)
@@ -140,7 +151,7 @@ class Outbox:
                 self._wait_writable()
             except OSError:
                 self.close()
-        if self._reads and not self._is_blocked and not self._is_loading:
+        if self._queue and not self._is_blocked and not self._is_loading:
             self._dispatcher.add_sender(self, self.claims, self.site, self._queue[0].deadline)
         else:
             self._dispatcher.scheduler.remove_connection(self)
@@ -159,25 +170,39 @@ class Outbox:
             self._is_blocked = is_blocked
             self._dispatcher.count_blocked_sender(self.site, 1 if is_blocked else -1)
 
-    def _finish_load(self, reply: ReadReply, future: asyncio.Future[None]) -> None:
-        self._is_loading = False
-        error = future.exception()
-        if error is not None and self._reads.get(reply.request_id) is reply:
-            self._fail_read(reply, error if isinstance(error, CostageError) else CostageError(repr(error)))
+    def _enqueue_reply(self, reply: ReadReply) -> None:
+        bisect.insort(self._queue, reply, lo=bool(self._queue) and self._queue[0].is_started, key=_get_deadline)
+
+    def _continue_read(self, reply: ReadReply, error: Exception | None) -> None:
+        if self._reads.get(reply.request_id) is not reply:
+            return
+        if error is not None:
+            self._fail_read(reply, error)
+        elif reply.is_started:
+            self._is_loading = False
+        else:
+            self._enqueue_reply(reply)
         self._resume_sending()
 
-    def _fail_read(self, reply: ReadReply, error: CostageError) -> None:
-        if isinstance(error, BlockMissingError):
-            self._disk.store.inventory.report_damage(reply.key)
+    def _fail_read(self, reply: ReadReply, error: Exception) -> None:
         if reply.is_started:
             self.close()
         else:
             self._remove_read(reply)
-            self.send_error(reply.request_id, error)
+        self._send_result(reply.request_id, reply.key, error)
+
+    def _send_result(self, request_id: int, key: PieceKey, error: Exception | None) -> None:
+        if isinstance(error, BlockMissingError):
+            self._disk.store.inventory.report_damage(key)
+        if error is None:
+            self.send_message(request_id)
+        else:
+            self.send_error(request_id, error if isinstance(error, CostageError) else CostageError(repr(error)))
 
     def _remove_read(self, reply: ReadReply) -> None:
         del self._reads[reply.request_id]
-        self._queue.remove(reply)
+        if reply in self._queue:
+            self._queue.remove(reply)
         self._account_read(reply, -1)
 
     def _account_read(self, reply: ReadReply, sign: int) -> None:

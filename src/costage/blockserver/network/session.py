@@ -12,18 +12,15 @@ from dataclasses import dataclass
 from datetime import UTC, datetime
 from typing import NamedTuple
 
-from costage.blockserver.channel import Channel
-from costage.blockserver.disk import Disk
-from costage.blockserver.dispatcher import Dispatcher
-from costage.blockserver.outbox import Outbox
-from costage.blockserver.piece import PieceFile
-from costage.blockserver.relay import Relay
-from costage.blockserver.reply import ReadReply
-from costage.blockserver.store import PendingWrite
-from costage.blockserver.substitute import Substitute
-from costage.blockserver.tunnel import Forwarder
+from costage.blockserver.disk.driver import Disk
+from costage.blockserver.disk.store import PendingWrite
+from costage.blockserver.network.channel import Channel
+from costage.blockserver.network.dispatcher import Dispatcher
+from costage.blockserver.network.outbox import Outbox
+from costage.blockserver.network.reply import ReadReply
+from costage.blockserver.network.tunnel import Forwarder
 from costage.model.errors import AccessDeniedError, AuthenticationError, CostageError, ProtocolError
-from costage.model.striping.geometry import BLOCK_SIZE
+from costage.model.striping.geometry import BLOCK_SIZE, MAX_PARITY_COUNT, get_parity_index, get_parity_number
 from costage.model.striping.tags import TAGS_SIZE, TaggedBlock
 from costage.protocol.block import (
     BODY_LENGTHS,
@@ -31,16 +28,16 @@ from costage.protocol.block import (
     CONNECTION_REQUEST_ID,
     HELLO,
     KEEPALIVE_INTERVAL,
+    MAX_SLACK,
     MIN_SLACK,
-    RELAY_BODY,
     REQUEST_HEADER,
-    SUBSTITUTE_PREFIX,
     WRITE_PREFIX,
     BlockMissingError,
     Operation,
     PieceKey,
     ServerBusyError,
     configure_wide_area_socket,
+    decode_block_numbers,
     decode_extents,
     decode_hello,
 )
@@ -54,7 +51,7 @@ STALLED_WRITE_TIMEOUT = 3.0
 MAX_OPEN_WRITES = 256
 MAX_TASKS = 1024
 _MAX_CACHED_GRANTS = 64
-_READ_OPERATIONS = Operation.READ_BLOCK, Operation.READ_PAGES
+_READ_OPERATIONS = Operation.READ_BLOCK, Operation.READ_PAGES, Operation.LOAD
 
 
 @dataclass(frozen=True)
@@ -68,8 +65,6 @@ class ServerContext:
     tls_context: ssl.SSLContext
     disk: Disk
     dispatcher: Dispatcher
-    relay: Relay
-    substitute: Substitute
     forwarder: Forwarder
     handle_management: Callable[[memoryview], Awaitable[bytes]]
 
@@ -88,6 +83,9 @@ class _Request(NamedTuple):
     def key(self) -> PieceKey:
         return PieceKey(self.content_id, self.generation)
 
+    def compute_deadline(self) -> float:
+        return time.monotonic() + max(self.slack_milliseconds / 1000, MIN_SLACK)
+
 
 class Session:
     def __init__(self, server: ServerContext, client_socket: socket.socket) -> None:
@@ -100,12 +98,13 @@ class Session:
         self._writes: dict[int, PendingWrite] = {}
         self._tasks: set[asyncio.Task[None]] = set()
         self._cancellable_tasks: dict[int, asyncio.Task[None]] = {}
-        self._relayed_block: Awaitable[PieceFile | CostageError] | None = None
+        self._is_relayed = False
         self._is_in_request = False
         # While a block is arriving: the channel's byte count at the last tick, and the time since it changed.
         self._block_progress: tuple[int, float] | None = None
 
     async def run(self) -> None:
+        self._server.dispatcher.slowdown_callbacks.add(self._outbox.announce_load)
         try:
             async with asyncio.timeout(HANDSHAKE_TIMEOUT):
                 await self._perform_handshake()
@@ -122,15 +121,16 @@ class Session:
         except (EOFError, OSError):
             pass  # The client has gone, failed the TLS handshake or timed out.
         finally:
+            self._server.dispatcher.slowdown_callbacks.remove(self._outbox.announce_load)
             self._outbox.close()
             self._channel.close()
             for task in self._cancellable_tasks.values():
                 task.cancel()
-            discards = [self._disk.run(self._disk.store.discard_write, write) for write in self._writes.values()]
-            await asyncio.gather(*discards, *self._tasks, return_exceptions=True)
+            await asyncio.gather(*map(self._discard_write, self._writes.values()), *self._tasks, return_exceptions=True)
 
     def handle_tick(self) -> None:
         """Call this every `KEEPALIVE_INTERVAL`."""
+        self._outbox.loader.remove_finished_scans()
         if self._block_progress is not None:
             received_bytes, stall_time = self._block_progress
             arrived_bytes = self._channel.count_arrived_bytes()
@@ -199,30 +199,25 @@ class Session:
         return start
 
     def _queue_read(self, request: _Request, body: memoryview, *, is_last: bool = False) -> None:
-        relayed_block, self._relayed_block = self._relayed_block, None
+        is_relayed, self._is_relayed = self._is_relayed, False
         try:
             self._authorize_read(request)
+            if is_relayed:
+                raise BlockMissingError("this server relays no blocks")
+            if request.operation == Operation.LOAD:
+                self._queue_load(request, decode_block_numbers(body))
+                return
             extents, length = decode_extents(body) if body else (None, BLOCK_SIZE)
             reply = ReadReply(request.request_id, request.key, request.block_number, extents, length)
-            deadline = time.monotonic() + max(request.slack_milliseconds / 1000, MIN_SLACK)
-            if relayed_block is None:
-                self._outbox.add_read(reply, deadline, is_last=is_last)
-            else:
-                self._tasks.add(task := asyncio.create_task(self._queue_relayed_read(reply, deadline, relayed_block)))
-                task.add_done_callback(self._tasks.discard)
+            self._outbox.add_read(reply, request.compute_deadline(), is_last=is_last)
         except CostageError as error:
             self._outbox.send_error(request.request_id, error)
 
-    async def _queue_relayed_read(
-        self, reply: ReadReply, deadline: float, relayed_block: Awaitable[PieceFile | CostageError]
-    ) -> None:
-        try:
-            if isinstance(piece := await asyncio.shield(relayed_block), CostageError):
-                raise BlockMissingError(f"cannot relay: {piece}")
-            reply.use_copy(piece)
-            self._outbox.add_read(reply, deadline)
-        except CostageError as error:
-            self._outbox.send_error(reply.request_id, error)
+    def _queue_load(self, request: _Request, numbers: list[int]) -> None:
+        duration = min(max(request.block_number / 1000, 0), MAX_SLACK)
+        self._outbox.loader.add_load(request.request_id, request.key, numbers, request.compute_deadline(), duration)
+        if self._server.dispatcher.is_slow():
+            self._outbox.announce_load()
 
     async def _receive_request(self, request: _Request) -> None:
         """Consume the request's body, and handle it. An exception ends the connection."""
@@ -236,7 +231,7 @@ class Session:
             self._authenticate_client(body)
         elif request.operation == Operation.ABORT_WRITE:
             if write := self._writes.pop(WRITE_PREFIX.unpack(body)[0], None):
-                await self._disk.run(self._disk.store.discard_write, write)
+                await self._discard_write(write)
         else:
             try:
                 self._handle_request(request, body)
@@ -248,32 +243,26 @@ class Session:
     def _handle_request(self, request: _Request, body: memoryview) -> None:
         request_id = request.request_id
         match request.operation:
-            case Operation.READ_BLOCK | Operation.READ_PAGES:
+            case Operation.READ_BLOCK | Operation.READ_PAGES | Operation.LOAD:
                 self._queue_read(request, body)
-            case Operation.RELAY:
-                self._authorize_read(request)
-                length, origin = RELAY_BODY.unpack(body)
-                origin = origin.rstrip(b"\0").decode(errors="replace")
-                self._relayed_block = self._server.relay.obtain_block(request.key, request.block_number, length, origin)
-            case Operation.SUBSTITUTE:
-                self._authorize_read(request)
-                row = tuple(bytes(body[SUBSTITUTE_PREFIX.size :]).decode(errors="replace").split())
-                self._relayed_block = self._server.substitute.obtain_block(
-                    request.key, request.block_number, SUBSTITUTE_PREFIX.unpack_from(body)[0], row
-                )
+            case Operation.RELAY | Operation.SUBSTITUTE:
+                self._is_relayed = True
+            case Operation.PING:
+                self._outbox.send_message(request_id)
             case Operation.CANCEL:
                 self._outbox.cancel_read(request_id)
                 if task := self._cancellable_tasks.get(request_id):
                     task.cancel()
             case Operation.REPORT_CORRUPTION:
                 self._authorize_read(request)
-                self._server.substitute.discard_block(request.key, request.block_number)
+                if piece := self._disk.store.get_open_piece(request.key):
+                    self._disk.runs.discard_block(piece, request.block_number)
                 self._start_task(request_id, lambda: self._disk.run(self._check_block, request))
             case Operation.COMMIT_WRITE:
                 write_id = WRITE_PREFIX.unpack_from(body)[0]
                 arguments = self._get_write(request, write_id), request.block_number, bytes(body[WRITE_PREFIX.size :])
                 del self._writes[write_id]
-                self._start_task(request_id, lambda: self._disk.run(self._disk.store.commit_write, *arguments))
+                self._start_task(request_id, lambda: self._commit_write(*arguments))
             case Operation.MANAGE:
                 self._check_expiry()
                 task = self._start_task(request_id, lambda: self._server.handle_management(body))
@@ -298,14 +287,32 @@ class Session:
                 block = TaggedBlock(request.block_number, data, prefix[WRITE_PREFIX.size :])
                 if request.operation == Operation.WRITE_BLOCK:
                     await self._disk.run(self._disk.store.write_block, write, block)
+                    stack.close()
+                    await self._disk.writeback.record_block(write, self._outbox.loader.account)
                     self._outbox.send_message(request.request_id)
                     return
                 del self._writes[write_id]
-                store, cleanup = self._disk.store, stack.pop_all()
-                task = self._start_task(request.request_id, lambda: self._disk.run(store.write_piece, write, block))
+                self._disk.writeback.discard_write(write)
+                write_piece, account, cleanup = (
+                    self._disk.store.write_piece,
+                    self._outbox.loader.account,
+                    stack.pop_all(),
+                )
+                task = self._start_task(
+                    request.request_id, lambda: self._disk.run(write_piece, write, block, account=account)
+                )
                 task.add_done_callback(lambda _: cleanup.close())
             except CostageError as error:
                 self._outbox.send_error(request.request_id, error)
+
+    async def _commit_write(self, write: PendingWrite, block_count: int, record: bytes) -> None:
+        await self._disk.writeback.finish_write(write)
+        account = self._outbox.loader.account
+        await self._disk.run(self._disk.store.commit_write, write, block_count, record, account=account)
+
+    def _discard_write(self, write: PendingWrite) -> asyncio.Future[None]:
+        self._disk.writeback.discard_write(write)
+        return self._disk.run(self._disk.store.discard_write, write)
 
     def _get_write(self, request: _Request, write_id: int) -> PendingWrite:
         """Authorize a block or a commit, and return its write."""
@@ -315,7 +322,9 @@ class Session:
             raise ProtocolError(f"write {write_id} belongs to piece {write.key}, not {request.key}")
         implied_block_count = 0
         if request.operation != Operation.COMMIT_WRITE:
-            implied_block_count = max(request.block_number + 1, -request.block_number, write.block_count + 1)
+            number = request.block_number
+            stripe_index = get_parity_number(0, min(get_parity_index(min(number, -1)), MAX_PARITY_COUNT - 1)) - number
+            implied_block_count = 1 + max(number, stripe_index, write.block_count)
         self._server.authority.check_write_grant(self._outbox.claims, write.key, request.grant, implied_block_count)
         if write_id not in self._writes and len(self._writes) >= MAX_OPEN_WRITES:
             raise ServerBusyError(f"the connection already has {MAX_OPEN_WRITES} open writes")

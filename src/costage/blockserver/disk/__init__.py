@@ -1,0 +1,1 @@
+"""The pieces of one disk, and the order and measurement of its operations."""

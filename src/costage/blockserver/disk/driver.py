@@ -1,0 +1,181 @@
+"""Runs the disk scheduler's operations in threads, and owns the buffers of blocks on their way to and from the disk."""
+
+import asyncio
+import contextlib
+import functools
+import math
+import mmap
+import time
+from collections.abc import Callable
+from typing import Any, TypeVar, TypeVarTuple
+
+from costage.blockserver.disk.meter import RUN_RATE, SEEK_TIME, Segment, estimate_service_time
+from costage.blockserver.disk.operations import SCRUB_PRIORITY, Callback, DiskAccount, DiskOperation
+from costage.blockserver.disk.piece import SLOT_SIZE, PieceFile
+from costage.blockserver.disk.runs import RunTable
+from costage.blockserver.disk.scheduler import MAX_RUNNING_COUNT, DiskScheduler
+from costage.blockserver.disk.store import PieceStore
+from costage.blockserver.disk.threads import Outcome, ThreadPool
+from costage.blockserver.disk.writeback import Writeback
+from costage.model.errors import IntegrityError
+from costage.model.striping.geometry import BLOCK_SIZE
+from costage.protocol.block import PieceKey
+
+WRITE_BUFFER_COUNT = 16
+HUNG_DISK_TIMEOUT = 120.0
+MAX_RUN_MEMORY = 10**9
+_IDLE_MEMORY_TIMEOUT = 60.0
+_BACKLOG_LIFETIME = 0.02
+
+_Arguments = TypeVarTuple("_Arguments")
+_Result = TypeVar("_Result")
+
+
+class Disk:
+    def __init__(self, store: PieceStore, run_memory: int = MAX_RUN_MEMORY) -> None:
+        self.store = store
+        self.runs = RunTable(max(run_memory // SLOT_SIZE, 1), self._read_run)
+        self.scheduler = DiskScheduler(self.runs)
+        self.writeback = Writeback(run_memory // 2, self.submit_operation)
+        self.background_account = DiskAccount(SCRUB_PRIORITY)
+        self._memory = mmap.mmap(-1, self.runs.slot_count * SLOT_SIZE, mmap.MAP_PRIVATE)
+        with contextlib.suppress(OSError):  # The kernel may lack huge pages.
+            self._memory.madvise(mmap.MADV_HUGEPAGE)
+        view = memoryview(self._memory)
+        self._slots = [view[start : start + SLOT_SIZE] for start in range(0, len(view), SLOT_SIZE)]
+        # Scheduled operations have threads of their own, so they never queue behind an fsync.
+        self._operation_pool = ThreadPool(MAX_RUNNING_COUNT, "disk-operation")
+        self._call_pool = ThreadPool(32, "disk-call")
+        self._buffer_semaphore = asyncio.Semaphore(WRITE_BUFFER_COUNT)
+        self._free_buffers: list[memoryview] = []
+        self._loop = asyncio.get_running_loop()
+        self._is_dispatch_scheduled = self._is_closed = False
+        self._run_time = math.inf
+        self._open_callbacks: dict[tuple[DiskAccount, PieceKey], list[Callback]] = {}
+        self._backlogs: dict[int, tuple[float, float]] = {}
+
+    @property
+    def is_out_of_buffers(self) -> bool:
+        return self._buffer_semaphore.locked()
+
+    def get_read_error(self) -> str | None:
+        pools = self._operation_pool, self._call_pool
+        duration = time.monotonic() - min(next(iter(pool.start_times.values()), math.inf) for pool in pools)
+        if duration > HUNG_DISK_TIMEOUT:
+            return f"a disk operation has not returned for {duration:.0f} s"
+        return self.store.read_error
+
+    def get_service_rate(self, configured_rate: float) -> float:
+        """Return `configured_rate`, reduced as far as the disk is slower than both it and the reference disk."""
+        return min(configured_rate, max(configured_rate, RUN_RATE) * self.scheduler.get_speed(time.monotonic()))
+
+    def estimate_backlog(self, priority: int) -> float:
+        now, (estimate_time, backlog) = time.monotonic(), self._backlogs.get(priority, (-math.inf, 0.0))
+        if now - estimate_time > _BACKLOG_LIFETIME:
+            self._backlogs[priority] = now, (backlog := self.scheduler.estimate_backlog(now, priority))
+        return backlog
+
+    def find_loaded_block(self, piece: PieceFile, number: int) -> memoryview | None:
+        """Return a block's slot, in the format of `PieceFile.read_run`. It is valid until the caller yields."""
+        return None if (index := self.runs.find_slot(piece, number)) is None else self._slots[index]
+
+    def run(
+        self, function: Callable[[*_Arguments], _Result], *arguments: *_Arguments, account: DiskAccount | None = None
+    ) -> asyncio.Future[_Result]:
+        """Start a call at once, outside the scheduler's queue. With `account`, its duration counts as disk time."""
+        future: asyncio.Future[_Result] = self._loop.create_future()
+        if account:
+            self.scheduler.meter.record_start(time.monotonic())
+        handler = functools.partial(self._finish_call, future, account)
+        self._call_pool.submit_call(lambda: function(*arguments), handler)
+        return future
+
+    def submit_operation(self, operation: DiskOperation) -> None:
+        self.scheduler.add_operation(time.monotonic(), operation)
+        self.schedule_dispatch()
+
+    def open_piece(self, account: DiskAccount, deadline: float, key: PieceKey, callback: Callback) -> None:
+        """The callbacks of one account run in order, so a read finds the load that preceded it."""
+        if (account, key) not in self._open_callbacks:
+            callbacks = self._open_callbacks[account, key] = [lambda _: self._open_callbacks.pop((account, key))]
+            # The inode and the index take a seek each. A more urgent read may join, so it is due at once.
+            deadline, expected_time = min(deadline, time.monotonic()), 2 * SEEK_TIME
+            self.submit_operation(
+                DiskOperation(account, deadline, expected_time, lambda _: self.store.open_piece(key), callbacks)
+            )
+        self._open_callbacks[account, key].append(callback)
+
+    def cache_segments(
+        self, account: DiskAccount, deadline: float, piece: PieceFile, segments: list[Segment], callback: Callback
+    ) -> None:
+        """Read bytes that no load includes into the page cache."""
+        expected_time = estimate_service_time(segments)
+        self.submit_operation(
+            DiskOperation(account, deadline, expected_time, self._read_segments, [callback], piece, segments)
+        )
+
+    def schedule_dispatch(self) -> None:
+        """Start operations after the other requests of this event loop iteration, which may be merged with them."""
+        if not self._is_dispatch_scheduled:
+            self._is_dispatch_scheduled = True
+            self._loop.call_soon(self._dispatch_operations)
+
+    def handle_tick(self) -> None:
+        """Start the runs that time alone has made due, and return the memory of an idle server."""
+        self.runs.expire_scans(now := time.monotonic())
+        self._dispatch_operations()
+        if now - self._run_time > _IDLE_MEMORY_TIMEOUT and self.runs.clear_slots():
+            self._run_time = math.inf
+            self._memory.madvise(mmap.MADV_DONTNEED)
+
+    async def acquire_buffer(self) -> memoryview:
+        await self._buffer_semaphore.acquire()
+        return self._free_buffers.pop() if self._free_buffers else memoryview(mmap.mmap(-1, BLOCK_SIZE))
+
+    def release_buffer(self, buffer: memoryview) -> None:
+        self._free_buffers.append(buffer)
+        self._buffer_semaphore.release()
+
+    def close(self) -> None:
+        self._is_closed = True
+        self._operation_pool.close()
+        self._call_pool.close()
+
+    def _dispatch_operations(self) -> None:
+        self._is_dispatch_scheduled = False
+        while not self._is_closed and (operation := self.scheduler.start_operation(time.monotonic())):
+            handler = functools.partial(self._finish_operation, operation)
+            self._operation_pool.submit_call(functools.partial(operation.function, operation), handler)
+
+    def _finish_operation(self, operation: DiskOperation, outcome: Outcome) -> None:
+        self.scheduler.finish_operation(time.monotonic(), operation, outcome.duration, outcome.device_size)
+        self._dispatch_operations()
+        for callback in operation.callbacks:
+            callback(outcome.error)
+
+    def _finish_call(self, future: asyncio.Future[Any], account: DiskAccount | None, outcome: Outcome) -> None:
+        if account:
+            self.scheduler.charge_account(time.monotonic(), account, outcome.duration * bool(outcome.device_size))
+        if future.cancelled():
+            return
+        if outcome.error is None:
+            future.set_result(outcome.result)
+        else:
+            future.set_exception(outcome.error)
+
+    def _read_run(self, slot_indexes: list[int], operation: DiskOperation) -> None:
+        assert operation.piece is not None
+        self._run_time = time.monotonic()
+        if not operation.piece.read_run(operation.segments, [self._slots[index] for index in slot_indexes]):
+            raise self._diagnose_piece(operation.piece)
+
+    def _read_segments(self, operation: DiskOperation) -> None:
+        assert operation.piece is not None
+        # On flash, the kernel's read-ahead replaces loads. It would multiply the traffic of page reads.
+        reads_ahead = self.scheduler.meter.is_flash and operation.segments[0][1] > BLOCK_SIZE
+        if not operation.piece.cache_segments(operation.segments, reads_ahead=reads_ahead):
+            raise self._diagnose_piece(operation.piece)
+
+    def _diagnose_piece(self, piece: PieceFile) -> IntegrityError:
+        self.store.verify_piece(piece.key)
+        return IntegrityError(f"piece {piece.key} is truncated or unreadable")

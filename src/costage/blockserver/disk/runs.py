@@ -1,0 +1,239 @@
+"""The runs that scans have announced, and the slots that hold them. Sans-I/O; see `journal/disk-scheduler.md`."""
+
+import functools
+import math
+from collections import OrderedDict
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass, field
+
+from costage.blockserver.disk.meter import RUN_BLOCK_COUNT, estimate_service_time
+from costage.blockserver.disk.operations import Callback, DiskAccount, DiskOperation
+from costage.blockserver.disk.piece import PieceFile
+from costage.protocol.capabilities import RequestClass
+
+LEAD_TIME = 1.0
+"""Once half of the slots are held, a run is loaded only this long before its deadline."""
+HOLD_TIMEOUT = 1.0
+"""A scan that is this far behind twice its announced duration holds its slots no longer."""
+SCAN_TIMEOUT = 60.0
+_MIN_BLOCK_COUNT = RUN_BLOCK_COUNT // 4
+
+
+@dataclass(slots=True, eq=False)
+class Load:
+    callback: Callback | None
+    """Called once, when the first of its blocks are in memory. Only a lack of slots divides a load."""
+
+    def finish(self, error: Exception | None) -> None:
+        callback, self.callback = self.callback, None
+        if callback:
+            callback(error)
+
+
+@dataclass(slots=True, eq=False)
+class _Block:
+    key: tuple[int, int]
+    slot_index: int
+    hold_count: int = 0
+    waiters: list[Callback] | None = field(default_factory=list)
+    """None once the block is loaded."""
+
+
+@dataclass(slots=True, eq=False)
+class Scan:
+    """What one connection has announced of one piece. Both mappings are by block number, in the order of reading."""
+
+    account: DiskAccount
+    piece: PieceFile
+    held: dict[int, _Block] = field(default_factory=dict)
+    pending: dict[int, tuple[float, Load]] = field(default_factory=dict)
+    """The deadline and the load of each block that has no slot yet."""
+    waiters: list[Callback] = field(default_factory=list)
+    read_deadline: float = math.inf
+    """The earliest of the reads in `waiters`."""
+    block_interval: float = 0.0
+    submit_time: float = 0.0
+    expiry_time: float = 0.0
+
+    @property
+    def deadline(self) -> float:
+        return min(next(iter(self.pending.values()))[0], self.read_deadline)
+
+
+class RunTable:
+    """A slot is held until its scans have passed its block, which then stays readable until the slot is reused."""
+
+    def __init__(self, slot_count: int, read_run: Callable[[list[int], DiskOperation], None]) -> None:
+        """`read_run` reads the segments of an operation into the slots with the given indexes."""
+        self.slot_count = slot_count
+        self._read_run = read_run
+        self._scans: set[Scan] = set()
+        self._blocks: dict[tuple[int, int], _Block] = {}
+        self._released_blocks: OrderedDict[_Block, None] = OrderedDict()
+        self._empty_slots = list(reversed(range(slot_count)))
+
+    @property
+    def free_count(self) -> int:
+        return len(self._empty_slots) + len(self._released_blocks)
+
+    def find_slot(self, piece: PieceFile, number: int) -> int | None:
+        block = self._blocks.get((piece.serial_number, number))
+        return block.slot_index if block and block.waiters is None else None
+
+    def add_load(
+        self, now: float, scan: Scan, numbers: Sequence[int], deadline: float, duration: float, load: Load
+    ) -> None:
+        """`scan` will read the blocks `numbers` within `duration`, from `deadline` on."""
+        self._scans.add(scan)
+        if not scan.pending:
+            scan.submit_time = now
+        scan.block_interval = duration / len(numbers)
+        scan.expiry_time = max(scan.expiry_time, max(now, deadline) + 2 * duration + HOLD_TIMEOUT)
+        is_loaded = True
+        for index, number in enumerate(numbers):
+            if number in scan.held:
+                continue
+            if not scan.pending and self.find_slot(scan.piece, number) is not None:
+                self._hold_block(scan, number)
+            else:
+                if superseded := scan.pending.get(number):
+                    superseded[1].finish(None)
+                scan.pending[number], is_loaded = (deadline + index * scan.block_interval, load), False
+        if is_loaded:
+            load.finish(None)
+
+    def cancel_load(self, scan: Scan, load: Load) -> None:
+        scan.pending = {number: entry for number, entry in scan.pending.items() if entry[1] is not load}
+        self._wake_readers(scan)
+
+    def remove_scan(self, scan: Scan) -> None:
+        self._scans.discard(scan)
+        self._release_blocks(scan, len(scan.held))
+        pending, scan.pending = scan.pending, {}
+        for _, load in pending.values():
+            load.finish(None)
+        self._wake_readers(scan)
+
+    def wait_for_block(
+        self, scan: Scan | None, piece: PieceFile, number: int, deadline: float, callback: Callback
+    ) -> bool:
+        """Return whether a load includes the block. If so, `callback` tells when to look for it again."""
+        if (block := self._blocks.get((piece.serial_number, number))) and block.waiters is not None:
+            block.waiters.append(callback)
+            return True
+        if scan is None or scan.piece is not piece or number not in scan.pending:
+            return False
+        scan.waiters.append(callback)
+        scan.read_deadline = min(scan.read_deadline, deadline)
+        return True
+
+    def record_read(self, now: float, scan: Scan, number: int, *, is_whole: bool) -> None:
+        """Release the blocks that `scan` has passed by reading block `number`, or pages of it."""
+        if number in scan.held:
+            self._release_blocks(scan, list(scan.held).index(number) + is_whole)
+            scan.expiry_time = now + 2 * scan.block_interval * len(scan.held) + HOLD_TIMEOUT
+
+    def discard_block(self, piece: PieceFile, number: int) -> None:
+        """Make later reads of the block go to the disk."""
+        self._blocks.pop((piece.serial_number, number), None)
+
+    def expire_scans(self, now: float) -> None:
+        for scan in [scan for scan in self._scans if scan.expiry_time < now and not scan.waiters]:
+            self._release_blocks(scan, len(scan.held))
+            if not scan.pending or scan.expiry_time + SCAN_TIMEOUT < now:
+                self.remove_scan(scan)
+
+    def clear_slots(self) -> bool:
+        """Forget all blocks and return True, unless one is held."""
+        while self._released_blocks and self.free_count == self.slot_count:
+            self._empty_slots.append(self._evict_block())
+        return self.free_count == self.slot_count
+
+    def estimate_pending_time(self, now: float, priority: int) -> float:
+        scans = (scan for scan in self.list_due_scans(now) if scan.account.get_priority(now) <= priority)
+        return sum(estimate_service_time(map(scan.piece.blocks.__getitem__, scan.pending)) for scan in scans)
+
+    def list_due_scans(self, now: float) -> Iterator[Scan]:
+        """Yield the scans whose next run may start."""
+        is_plentiful = 2 * self.free_count > self.slot_count + RUN_BLOCK_COUNT
+        for scan in self._scans:
+            if not scan.pending:
+                continue
+            deadline, load = next(iter(scan.pending.values()))
+            # The held blocks show the reader's real progress: deadlines pass while it is slower than it announced.
+            is_due = deadline < now + LEAD_TIME and (len(scan.held) - 1) * scan.block_interval < LEAD_TIME / 2
+            is_due = is_due and len(scan.held) <= _MIN_BLOCK_COUNT <= self._count_usable_slots(now, scan)
+            if scan.waiters or ((is_plentiful or is_due) and (load.callback or now < scan.expiry_time)):
+                yield scan
+
+    def start_run(self, now: float, scan: Scan) -> DiskOperation:
+        """Assign slots to the next blocks of a due scan. Without slots, its reads go through the page cache."""
+        deadline, (_, load) = scan.deadline, next(iter(scan.pending.values()))
+        numbers = [number for number, entry in scan.pending.items() if entry[1] is load]
+        # Taking half of the free slots gives all scans runs of about equal length, the longest that fit.
+        usable_count = self._count_usable_slots(now, scan)
+        max_count = min(max(usable_count // 2, _MIN_BLOCK_COUNT), RUN_BLOCK_COUNT)
+        del numbers[math.ceil(len(numbers) / math.ceil(len(numbers) / max_count)) :]
+        new_blocks = []
+        for number in numbers:
+            del scan.pending[number]
+            if (key := (scan.piece.serial_number, number)) not in self._blocks and self._count_usable_slots(now, scan):
+                slot_index = self._empty_slots.pop() if self._empty_slots else self._evict_block()
+                # The operation has a hold of its own, since the scan may end before it.
+                new_blocks.append(self._blocks.setdefault(key, _Block(key, slot_index, hold_count=1)))
+            if key in self._blocks:
+                self._hold_block(scan, number)
+        scan.submit_time = now
+        scan.expiry_time = max(now, deadline) + 2 * scan.block_interval * len(scan.held) + HOLD_TIMEOUT
+        segments = [scan.piece.blocks[block.key[1]] for block in new_blocks]
+        function = functools.partial(self._read_run, [block.slot_index for block in new_blocks])
+        callback = functools.partial(self._finish_run, new_blocks, load)
+        self._wake_readers(scan)
+        expected_time = estimate_service_time(segments)
+        return DiskOperation(
+            scan.account, deadline, expected_time, function, [callback], scan.piece, segments, bool(segments)
+        )
+
+    def _count_usable_slots(self, now: float, scan: Scan) -> int:
+        is_reserved = scan.account.get_priority(now) == RequestClass.RESERVED_READ
+        return max(self.free_count - (0 if is_reserved else self.slot_count // 8), 0)
+
+    def _finish_run(self, blocks: list[_Block], load: Load, error: Exception | None) -> None:
+        waiters: list[Callback] = []
+        for block in blocks:
+            waiters += block.waiters or ()
+            block.waiters = None
+            if error:
+                self._forget_block(block)
+            self._drop_hold(block)
+        load.finish(error)
+        for waiter in waiters:
+            waiter(None)  # After an error, each read finds out whether its own block is affected.
+
+    def _wake_readers(self, scan: Scan) -> None:
+        waiters, scan.waiters, scan.read_deadline = scan.waiters, [], math.inf
+        for waiter in waiters:
+            waiter(None)
+
+    def _hold_block(self, scan: Scan, number: int) -> None:
+        block = scan.held[number] = self._blocks[scan.piece.serial_number, number]
+        block.hold_count += 1
+        self._released_blocks.pop(block, None)
+
+    def _release_blocks(self, scan: Scan, block_count: int) -> None:
+        for number in list(scan.held)[:block_count]:
+            self._drop_hold(scan.held.pop(number))
+
+    def _drop_hold(self, block: _Block) -> None:
+        block.hold_count -= 1
+        if not block.hold_count:
+            self._released_blocks[block] = None
+
+    def _evict_block(self) -> int:
+        block, _ = self._released_blocks.popitem(last=False)
+        self._forget_block(block)
+        return block.slot_index
+
+    def _forget_block(self, block: _Block) -> None:
+        if self._blocks.get(block.key) is block:
+            del self._blocks[block.key]

@@ -1,0 +1,177 @@
+"""The sans-I/O choice of a disk's next operation: by class, then by deadline, merged with its neighbors by offset."""
+
+import heapq
+import itertools
+import math
+from collections import defaultdict
+from collections.abc import Mapping
+from weakref import WeakValueDictionary
+
+from costage.blockserver.disk.meter import RUN_TIME, SEEK_TIME, TRANSFER_RATE, DiskMeter, estimate_service_time
+from costage.blockserver.disk.operations import SCRUB_PRIORITY, DiskAccount, DiskOperation
+from costage.blockserver.disk.runs import RunTable, Scan
+from costage.blockserver.network.scheduler import SHORTAGE_DELAY, TokenBucket
+from costage.protocol.capabilities import Claims, RequestClass
+
+MAX_RUNNING_COUNT = 16
+_QUEUE_TIME = 1.25 * RUN_TIME
+"""An operation starts while less work than this is running: the disk never idles, and can reorder small reads."""
+_AGING_PERIOD = 16
+"""One turn in this many goes to work that has waited for longer than its limit, whatever its priority."""
+_MAX_WAIT, _MAX_SCRUB_WAIT = 2.0, 30.0
+_ALLOWANCE_BURST_TIME = 1.0
+_STALL_TIME = 0.5
+_MAX_MERGE_CANDIDATES = 64
+
+
+class DiskScheduler:
+    def __init__(self, runs: RunTable) -> None:
+        self.meter = DiskMeter()
+        self.job_times: defaultdict[int, float] = defaultdict(float)
+        """The disk seconds of each job's reads."""
+        self.writing_time = 0.0
+        """The disk seconds of recalls, fills and outputs."""
+        self._runs = runs
+        self._accounts: WeakValueDictionary[tuple[object, ...], DiskAccount] = WeakValueDictionary()
+        self._allowances: dict[int | None, TokenBucket] = {}
+        self._queues: dict[DiskAccount, list[tuple[float, int, DiskOperation]]] = {}
+        self._queued_times = [0.0] * (SCRUB_PRIORITY + 1)
+        self._running: list[DiskOperation] = []
+        self._sequence_numbers = itertools.count()
+        self._turn = 0
+        self._progress_time = -math.inf
+        self._last_serial_number = -1
+
+    def get_account(self, claims: Claims) -> DiskAccount:
+        job_id = claims.job_id if claims.request_class == RequestClass.RESERVED_READ else None
+        account = DiskAccount(claims.request_class, job_id, claims.admission_order, self._allowances.get(job_id))
+        key = claims.user, claims.job_id, claims.request_class, claims.admission_order
+        return self._accounts.setdefault(key, account)
+
+    def set_allowances(self, rates: Mapping[int, float]) -> None:
+        """Limit these jobs' reserved disk seconds a second. Their excess is best effort."""
+        previous, self._allowances = self._allowances, {}
+        for job_id, rate in rates.items():
+            bucket = self._allowances[job_id] = previous.get(job_id) or TokenBucket(rate, _ALLOWANCE_BURST_TIME)
+            bucket.rate = rate
+        for account in self._accounts.values():
+            account.allowance = self._allowances.get(account.job_id)
+
+    def expire_jobs(self) -> None:
+        for job_id in self.job_times.keys() - {account.job_id for account in self._accounts.values()}:
+            del self.job_times[job_id]
+
+    def add_operation(self, now: float, operation: DiskOperation) -> None:
+        operation.submit_time = now
+        self._queued_times[operation.account.base_priority] += operation.expected_time
+        entry = operation.deadline, next(self._sequence_numbers), operation
+        heapq.heappush(self._queues.setdefault(operation.account, []), entry)
+
+    def start_operation(self, now: float) -> DiskOperation | None:
+        """Return the operation to run now, if any. Call it again until there is none."""
+        if not self._has_room(RequestClass.RESERVED_READ) or (work := self._choose_work(now)) is None:
+            return None
+        priority = work.account.get_priority(now)
+        if not self._has_room(priority) or (priority == SCRUB_PRIORITY and self._running and not _is_aged(now, work)):
+            return None
+        operation = self._runs.start_run(now, work) if isinstance(work, Scan) else self._pop_operation(work.account)
+        operation.account.last_turn = self._turn = self._turn + 1
+        operation.start_time, operation.priority = now, priority
+        self._running.append(operation)
+        self.meter.record_start(now)
+        return operation
+
+    def finish_operation(self, now: float, operation: DiskOperation, duration: float, device_size: int) -> None:
+        """`operation` took `duration` in its thread, which transferred `device_size` bytes to or from the device."""
+        self._running.remove(operation)
+        has_used_disk = operation.is_direct or device_size > 0
+        service_time = self.charge_account(now, operation.account, duration * has_used_disk)
+        if has_used_disk:
+            self._progress_time = now
+        if has_used_disk and operation.piece:
+            size = sum(length for _, length in operation.segments)
+            fraction = 1.0 if operation.is_direct else min(device_size / size, 1.0)
+            expected_time = SEEK_TIME + fraction * (operation.expected_time - SEEK_TIME)
+            # A short read after another of its piece may need no seek, which would make a hard disk look like flash.
+            is_near = operation.piece.serial_number == self._last_serial_number and expected_time < 3 * SEEK_TIME
+            if not is_near or service_time > expected_time:
+                self.meter.record_read(expected_time, service_time)
+            self._last_serial_number = operation.piece.serial_number
+
+    def charge_account(self, now: float, account: DiskAccount, duration: float) -> float:
+        """End an operation whose start `meter` has recorded, and return its service time."""
+        service_time = self.meter.record_end(now, duration)
+        if account.allowance and account.allowance.ready_time <= now:
+            account.allowance.consume(now, service_time)
+        if account.job_id is not None:
+            self.job_times[account.job_id] += service_time
+        elif account.base_priority == RequestClass.RESERVED_WRITE:
+            self.writing_time += service_time
+        return service_time
+
+    def get_speed(self, now: float) -> float:
+        """Return the meter's speed, or less while the running reads are overdue."""
+        if self._running and now - self._progress_time > _STALL_TIME and self._running[0].piece:
+            duration = now - max(self._progress_time, self._running[0].start_time)
+            if duration > _STALL_TIME:
+                return min(self.meter.speed, sum(each.expected_time for each in self._running) / duration)
+        return self.meter.speed
+
+    def estimate_backlog(self, now: float, priority: int) -> float:
+        """Return the disk seconds of the running work, and of the pending work of `priority` or above."""
+        queued_time = max(sum(self._queued_times[: priority + 1]), 0) if self._queues else 0.0
+        queued_time += self._runs.estimate_pending_time(now, priority)
+        return (queued_time + sum(each.expected_time for each in self._running)) / max(self.get_speed(now), 0.01)
+
+    def _has_room(self, priority: int) -> bool:
+        running_time = sum(each.expected_time for each in self._running if each.priority <= priority)
+        return len(self._running) < MAX_RUNNING_COUNT and running_time < _QUEUE_TIME * self.meter.speed
+
+    def _choose_work(self, now: float) -> DiskOperation | Scan | None:
+        candidates: list[DiskOperation | Scan] = [queue[0][2] for queue in self._queues.values()]
+        candidates += self._runs.list_due_scans(now)
+        if self._turn % _AGING_PERIOD == 0 and (aged := [work for work in candidates if _is_aged(now, work)]):
+            return min(aged, key=lambda work: work.account.last_turn)
+        return min(candidates, key=lambda work: _compute_rank(now, work), default=None)
+
+    def _pop_operation(self, account: DiskAccount) -> DiskOperation:
+        queue = self._queues[account]
+        operation = heapq.heappop(queue)[2]
+        self._queued_times[account.base_priority] -= operation.expected_time
+        if operation.piece and queue and not self.meter.is_flash:
+            others = [other for _, _, other in queue[:_MAX_MERGE_CANDIDATES] if other.piece is operation.piece]
+            if merged := _merge_reads(operation, others):
+                self._queued_times[account.base_priority] -= sum(other.expected_time for other in merged)
+                queue[:] = [entry for entry in queue if entry[2] not in merged]
+                heapq.heapify(queue)
+        if not queue:
+            del self._queues[account]
+        return operation
+
+
+def _is_aged(now: float, work: DiskOperation | Scan) -> bool:
+    max_wait = _MAX_SCRUB_WAIT if work.account.base_priority == SCRUB_PRIORITY else _MAX_WAIT
+    return now - max(work.submit_time, work.deadline) > max_wait
+
+
+def _compute_rank(now: float, work: DiskOperation | Scan) -> tuple[float, float, float]:
+    account, deadline = work.account, work.deadline
+    if (priority := account.get_priority(now)) != RequestClass.RESERVED_READ:
+        return priority, account.last_turn, deadline
+    return priority, account.admission_order if deadline < now - SHORTAGE_DELAY else math.inf, deadline
+
+
+def _merge_reads(operation: DiskOperation, others: list[DiskOperation]) -> set[DiskOperation]:
+    """Extend `operation`, up to a run, by those of `others` that follow it without a seek, and return them."""
+    merged = set()
+    start_offset, end_offset = min(operation.segments)[0], sum(max(operation.segments))
+    for other in sorted(others, key=lambda other: min(other.segments)):
+        offset, other_end = min(other.segments)[0], sum(max(other.segments))
+        is_in_run = start_offset <= offset and SEEK_TIME + (offset - start_offset) / TRANSFER_RATE < RUN_TIME
+        if is_in_run and offset - end_offset < SEEK_TIME * TRANSFER_RATE:
+            operation.segments += other.segments
+            operation.callbacks += other.callbacks
+            end_offset = max(end_offset, other_end)
+            merged.add(other)
+    operation.expected_time = estimate_service_time(operation.segments)
+    return merged

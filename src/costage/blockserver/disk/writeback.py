@@ -1,0 +1,89 @@
+"""Writes the blocks of arriving pieces from the page cache to the disk in runs, as scheduled operations."""
+
+import asyncio
+import contextlib
+import functools
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from costage.blockserver.disk.meter import RUN_SIZE, SEEK_TIME, TRANSFER_RATE
+from costage.blockserver.disk.operations import DiskAccount, DiskOperation
+from costage.blockserver.disk.store import PendingWrite
+from costage.model.linux import write_back_range
+
+
+@dataclass(slots=True)
+class _Progress:
+    account: DiskAccount
+    received_offset: int = 0
+    submitted_offset: int = 0
+    operation_count: int = 0
+
+    @property
+    def unsubmitted_size(self) -> int:
+        return self.received_offset - self.submitted_offset
+
+
+class Writeback:
+    """It only orders the disk's work: the commit's fsync alone makes a piece durable."""
+
+    def __init__(self, max_dirty_size: int, submit_operation: Callable[[DiskOperation], None]) -> None:
+        self._max_dirty_size = max(max_dirty_size, 2 * RUN_SIZE)
+        self._submit_operation = submit_operation
+        self._writes: dict[PendingWrite, _Progress] = {}
+        self._unsubmitted_size = self._submitted_size = 0
+        self._has_progressed = asyncio.Event()
+
+    async def record_block(self, write: PendingWrite, account: DiskAccount) -> None:
+        """Return when the disk has caught up enough for the next block of `write`."""
+        assert write.file is not None
+        progress = self._writes.setdefault(write, _Progress(account))
+        self._unsubmitted_size += write.file.end_offset - progress.received_offset
+        progress.received_offset = write.file.end_offset
+        if progress.unsubmitted_size >= RUN_SIZE:
+            self._submit_run(write)
+        elif self._unsubmitted_size > 0.75 * self._max_dirty_size:
+            self._submit_run(max(self._writes, key=lambda each: self._writes[each].unsubmitted_size))
+        # A write waits only for its own runs, so a repair that the disk postpones cannot block an output.
+        while progress.operation_count and self._unsubmitted_size + self._submitted_size > self._max_dirty_size:
+            await self._has_progressed.wait()
+
+    async def finish_write(self, write: PendingWrite) -> None:
+        """Return when what remains for the commit's fsync takes less than a seek."""
+        if progress := self._writes.get(write):
+            if progress.unsubmitted_size > SEEK_TIME * TRANSFER_RATE:
+                self._submit_run(write)
+            self.discard_write(write)
+            while progress.operation_count:
+                await self._has_progressed.wait()
+
+    def discard_write(self, write: PendingWrite) -> None:
+        if progress := self._writes.pop(write, None):
+            self._unsubmitted_size -= progress.unsubmitted_size
+
+    def _submit_run(self, write: PendingWrite) -> None:
+        progress = self._writes[write]
+        offset, size = progress.submitted_offset, progress.unsubmitted_size
+        progress.submitted_offset += size
+        progress.operation_count += 1
+        self._unsubmitted_size -= size
+        self._submitted_size += size
+
+        def finish_run(_: Exception | None) -> None:
+            progress.operation_count -= 1
+            self._submitted_size -= size
+            self._has_progressed.set()
+            self._has_progressed.clear()
+
+        function = functools.partial(_write_run, write.path, offset, size)
+        expected_time = SEEK_TIME + size / TRANSFER_RATE
+        self._submit_operation(
+            DiskOperation(progress.account, time.monotonic(), expected_time, function, [finish_run], is_direct=True)
+        )
+
+
+def _write_run(path: str, offset: int, size: int, _: DiskOperation) -> None:
+    # The kernel reports a writeback error once to each open file. With one of its own here, the commit still gets it.
+    with contextlib.suppress(OSError), open(path, "rb", buffering=0) as file:
+        write_back_range(file.fileno(), offset, size)

@@ -1,0 +1,1 @@
+"""The connections of a block server, and the order of its replies."""

@@ -1,0 +1,188 @@
+"""The reply to one read, sent from loaded runs or the page cache, without a disk wait or a buffer of its own."""
+
+import os
+import socket
+
+from costage.blockserver.disk.driver import Disk
+from costage.blockserver.disk.piece import PieceFile
+from costage.blockserver.network.channel import Channel
+from costage.model.errors import ProtocolError
+from costage.model.striping.geometry import PAGE_SIZE
+from costage.model.striping.tags import TAG_SIZE, TAGS_SIZE, Buffer, Extent
+from costage.protocol.block import REPLY_HEADER, STATUS_OK, BlockMissingError, PieceKey
+
+# Only the event loop's thread uses it, within one call. Bytes that the socket refuses are read again later.
+_SEND_BUFFER = memoryview(bytearray(1 << 19))
+_MAX_BUFFER_COUNT = os.sysconf("SC_IOV_MAX")
+
+BlockSegment = tuple[int, int, int]
+"""A block number, and an offset and a length in the piece file."""
+
+
+class NotInMemoryError(Exception):
+    """The reply cannot continue until its piece is open, and `segments` are read from the disk."""
+
+    def __init__(self, segments: list[BlockSegment]) -> None:
+        self.segments = segments
+
+
+class ReadReply:
+    __slots__ = (
+        "_block_number",
+        "_header",
+        "_segments",
+        "_tags_length",
+        "deadline",
+        "extents",
+        "is_cached",
+        "is_started",
+        "key",
+        "length",
+        "piece",
+        "request_id",
+    )
+
+    def __init__(
+        self, request_id: int, key: PieceKey, block_number: int, extents: list[Extent] | None, length: int
+    ) -> None:
+        """A page read has `extents`. A block read has `block_number`, and its `length` is an estimate."""
+        self.request_id = request_id
+        self.key = key
+        self.extents = extents
+        self.length = length
+        self.piece: PieceFile | None = None
+        self.deadline = 0.0
+        self.is_started = False
+        """Whether some bytes were sent, so that the connection can carry nothing else until the rest follows."""
+        self.is_cached = False
+        """Whether its bytes were read into the page cache. Some file systems, such as ZFS, never confirm that."""
+        self._block_number = block_number
+        self._header = b""
+        # The unsent segments, in reverse order.
+        self._segments: list[BlockSegment] = []
+        self._tags_length = 0
+
+    @property
+    def is_finished(self) -> bool:
+        return self.is_started and not self._segments
+
+    @property
+    def extent_count(self) -> int:
+        return len(self.extents) if self.extents else 1
+
+    @property
+    def last_block_number(self) -> int:
+        return self.extents[-1][0] if self.extents else self._block_number
+
+    def send_data(self, disk: Disk, channel: Channel, limit: int, queue_delay: float, service_rate: float) -> int:
+        """Send at most about `limit` bytes and return their count, or raise one of `channel.WOULD_BLOCK`."""
+        piece = self.piece
+        if piece is None:
+            if (piece := disk.store.get_open_piece(self.key)) is None:
+                raise NotInMemoryError([])
+            self._locate_segments(piece)
+        slots = self._find_slots(disk, piece)
+        if not self.is_started:
+            data_length = self.length if self.extents else self._segments[0][2] - TAGS_SIZE
+            self._header = REPLY_HEADER.pack(
+                STATUS_OK, self._tags_length, self.request_id, data_length, queue_delay, service_rate
+            )
+        if channel.is_encrypted or (self.extents and None in slots.values()):
+            return self._send_copy(self._fill_buffer(piece, slots, _SEND_BUFFER[:limit]), channel)
+        if None in slots.values():
+            return self._send_file(piece.descriptor, channel, limit)
+        count = channel.socket.sendmsg(self._list_buffers(piece, slots, limit))
+        self._advance_position(count)
+        return count
+
+    def _locate_segments(self, piece: PieceFile) -> None:
+        try:
+            if self.extents:
+                self._locate_extents(piece, self.extents)
+            else:
+                offset, length = piece.blocks[self._block_number]
+                self._segments = [(self._block_number, offset - TAGS_SIZE, TAGS_SIZE + length)]
+                self._tags_length = TAGS_SIZE
+        except KeyError as error:
+            raise BlockMissingError(f"block {error} of piece {self.key} is not stored") from None
+        self.piece = piece
+
+    def _locate_extents(self, piece: PieceFile, extents: list[Extent]) -> None:
+        tag_segments, data_segments, self._tags_length = [], [], 0
+        for number, offset, length in reversed(extents):
+            block_offset, block_length = piece.blocks[number]
+            if offset + length > block_length:
+                raise ProtocolError(f"extent with {offset=} and {length=} exceeds block {number} of {block_length} B")
+            tags_length = -(-length // PAGE_SIZE) * TAG_SIZE
+            self._tags_length += tags_length
+            tag_segments.append((number, block_offset - TAGS_SIZE + offset // PAGE_SIZE * TAG_SIZE, tags_length))
+            data_segments.append((number, block_offset + offset, length))
+        self._segments = data_segments + tag_segments
+
+    def _find_slots(self, disk: Disk, piece: PieceFile) -> dict[int, memoryview | None]:
+        """Return the slot of each block that has unsent bytes, or None if these are in the page cache."""
+        slots = {number: disk.find_loaded_block(piece, number) for number in {each[0] for each in self._segments}}
+        if not self.is_cached and None in slots.values():
+            missing = [each for each in self._segments if slots[each[0]] is None and not piece.is_cached(*each[1:])]
+            if missing:
+                raise NotInMemoryError(missing)
+            self.is_cached = not any(slots.values())
+        return slots
+
+    def _list_buffers(self, piece: PieceFile, slots: dict[int, memoryview | None], limit: int) -> list[Buffer]:
+        buffers: list[Buffer] = [self._header]
+        for number, offset, length in reversed(self._segments):
+            if limit <= 0 or len(buffers) == _MAX_BUFFER_COUNT or (slot := slots[number]) is None:
+                break
+            start = piece.get_slot_offset(number, offset)
+            buffers.append(slot[start : start + min(length, limit)])
+            limit -= length
+        return buffers
+
+    def _send_file(self, descriptor: int, channel: Channel, limit: int) -> int:
+        _, offset, length = self._segments[0]
+        while self._header:
+            self._advance_position(channel.socket.send(self._header, socket.MSG_MORE))
+        count = os.sendfile(channel.socket.fileno(), descriptor, offset, min(length, limit))
+        if not count:
+            raise NotInMemoryError(self._segments)
+        self._advance_position(count)
+        return count
+
+    def _send_copy(self, buffer: memoryview, channel: Channel) -> int:
+        # OpenSSL keeps a record that the socket refused, and expects the same bytes in the next call.
+        self.is_started |= channel.is_encrypted
+        count = channel.socket.send(buffer)
+        try:
+            while channel.is_encrypted and count < len(buffer):
+                count += channel.socket.send(buffer[count:])
+        except OSError:
+            pass  # The next call raises it again.
+        self._advance_position(count)
+        return count
+
+    def _fill_buffer(self, piece: PieceFile, slots: dict[int, memoryview | None], buffer: memoryview) -> memoryview:
+        end = len(self._header)
+        buffer[:end] = self._header
+        try:
+            for number, offset, length in reversed(self._segments):
+                target = buffer[end : end + length]
+                if (slot := slots[number]) is not None:
+                    target[:] = slot[piece.get_slot_offset(number, offset) :][: len(target)]
+                elif os.preadv(piece.descriptor, (target,), offset) != len(target):
+                    raise NotInMemoryError(self._segments)
+                end += length
+                if end >= len(buffer):
+                    break
+        except OSError:
+            raise NotInMemoryError(self._segments) from None
+        return buffer[:end]
+
+    def _advance_position(self, count: int) -> None:
+        self.is_started = True
+        self._header, count = self._header[count:], count - len(self._header)
+        while count > 0:
+            number, offset, length = self._segments.pop()
+            if count < length:
+                self._segments.append((number, offset + count, length - count))
+            count -= length

@@ -1,0 +1,128 @@
+"""Loads and writeback, on a real block server."""
+
+import asyncio
+import os
+
+import pytest
+
+from costage.blockserver.disk.piece import SLOT_SIZE, PieceFile
+from costage.model.errors import AccessDeniedError, IntegrityError
+from costage.model.striping.geometry import BLOCK_SIZE, PAGE_SIZE, get_parity_number
+from costage.model.striping.tags import TAG_SIZE
+from costage.protocol.block import BlockMissingError, Operation, PieceKey, encode_block_numbers
+from tests.block_servers import BlockServers, create_block, read_block, read_pages, write_piece
+
+KEY = PieceKey(7, 1)
+BLOCKS = [create_block(KEY, number) for number in range(19)] + [create_block(KEY, 19, 5000)]
+
+
+@pytest.fixture
+def slot_count():
+    return 64
+
+
+@pytest.fixture
+def disk_reads(monkeypatch):
+    """Record the reads of a hard disk without a page cache."""
+    reads = []
+
+    def record_calls(name):
+        method = getattr(PieceFile, name)
+
+        def call_method(piece, segments, *arguments, **options):
+            reads.append((name, len(segments)))
+            return method(piece, segments, *arguments, **options)
+
+        monkeypatch.setattr(PieceFile, name, call_method)
+
+    record_calls("read_run")
+    record_calls("cache_segments")
+    monkeypatch.setattr(PieceFile, "is_cached", lambda *_: False)
+    monkeypatch.setattr("costage.blockserver.disk.meter.MIN_FLASH_SPEED", float("inf"))
+    monkeypatch.setattr("costage.blockserver.service.run_scrubber", lambda *_: asyncio.sleep(0))
+    return reads
+
+
+@pytest.fixture
+async def cluster(tmp_path, monkeypatch, slot_count, disk_reads):
+    monkeypatch.setattr("costage.blockserver.service.choose_run_memory", lambda _: slot_count * SLOT_SIZE)
+    async with BlockServers(tmp_path) as cluster:
+        cluster.start_server("a")
+        await write_piece(cluster.get_connection("a"), KEY, BLOCKS)
+        yield cluster
+
+
+@pytest.fixture(params=["east", "west"], ids=["cleartext", "tls"])
+async def connection(request, cluster):
+    return cluster.create_pool(cluster.pool.capability, request.param).get_connection(cluster.servers["a"])
+
+
+def load_blocks(connection, numbers, key=KEY):
+    return connection.send_request(Operation.LOAD, [encode_block_numbers(numbers)], key)
+
+
+async def test_blocks_and_pages_of_a_load_cause_no_further_disk_read(connection, disk_reads):
+    extents = [(number, PAGE_SIZE, 900) for number in range(4, 20)]
+    reads = [read_block(connection, KEY, block.number, len(block.data)) for block in BLOCKS[4:]]
+    _, (data, tags), *blocks = await asyncio.gather(
+        load_blocks(connection, range(4, 20)), read_pages(connection, KEY, extents), *reads
+    )
+    assert blocks == BLOCKS[4:]
+    assert data == b"".join(block.data[PAGE_SIZE : PAGE_SIZE + 900] for block in BLOCKS[4:])
+    assert tags == b"".join(block.tags[TAG_SIZE : 2 * TAG_SIZE] for block in BLOCKS[4:])
+    assert disk_reads == [("read_run", 16)]
+
+
+async def test_clients_share_a_load_also_of_a_piece_that_is_not_open(cluster, disk_reads):
+    await cluster.stop_server("a")
+    cluster.start_server("a")
+    connections = [cluster.create_pool(cluster.pool.capability).get_connection(cluster.servers["a"]) for _ in range(3)]
+    loads = [load_blocks(connection, range(8)) for connection in connections]
+    assert await asyncio.gather(*(read_block(connection, KEY, 7) for connection in connections)) == [BLOCKS[7]] * 3
+    await asyncio.gather(*loads)
+    assert [read for read in disk_reads if read[1]] == [("read_run", 8)]
+
+
+@pytest.mark.parametrize("slot_count", [1, 6])
+async def test_loads_that_exceed_the_memory_delay_no_read_forever(connection):
+    loads = [load_blocks(connection, range(start, start + 10)) for start in (0, 10)]
+    async with asyncio.timeout(20):
+        for block in [*BLOCKS[:12], *reversed(BLOCKS)]:
+            assert await read_block(connection, KEY, block.number, len(block.data)) == block
+        await asyncio.gather(*loads)
+
+
+async def test_load_fails_like_a_read(cluster, connection):
+    with pytest.raises(BlockMissingError, match="block 20 "):
+        await load_blocks(connection, [19, 20])
+    with pytest.raises(BlockMissingError, match="not stored"):
+        await load_blocks(connection, [0], PieceKey(8, 1))
+    with pytest.raises(AccessDeniedError):
+        await load_blocks(cluster.create_pool(cluster.issue_capability("bob")).get_connection(connection.server), [0])
+    os.truncate(cluster.get_piece_path("a", KEY), 5 * BLOCK_SIZE // 2)
+    with pytest.raises(IntegrityError, match="truncated"):
+        await load_blocks(connection, range(4))
+    assert await read_block(connection, KEY, 1) == BLOCKS[1]
+    assert KEY in (await cluster.get_admin("a").get_status()).damaged_pieces
+
+
+async def test_writeback_of_a_run_starts_before_the_commit(cluster, monkeypatch):
+    lengths = []
+    monkeypatch.setattr("costage.blockserver.disk.writeback.write_back_range", lambda *call: lengths.append(call[2]))
+    write = cluster.get_connection("a").start_write(KEY._replace(generation=2))
+    await asyncio.gather(*map(write.write_block, BLOCKS))
+    async with asyncio.timeout(20):
+        while not lengths:
+            await asyncio.sleep(0.01)
+    assert lengths == [16 * SLOT_SIZE]
+    await write.commit()
+
+
+async def test_write_grant_covers_both_parity_blocks_of_its_stripes(cluster):
+    connection = cluster.create_pool(cluster.issue_capability("alice")).get_connection(cluster.servers["a"])
+    key = KEY._replace(generation=2)
+    grants = cluster.authority.issue_write_grants("alice", key.content_id, 100, [2])
+    await write_piece(connection, key, [create_block(key, get_parity_number(0, 1), 100)], grants)
+    for number in (get_parity_number(1, 0), get_parity_number(1, 1), get_parity_number(0, 2)):
+        with pytest.raises(AccessDeniedError):
+            await write_piece(connection, key, [create_block(key, number, 100)], grants)
