@@ -198,8 +198,8 @@ def test_workers_start_together_as_the_submitter_with_mounts_and_outputs(testbed
     assert [entry["message"].split()[0] for entry in list_log_entries("agent-*")] == ["started", "attempt"]
 
 
-def test_each_worker_of_a_job_with_tasks_has_its_own_allocation(slurm, alice, python):
-    script = +" | sha256sum > sum; cd $COSTAGE_SUBMIT_DIRECTORY; echo {index} >> runs; "
+def test_each_worker_of_a_job_with_tasks_has_its_own_allocation(slurm, alice, read_command):
+    script = read_command + " | sha256sum > sum; cd $COSTAGE_SUBMIT_DIRECTORY; echo {index} >> runs; "
     script += "echo $SLURMD_NODENAME > started-{index}; until [ -e finish-{index} ]; do sleep 0.2; done"
     job_id = alice.start_job(2, "--files-per-task 1 --cpus 4 --output sum", script)
     assert slurm.list_jobs("%C") == ["4", "4"]
