@@ -24,7 +24,8 @@ _logger = logging.getLogger(__name__)
 
 def _list_facts(report: AgentReport) -> list[set[object]]:
     servers = [(server.name, server.is_reconciled, server.write_error) for server in report.servers]
-    return [set(facts) for facts in (report.sealed, report.damaged, report.deleted, report.jobs, servers)]
+    jobs = [replace(job, read_size=None) for job in report.jobs]
+    return [set(facts) for facts in (report.sealed, report.damaged, report.deleted, jobs, servers)]
 
 
 class Reporter:

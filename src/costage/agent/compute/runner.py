@@ -217,7 +217,7 @@ class JobRunner:
             _logger.info("stopping the workers in %g s", command.delay, extra={"job_id": command.job_id})
             self._stop_delays[command.job_id].set_result(command.delay)
 
-    def _attach_supervisors(self, attempt: Attempt, directory: JobDirectory) -> Supervisors:
+    def _attach_supervisors(self, attempt: Attempt, directory: JobDirectory, is_new: bool) -> Supervisors:
         job_id, state = attempt.job_id, self._follower.state
 
         async def start_supervisor(directory: JobDirectory) -> None:
@@ -230,7 +230,9 @@ class JobRunner:
 
         if attempt.max_width:
             get_grant = functools.partial(self.tracker.get_grant, job_id)
-            return TaskSupervisors(self._backend, directory, attempt, get_grant, get_rate, start_supervisor)
+            # This machine's disk may be old, and lack the records of started tasks. Only a new attempt is then safe.
+            may_start = is_new or not isinstance(self._backend, LocalBackend)
+            return TaskSupervisors(self._backend, directory, attempt, get_grant, get_rate, start_supervisor, may_start)
         job = state.jobs.get(job_id)
         thread_counts = dict(enumerate(split_workers(job.worker_count, count_tasks(job) or 1))) if job else {}
         return ShareSupervisors(
@@ -243,13 +245,13 @@ class JobRunner:
 
     async def _run_workers(self, attempt: Attempt, directory: JobDirectory) -> None:
         job_id, interruption = attempt.job_id, None
-        if not directory.handle_path.exists():
+        if is_new := not directory.handle_path.exists():
             try:
                 await self._launch_workers(attempt, directory)
             except (CostageError, OSError) as error:
                 interruption = Interruption(JobState.FAILED, "launch_failed", str(error))
         if directory.handle_path.exists():
-            supervisors = self._supervisors[job_id] = self._attach_supervisors(attempt, directory)
+            supervisors = self._supervisors[job_id] = self._attach_supervisors(attempt, directory, is_new)
             stop_task = self._tasks.create_task(self._stop_on_request(supervisors, self._stop_delays[job_id]))
             report_task = self._tasks.create_task(self._poll_reports(job_id, supervisors))
             interruption = await supervisors.wait_for_exit(functools.partial(self._handle_progress, job_id))
@@ -279,7 +281,10 @@ class JobRunner:
                 self.reservations.wakeups.notify_key(job_id)
                 self.has_work.set()
         if usages := supervisors.watchdog.list_usages():
-            self.job_rates.record_progress(time.time(), job_id, 0, sum(usage.read_size for usage in usages))
+            read_size = sum(usage.read_size for usage in usages)
+            self.job_rates.record_progress(time.time(), job_id, 0, read_size)
+            self.tracker.read_sizes[job_id] = read_size
+            self.has_work.set()
 
     async def _fetch_job(self, attempt: Attempt) -> Job | None:
         """Return the job with its environment, or None if the attempt has ended."""

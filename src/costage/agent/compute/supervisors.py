@@ -73,6 +73,7 @@ class TaskSupervisors:
         get_grant: Callable[[], TaskGrant | None],
         get_rate: Callable[[], float],
         start_supervisor: Callable[[JobDirectory], Awaitable[None]],
+        may_start: bool,
     ) -> None:
         """`get_grant` returns None while the agent's state may be old."""
         self.watchdog = Watchdog()
@@ -85,7 +86,8 @@ class TaskSupervisors:
         self._pool = SupervisorPool(tasks, attempt.max_width, backend.holds_idle_slots, directory.list_ranks())
         self._written_assignments: Assignments | None = None
         self._started_at = -math.inf
-        self._is_stopping = False
+        self._is_stopping = not may_start
+        """The attempt ends with its present supervisors."""
         self._stopped_ranks: set[int] = set()
         self._cancellation: Interruption | None = None
         self._start_failure: Interruption | None = None

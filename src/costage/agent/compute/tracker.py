@@ -101,6 +101,7 @@ class JobTracker:
         self._attempts = {attempt.job_id: attempt for attempt in attempts}
         self._progress: dict[int, JobProgress] = {}
         """Not saved, since the supervisors' files have it."""
+        self.read_sizes: dict[int, int] = {}
         self._unstarved_tasks: dict[int, bytes] = {}
         """By job id, the tasks that had exited before any starvation was known."""
         self._is_synchronized = False
@@ -143,6 +144,7 @@ class JobTracker:
             exited_tasks=progress.exited_tasks,
             held_worker_count=progress.held_worker_count,
             grant_version=progress.grant_version,
+            read_size=self.read_sizes.get(attempt.job_id),
         )
 
     def _save_attempt(self, attempt: Attempt) -> Attempt:
@@ -299,6 +301,7 @@ class JobTracker:
         failures = _list_failures(attempt, results, error)
         started_indexes = decode_task_set(self._progress.pop(job_id, JobProgress()).started_tasks)
         self._unstarved_tasks.pop(job_id, None)
+        self.read_sizes.pop(job_id, None)
         if attempt.max_width:
             outcome = _decide_task_outcome(attempt, failures, interruption, started_indexes)
         else:
