@@ -53,6 +53,8 @@ class TaskOutputs:
         if index not in range(count_tasks(job)):
             raise UsageError(f"invalid task index {index}: job {job.job_id} has {count_tasks(job)} tasks")
         if subtract_task_set(encode_task_set([index]), get_unfinished_tasks(job, status)):
+            if context.state.uploads.keys().isdisjoint(request.content_ids):
+                return  # A repetition of the request that finished the task.
             raise ConflictError(f"task {index} of job {job.job_id} has already finished")
         directory = f"{get_job_output_directory(job.user, job.job_id)}/{index}"
         outputs = [self._uploads.get_staged_output(identity, content_id) for content_id in request.content_ids]
@@ -65,7 +67,7 @@ class TaskOutputs:
         for output in replaced:
             self._names.move_aside(now, output, job.job_id)
         for output in outputs:
-            self._uploads.publish_output(now, replace(output, task_index=index, renamed_at=now))
+            self._uploads.publish_output(replace(output, task_index=index, renamed_at=now))
         context.apply(add_finished_tasks(status, [index]))
 
     def handle_tick(self, now: float) -> None:

@@ -99,6 +99,9 @@ class CommitUpload(ChangeRequest[Output], frozen=True):
     def list_subjects(self) -> list[str]:
         return [get_output_subject(self.spec.path), _get_upload_subject(self.spec.upload_id)]
 
+    def needs_receipt(self) -> bool:
+        return not self.spec.is_staged
+
 
 class FinishTask(ChangeRequest[None], frozen=True):
     """Publish the staged outputs with `content_ids` and mark the task finished, if the token's attempt is running."""
@@ -108,6 +111,9 @@ class FinishTask(ChangeRequest[None], frozen=True):
 
     def list_subjects(self) -> list[str]:
         return []  # A task finishes once, and whatever its outputs replace is moved aside.
+
+    def needs_receipt(self) -> bool:
+        return False
 
 
 class AbortUpload(ChangeRequest[None], frozen=True):

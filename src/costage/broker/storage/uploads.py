@@ -68,8 +68,13 @@ class UploadManager:
             self._staged_sizes[upload.owner] += upload.size
         elif self._staged_uploads.pop(upload.content_id, None):
             self._staged_sizes[upload.owner] -= upload.size
-        if upload.is_staged:
+        if self._blocks_job(upload):
             self._record_wait(upload.updated_at, upload)
+
+    def _blocks_job(self, upload: Upload) -> bool:
+        """A job with `files_per_task` runs further tasks during a save that makes progress."""
+        job = self._context.state.jobs.get(upload.job_id or 0)
+        return upload.is_staged and job is not None and not job.spec.files_per_task
 
     def _record_wait(self, now: float, upload: Upload) -> None:
         if upload.job_id is not None:
@@ -262,9 +267,10 @@ class UploadManager:
             raise ConflictError(f"attempt {identity.attempt} of job {identity.job_id} has not staged {content_id:016x}")
         return upload.output
 
-    def publish_output(self, now: float, output: Output) -> None:
-        self._put_upload(replace(self._staged_uploads[output.content_id], state=UploadState.COMMITTED, updated_at=now))
+    def publish_output(self, output: Output) -> None:
+        self._staged_sizes[output.owner] -= self._staged_uploads.pop(output.content_id).size
         self._context.apply(output)
+        self._context.remove_record(Upload, output.content_id)
 
     def _handle_abort(self, now: float, identity: Identity, request: AbortUpload) -> None:
         if upload := self._open_uploads.get(derive_request_key(self._content_key, identity.user, request.upload_id)):
@@ -282,7 +288,7 @@ class UploadManager:
         for upload in list(self._open_uploads.values()):
             if now - max(upload.updated_at, context.started_at) > context.config.upload_timeout:
                 self._abort_upload(now, upload)
-            elif upload.is_staged:
+            elif self._blocks_job(upload):
                 self._record_wait(now, upload)
         for upload in [*self._open_uploads.values(), *self._staged_uploads.values()]:
             writer = Identity(upload.owner, job_id=upload.job_id, attempt=upload.attempt)
