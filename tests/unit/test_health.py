@@ -5,6 +5,7 @@ import random
 
 import pytest
 
+from costage.broker.recovery.layouts import infer_holdings
 from costage.model.striping.domains import build_layout
 from costage.model.striping.geometry import BLOCK_SIZE, count_blocks
 from costage.model.striping.health import build_holding, compute_margin
@@ -49,3 +50,19 @@ def test_file_survives_every_loss_within_its_margin(server_counts):
 )
 def test_margin_adds_up_over_sites(size, lost, expected):
     assert compute_margin(size, [build_holding(create_layout(site, 4), 5, size, lost) for site in "ab"]) == expected
+
+
+def test_recovery_infers_a_layout_with_two_parity_blocks_from_its_surviving_pieces():
+    layout, size = build_layout(1, "a", {f"a-{index}": 10**9 for index in range(10)}), 150 * BLOCK_SIZE
+    lost = layout.get_row(5, 0)[:2]
+    held = {name: set(numbers) for name, numbers in layout.map_blocks(5, size).items() if name not in lost}
+    (holding,) = [each for each in infer_holdings("a", 5, size, held) if each.layout.data_count == 8]
+    assert compute_margin(size, [holding]) == 0
+    assert all(holding.layout.get_server(5, number) == name for name in held for number in held[name])
+
+
+@pytest.mark.parametrize("lost_count", range(4))
+def test_second_parity_block_adds_one_failure_at_each_site(lost_count):
+    lost = [f"a-{index}" for index in range(lost_count)]
+    holdings = [build_holding(create_layout(site, 10), 5, 10**8, lost) for site in "ab"]
+    assert (compute_margin(10**8, holdings[:1]), compute_margin(10**8, holdings)) == (2 - lost_count, 5 - lost_count)
