@@ -5,10 +5,13 @@ import sys
 import tempfile
 from pathlib import Path
 
+from costage.model.units import parse_size
 from tests.history.checks.history import History
 from tests.history.fault_schedule import VARIANTS, build_schedule
+from tests.history.final_faults import FINAL_FAULTS
 from tests.history.interfaces import INTERFACES
 from tests.history.report import print_report
+from tests.history.scenario import DEFAULT_FILE_SIZE
 from tests.history.testbed_run import run_on_testbed
 
 
@@ -19,11 +22,16 @@ def main():
     parser.add_argument("--fault-interval", type=float, default=5, help="mean seconds between the starts of faults")
     parser.add_argument("--think-time", type=float, default=1, help="mean seconds between a thread's operations")
     parser.add_argument("--faults", nargs="*", choices=sorted({kind for kind, _ in VARIANTS}), help="default: all")
+    parser.add_argument(
+        "--final-faults", nargs="*", choices=FINAL_FAULTS, default=["restore", "EIO"], help="after the recovery"
+    )
+    parser.add_argument("--disks-per-host", type=int, default=1, help="from 3, stripes have two parity blocks")
+    parser.add_argument("--file-size", type=parse_size, default=DEFAULT_FILE_SIZE, help="of the largest archive file")
     parser.add_argument("--interfaces", nargs="+", choices=INTERFACES, default=list(INTERFACES))
     parser.add_argument(
         "--low-thresholds",
         action="store_true",
-        help="checkpoint and archive the control state every few seconds, and use the fast read path at any rate",
+        help="checkpoint and archive the control state every few seconds",
     )
     parser.add_argument("--directory", type=Path, help="a new directory for the history and the logs")
     parser.add_argument("--check", type=Path, metavar="HISTORY_DIRECTORY", help="only check a recorded history")
@@ -35,7 +43,10 @@ def main():
     history = run_on_testbed(
         directory,
         lambda scenario: build_schedule(scenario, options.fault_interval, options.faults),
-        ["checkpoints", "segments", "file-pages", "direct-reads"] if options.low_thresholds else [],
+        ["checkpoints", "segments", "file-pages"] if options.low_thresholds else [],
+        final_fault_names=options.final_faults,
+        disks_per_host=options.disks_per_host,
+        file_size=options.file_size,
         seed=options.seed,
         duration=options.duration,
         interfaces=sorted({"python", *options.interfaces}),

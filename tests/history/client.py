@@ -1,6 +1,7 @@
-"""The client process of one site: `python -m tests.history.client load|audit_jobs|audit_files HISTORY_DIRECTORY`."""
+"""The client process of one site: `python -m tests.history.client PHASE HISTORY_DIRECTORY`."""
 
 import faulthandler
+import functools
 import itertools
 import os
 import random
@@ -13,7 +14,7 @@ from tests.history.file_load import COPY_INTERFACES, DIRECTORY_INTERFACES, FileL
 from tests.history.interfaces import INTERFACES
 from tests.history.job_load import JobLoad
 from tests.history.record import Recorder
-from tests.history.scenario import OUTPUT_DIRECTORY, Scenario
+from tests.history.scenario import COLD_DATASET_INTERVAL, OUTPUT_DIRECTORY, Scenario
 
 AUDIT_THREAD_COUNT = 8
 
@@ -34,7 +35,9 @@ def generate_load(scenario, site, files, jobs):
         steps.append(files.copy_output)
     if set(DIRECTORY_INTERFACES) & set(scenario.interfaces):
         steps.append(files.read_directory)
-    steps.append(files.read_sparse_ranges)
+    steps += [files.read_sparse_ranges, files.reuse_missing_name, jobs.run_digest_job]
+    names = [name for name in scenario.interfaces if hasattr(INTERFACES[name], "write_with_timeout")]
+    steps += [functools.partial(files.write_with_timeout, name) for name in names]
     with ThreadPoolExecutor(len(steps)) as executor:
         list(executor.map(repeat_step, range(len(steps)), steps))
 
@@ -52,16 +55,23 @@ def audit_files(scenario, site, files, jobs):
         list(executor.map(files.read_file, files.list_outputs(OUTPUT_DIRECTORY), interfaces))
 
 
+def audit_archive(scenario, site, files, jobs):
+    for path in scenario.list_files(scenario.get_cold_dataset(scenario.end - COLD_DATASET_INTERVAL)):
+        files.read_file(path)
+
+
+PHASES = {"load": generate_load, "audit_jobs": audit_jobs, "audit_files": audit_files, "audit_archive": audit_archive}
+
+
 def run_client(phase, history_directory):
     faulthandler.register(signal.SIGTERM, chain=True)  # Shows where a client that had to be stopped was blocked.
     scenario, site = Scenario.load(history_directory), os.environ["COSTAGE_SITE"]
     recorder = Recorder(history_directory, "client", site)
     with recorder.record_operation("client", phase=phase):
-        files = FileLoad(scenario, site, recorder, {name: INTERFACES[name]() for name in scenario.interfaces})
+        interfaces = {name: INTERFACES[name](allow_incomplete=True) for name in scenario.interfaces}
+        files = FileLoad(scenario, site, recorder, interfaces)
         jobs = JobLoad(scenario, site, recorder, history_directory)
-        {"load": generate_load, "audit_jobs": audit_jobs, "audit_files": audit_files}[phase](
-            scenario, site, files, jobs
-        )
+        PHASES[phase](scenario, site, files, jobs)
 
 
 if __name__ == "__main__":

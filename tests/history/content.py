@@ -7,18 +7,19 @@ several blocks, such as a parity block, still names each of its operands.
 import functools
 import hashlib
 import struct
+import sys
 import zlib
 
 import numpy as np
 
 BLOCK_SIZE = 2**20
-MAX_BLOCK_COUNT = 18
-MAX_FILE_SIZE = MAX_BLOCK_COUNT * BLOCK_SIZE
-"""Sizes from 9 to 16 MiB are not supported: they have more than `MAX_BLOCK_COUNT` blocks."""
-MAGIC = b"\xc5HISTOR"
-LABEL = struct.Struct("<7sBQQ")
+MAGIC = b"\xc5HISTO"
+LABEL = struct.Struct("<6sHQQ")
 """Magic, block index, key, file size."""
-HEADER_SIZE = MAX_BLOCK_COUNT * LABEL.size
+HEADER_SIZE = 18 * LABEL.size
+"""The minimum. The header of a larger file has a label for each of its blocks."""
+SECOND_PARITY = -1
+"""Among block indexes, it marks the sum of 2**index * block in GF(256), instead of their XOR."""
 
 
 def get_size(name):
@@ -32,6 +33,10 @@ def get_block_size(size):
     return BLOCK_SIZE // 4 if size <= 2 * BLOCK_SIZE else BLOCK_SIZE // 2
 
 
+def _count_blocks(size):
+    return -(-size // get_block_size(size))
+
+
 def get_key(name):
     return int.from_bytes(hashlib.sha256(name.encode()).digest()[:6])
 
@@ -42,12 +47,12 @@ def _generate_block_range(key, size, block_index, start, end):
     words *= np.uint64(0x9E3779B97F4A7C15)
     words ^= words >> np.uint64(29)
     data = words.tobytes()[start % 8 :][: end - start]
-    header = (bytes(block_index * LABEL.size) + LABEL.pack(MAGIC, block_index, key, size)).ljust(HEADER_SIZE, b"\0")
-    prefix = header[start:end]
+    header = bytes(block_index * LABEL.size) + LABEL.pack(MAGIC, block_index, key, size)
+    prefix = header.ljust(max(HEADER_SIZE, _count_blocks(size) * LABEL.size), b"\0")[start:end]
     return prefix + data[len(prefix) :]
 
 
-def generate_content(name, offset=0, length=MAX_FILE_SIZE):
+def generate_content(name, offset=0, length=sys.maxsize):
     """Return the range, clamped to the file's size."""
     key, size = get_key(name), get_size(name)
     end, block_size = min(offset + length, size), get_block_size(size)
@@ -65,7 +70,7 @@ def compute_digest(data):
 
 
 @functools.cache
-def compute_expected_digest(name, offset=0, length=MAX_FILE_SIZE):
+def compute_expected_digest(name, offset=0, length=sys.maxsize):
     return compute_digest(generate_content(name, offset, length))
 
 
@@ -80,7 +85,7 @@ def _get_block_length(size, block_index):
 
 def list_labelled_blocks(size):
     """Return the indexes of the blocks that are long enough to be identified on a disk."""
-    return [index for index in range(MAX_BLOCK_COUNT) if _get_block_length(size, index) >= (index + 1) * LABEL.size]
+    return [i for i in range(_count_blocks(size)) if _get_block_length(size, i) >= (i + 1) * LABEL.size]
 
 
 def is_fully_labelled(name):
@@ -88,27 +93,59 @@ def is_fully_labelled(name):
     return len(list_labelled_blocks(size)) * get_block_size(size) >= size
 
 
-def _compute_xor(key, size, block_indexes):
-    blocks = [_generate_block_range(key, size, i, 0, _get_block_length(size, i)) for i in block_indexes]
-    result = np.zeros(max(map(len, blocks)), np.uint8)
-    for block in blocks:
+@functools.cache
+def _build_product_table(exponent):
+    """Return the table for `bytes.translate` that multiplies by 2**exponent, modulo the polynomial 0x11D."""
+    if exponent % 255 == 0:
+        return bytes(range(256))
+    return bytes(value << 1 ^ 0x11D * (value >> 7) for value in _build_product_table(exponent % 255 - 1))
+
+
+def _compute_parity(key, size, exponents):
+    result = np.zeros(max(_get_block_length(size, index) for index in exponents), np.uint8)
+    for index, exponent in exponents.items():
+        block = _generate_block_range(key, size, index, 0, _get_block_length(size, index))
+        block = block.translate(_build_product_table(exponent)) if exponent else block
         result[: len(block)] ^= np.frombuffer(block, np.uint8)
     return result.tobytes()
 
 
-def find_intact_blocks(data):
-    """Return (key, block indexes) for each intact block, or XOR of blocks, anywhere in `data`."""
-    found = []
-    offset = 0
-    while 0 <= (offset := data.find(MAGIC, offset)) <= len(data) - LABEL.size:
-        _, first_index, key, size = LABEL.unpack_from(data, offset)
-        start = offset - first_index * LABEL.size
-        indexes = [
-            index
-            for index in list_labelled_blocks(size)
-            if data.startswith(LABEL.pack(MAGIC, index, key, size), start + index * LABEL.size)
-        ]
-        if indexes[:1] == [first_index] and data.startswith(_compute_xor(key, size, indexes), start):
-            found.append((key, indexes))
+def _iterate_labels(data, exponent):
+    """Yield the block's offset, its index, the key and the size of each label that was multiplied by 2**exponent."""
+    magic, offset = MAGIC.translate(_build_product_table(exponent)), 0
+    while 0 <= (offset := data.find(magic, offset)) <= len(data) - LABEL.size:
+        _, index, key, size = LABEL.unpack(
+            data[offset : offset + LABEL.size].translate(_build_product_table(-exponent))
+        )
+        if _count_blocks(size) <= 2**16:  # A flipped bit can give any size.
+            yield offset - index * LABEL.size, index, key, size
         offset += LABEL.size
-    return found
+
+
+def _identify_block(data, label, is_second_parity):
+    """Return the indexes of the operands, if `label` is the first of an intact block."""
+    start, first_index, key, size = label
+
+    def has_label(index):
+        expected = LABEL.pack(MAGIC, index, key, size).translate(_build_product_table(index * is_second_parity))
+        return data.startswith(expected, start + index * LABEL.size)
+
+    indexes = list(filter(has_label, list_labelled_blocks(size)))
+    exponents = {index: index * is_second_parity for index in indexes}
+    if indexes[:1] == [first_index] and data.startswith(_compute_parity(key, size, exponents), start):
+        return indexes + [SECOND_PARITY] * is_second_parity
+    return None
+
+
+def find_intact_blocks(data, second_parity_exponents=()):
+    """Return (key, block indexes) for each intact block, or parity of blocks, anywhere in `data`.
+
+    A second parity block is found if its first block's index, modulo 255, is among `second_parity_exponents`.
+    """
+    searches = [(0, False), *((exponent, True) for exponent in second_parity_exponents)]
+    return [
+        (label[2], indexes)
+        for exponent, is_second_parity in searches
+        for label in _iterate_labels(data, exponent)
+        if (indexes := _identify_block(data, label, is_second_parity))
+    ]

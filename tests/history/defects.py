@@ -7,7 +7,7 @@ from collections import Counter
 from pathlib import Path
 
 from tests.history.checks import find_violations
-from tests.history.fault_schedule import Fault
+from tests.history.fault_schedule import LASTING_FAULT_DURATION, Fault, plan_hidden_rollback
 from tests.history.testbed_run import run_on_testbed
 
 DURATION = 28
@@ -16,12 +16,6 @@ DURATION = 28
 def corrupt_disks(scenario):
     servers = [scenario.list_processes("blockserver", site)[0] for site in scenario.slots]
     return [Fault("corrupt-disk", [name, "--mode=flip"], [name], offset=10, duration=18) for name in servers]
-
-
-def kill_servers(scenario):
-    """At least one of any two servers of a site has a data block of the stripe that sparse readers use."""
-    groups = [[scenario.list_processes("blockserver", site)[index] for site in scenario.slots] for index in range(2)]
-    return [Fault("kill", names, names, offset=10 + 10 * index, duration=8) for index, names in enumerate(groups)]
 
 
 def stall_storage(scenario):
@@ -39,15 +33,45 @@ def restart_movers(scenario):
     ]
 
 
+def pause_agents(scenario):
+    names = scenario.list_processes("agent")
+    return [Fault("pause", [name], [name], offset=5 + 7 * index, duration=9) for index, name in enumerate(names)]
+
+
+def isolate_site(scenario):
+    names = scenario.list_processes(site="east")
+    other_names = [name for name in scenario.processes if name not in names]
+    return [Fault("partition", ["east"], names, other_names, offset=3, duration=20)]
+
+
+def cut_link(scenario):
+    sites = ["east", "west"]
+    sides = [scenario.list_processes(site=site) for site in sites]
+    return [Fault("partition", sites, *sides, offset=1, duration=LASTING_FAULT_DURATION)]
+
+
 EXPERIMENTS = {
     "integrity": (corrupt_disks, "wrong_data"),
-    "substitutes": (kill_servers, "wrong_data"),
     "durability": (lambda scenario: [], "too_few_copies"),
     "reservations": (stall_storage, "starved_without_notice"),
     "one-recall": (restart_movers, "repeated_recall"),
     "availability": (stall_storage, "failed_read"),
+    "late-requests": (pause_agents, "missing_output"),
+    "abandoned-writers": (isolate_site, "late_change"),
+    "failed-disks": (lambda scenario: [], "not_rebuilt"),
+    "site-rollback": (lambda scenario: plan_hidden_rollback(scenario, ["east", "west", "archive"], 2), "stale_output"),
+    "restores": (lambda scenario: [], "missing_output"),
+    "cut-links": (cut_link, "delayed_read"),
+    "job-results": (lambda scenario: [], "wrong_result"),
 }
 """The faults that expose each defect, and the rule that must report it."""
+DEFAULT_SETTINGS = {"seed": 1, "duration": DURATION, "interfaces": ["python"], "think_time": 0.5, "should_audit": False}
+SETTINGS = {
+    "abandoned-writers": {"interfaces": ["https", "python"]},
+    "failed-disks": {"duration": 5, "should_audit": True, "final_fault_names": ["ENOSPC"]},
+    "site-rollback": {"duration": 42},
+    "restores": {"duration": 12, "should_audit": True, "final_fault_names": ["restore"]},
+}
 
 
 def main():
@@ -61,8 +85,8 @@ def main():
     for promise in options.promises:
         create_schedule, expected_rule = EXPERIMENTS[promise]
         patch_names = [] if options.control else [promise]
-        settings = {"seed": 1, "duration": DURATION, "interfaces": ["python"], "think_time": 0.5}
-        history = run_on_testbed(directory / promise, create_schedule, patch_names, should_audit=False, **settings)
+        settings = DEFAULT_SETTINGS | SETTINGS.get(promise, {})
+        history = run_on_testbed(directory / promise, create_schedule, patch_names, **settings)
         counts = Counter(violation.rule for _, violation in find_violations(history))
         is_expected = not counts if options.control else expected_rule in counts
         print(f"{promise}: {'as expected' if is_expected else 'UNEXPECTED'}, violations {dict(counts)}", flush=True)

@@ -9,13 +9,19 @@ from dataclasses import asdict, dataclass, field
 from tests.history.scenario import COLD_DATASET_INTERVAL
 
 ROLES = ("blockserver", "broker", "agent", "mover", "etcd")
+DISK_ERRORS = ("EIO", "ENOSPC")
 VARIANTS = (
     *itertools.product(("kill", "pause", "erase", "rollback", "full-disk"), ROLES),
     *itertools.product(("partition", "one-way"), ("site", "link", "process", "compute-host")),
     *itertools.product(("corrupt-disk",), ("flip", "swap", "truncate")),
     *itertools.product(("kill", "pause"), ("two-servers", "all-brokers", "two-members")),
     *itertools.product(("degrade",), ("--rate=1MB/s", "--round-trip=300ms", "--loss=0.05")),
+    *itertools.product(("fail-disk",), DISK_ERRORS),
+    *itertools.product(("kill", "pause"), ("server-host",)),
+    ("rollback", "site"),
+    ("partition", "lasting-link"),
     ("kill", "gateway"),
+    ("pause", "gateway"),
     ("pause", "all-servers"),
     ("fail-drive", "failed"),
     ("fail-drive", "stalled"),
@@ -33,12 +39,14 @@ QUIET_TIME = 20.0
 """Outputs survive the loss of one site at a time. So only one site loses disks in a period, in its first
 DISK_LOSS_TIME seconds, and its last QUIET_TIME seconds have no fault."""
 SNAPSHOT_AGE = 8.0
+LASTING_FAULT_DURATION = 50.0
+"""Exceeds the time for which a read may wait while a copy is reachable."""
 
 
 @dataclass
 class Fault:
     fault: str
-    """A KIND of `costage testbed fault`."""
+    """A KIND of `costage testbed fault`. `fail-disk` takes an error name instead, and works on any disk."""
     arguments: list
     targets: list = field(default_factory=list)
     """The affected processes; for a partition, those on the first side."""
@@ -56,8 +64,10 @@ def _draw_partition(scenario, generator, variant, flags):
     agents = [scenario.list_processes("agent", name)[0] for name, slot_count in scenario.slots.items() if slot_count]
     sides = {"process": list(scenario.processes), "compute-host": agents}
     side = generator.choice(sides.get(variant, [site]))
-    targets = [side] if variant in sides else scenario.list_processes(site=site)
-    if variant == "link":
+    targets = scenario.list_processes(site=site)
+    if variant in sides:
+        targets = scenario.list_host_processes(scenario.get_host(side))
+    if variant.endswith("link"):
         return Fault("partition", [site, other_site, *flags], targets, scenario.list_processes(site=other_site))
     return Fault("partition", [side, *flags], targets, [name for name in scenario.processes if name not in targets])
 
@@ -66,14 +76,19 @@ def _draw_fault(scenario, generator, kind, variant, site, offset):
     """Return None if `site` has no process for the variant."""
     servers = generator.sample(scenario.list_processes("blockserver", site), 2)
     mover = generator.choice(scenario.list_processes("mover"))
+    host_servers = scenario.list_host_processes(scenario.get_host(servers[0]))
     match kind:
         case "partition" | "one-way":
             return _draw_partition(scenario, generator, variant, ["--one-way"] * (kind == "one-way"))
         case "degrade":
             sites = sorted(generator.sample(list(scenario.slots), 2))
             return Fault(kind, [*sites, variant], *(scenario.list_processes(site=each) for each in sites))
-        case "corrupt-disk" | "slow":
-            return Fault(kind, [servers[0], f"--{'fraction' if kind == 'slow' else 'mode'}={variant}"], servers[:1])
+        case "corrupt-disk":
+            return Fault(kind, [servers[0], f"--mode={variant}"], servers[:1])
+        case "slow":
+            return Fault(kind, [servers[0], f"--fraction={variant}"], host_servers)
+        case "fail-disk":
+            return Fault(kind, [variant], servers[: generator.randint(1, 2)])
         case "fail-drive":
             return Fault(kind, [mover] + ["--stalled"] * (variant == "stalled"), [mover])
         case "corrupt-tape":
@@ -86,11 +101,29 @@ def _draw_fault(scenario, generator, kind, variant, site, offset):
     candidates = scenario.list_processes(variant, site if kind in DISK_LOSS_KINDS else None)
     targets = {
         "two-servers": servers,
+        "server-host": host_servers,
+        "site": scenario.list_processes(site=site),
         "all-servers": scenario.list_processes("blockserver"),
         "all-brokers": scenario.list_processes("broker"),
         "two-members": generator.sample(scenario.list_processes("etcd"), 2),
     }.get(variant, candidates and [generator.choice(candidates)])
     return Fault(kind, targets, targets) if targets else None
+
+
+def plan_hidden_rollback(scenario, sites, offset):
+    """Roll the first site back while the second lacks the latest commits, and the third, which has them, is down."""
+    site, *other_sites = sites
+    names = scenario.list_processes(site=site)
+    outdated, current = (
+        [name for role in ("etcd", "broker", "agent") for name in scenario.list_processes(role, other_site)]
+        for other_site in other_sites
+    )
+    rollback_offset = offset + SNAPSHOT_AGE + 6
+    return [
+        Fault("kill", outdated, outdated, offset=offset, duration=rollback_offset - offset + 4),
+        Fault("kill", current, current, offset=rollback_offset, duration=25),
+        Fault("rollback", names, names, offset=rollback_offset, duration=4),
+    ]
 
 
 def _can_interfere(first, second):
@@ -111,6 +144,10 @@ def build_schedule(scenario, mean_interval, kinds=None):
     sites = generator.sample(list(scenario.slots), len(scenario.slots))
     variants = [variant for variant in VARIANTS if kinds is None or variant[0] in kinds]
     schedule, pending, offset = [], [], 3.0
+    if kinds is None or "rollback" in kinds:
+        for index in range(1, int((scenario.duration + PERIOD - DISK_LOSS_TIME) / PERIOD), 2):
+            ordered_sites = [sites[(index + shift) % len(sites)] for shift in range(3)]
+            schedule += plan_hidden_rollback(scenario, ordered_sites, index * PERIOD + generator.uniform(0, 30))
     while (offset := offset + generator.uniform(0, 2 * mean_interval)) < scenario.duration - 3:
         period_index, phase = divmod(offset, PERIOD)
         if len(set(pending)) <= len(variants) // 2:
@@ -123,12 +160,14 @@ def build_schedule(scenario, mean_interval, kinds=None):
             if fault is None or limit < 2:
                 continue
             durations = [generator.uniform(1, 6), generator.uniform(6, 18), scenario.server_lost_timeout + 12]
-            fault.offset, fault.duration = offset, min(generator.choices(durations, [4, 5, 1])[0], limit)
+            duration = generator.choices(durations, [4, 5, 1])[0]
+            duration = LASTING_FAULT_DURATION if variant == "lasting-link" else duration
+            fault.offset, fault.duration = offset, min(duration, limit)
             if not any(_has_conflict(fault, other) for other in schedule):
                 schedule.append(fault)
                 pending.remove((kind, variant))
                 break
-    return schedule
+    return sorted(schedule, key=lambda fault: fault.offset)
 
 
 def run_schedule(scenario, schedule, recorder, injector):

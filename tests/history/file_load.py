@@ -1,5 +1,6 @@
 """A client's operations on archive files and outputs. Each public method performs one random step."""
 
+import functools
 import itertools
 import tempfile
 import time
@@ -9,8 +10,8 @@ from pathlib import Path
 
 import costage
 from tests.history.content import BLOCK_SIZE, HEADER_SIZE, compute_digest, generate_content, get_size
-from tests.history.interfaces import AbortedWriteError
-from tests.history.scenario import EDGE_SIZES, LARGE_PATH, OUTPUT_DIRECTORY
+from tests.history.interfaces import INTERFACES, AbortedWriteError
+from tests.history.scenario import EDGE_SIZES, LARGE_DATASET, OUTPUT_DIRECTORY
 
 SHARED_DIRECTORY = f"{OUTPUT_DIRECTORY}/shared"
 SHARED_PATHS = [f"{SHARED_DIRECTORY}/output{index}" for index in range(8)]
@@ -19,6 +20,9 @@ MAX_KEPT_COUNT = 300
 MAX_KEPT_SIZE = 30e6
 EXCLUSIVE_INTERVAL = 5.0
 COPY_INTERVAL = 2.0
+MAX_REUSED_COUNT = 60
+WRITER_TIMEOUT = 2.0
+WRITER_INTERVAL = 2.5
 DIRECTORY_READ_INTERVAL = 5.0
 DIRECTORY_INTERFACES = ("command", "fsspec", "mount")
 COPY_INTERFACES = (*DIRECTORY_INTERFACES, "https")
@@ -50,6 +54,9 @@ class FileLoad:
         self._directory = f"{OUTPUT_DIRECTORY}/{site}"
         self._version_numbers = itertools.count()
         self._kept_paths = deque()
+        self._reused_paths = deque()
+        self._site_index = list(scenario.slots).index(site)
+        self._get_default_interface = functools.cache(lambda name: INTERFACES[name]())
 
     def _choose_interface(self, generator, candidates=INTERFACE_WEIGHTS):
         names = [name for name in self._interfaces if name in candidates]
@@ -57,6 +64,9 @@ class FileLoad:
 
     def _create_version(self, generator):
         return f"{self._recorder.process}.{next(self._version_numbers)}-{choose_output_size(generator)}"
+
+    def _create_small_version(self, generator):
+        return f"{self._recorder.process}.{next(self._version_numbers)}-{generator.randint(HEADER_SIZE, 5000)}"
 
     def read_file(self, path, interface="python"):
         with self._recorder.record_operation("read", path=path, interface=interface) as result:
@@ -84,10 +94,10 @@ class FileLoad:
         with self._recorder.record_operation("remove", path=path, interface=interface):
             self._interfaces[interface].remove_file(path)
 
-    def _rename_output(self, path, version, interface, is_partial=False):
+    def _rename_output(self, path, version, interface, **fields):
         new_path = f"{self._directory}/renamed.{version}"
         with self._recorder.record_operation(
-            "rename", path=new_path, old_path=path, version=version, interface=interface, is_partial=is_partial
+            "rename", path=new_path, old_path=path, version=version, interface=interface, **fields
         ):
             self._interfaces[interface].rename_file(path, new_path)
         return new_path
@@ -96,8 +106,32 @@ class FileLoad:
         """All sites try to create the same name at the same moment."""
         time.sleep(-time.time() % EXCLUSIVE_INTERVAL)
         path = f"{OUTPUT_DIRECTORY}/exclusive/{round(time.time() / EXCLUSIVE_INTERVAL)}"
-        version = f"{self._recorder.process}.{next(self._version_numbers)}-{generator.randint(HEADER_SIZE, 5000)}"
+        version = self._create_small_version(generator)
         self._write_output(path, version, self._choose_interface(generator), is_exclusive=True)
+
+    def reuse_missing_name(self, generator):
+        """Save a name whose removal or rename was refused. A late copy of that request would now succeed."""
+        version, interface = self._create_small_version(generator), self._choose_interface(generator, FILE_INTERFACES)
+        path = f"{self._directory}/reused.{version}"
+        if generator.random() < 0.5:
+            self._remove_output(path, interface)
+        else:
+            self._rename_output(path, version, interface, is_missing=True)
+        self._write_output(path, version, "python")
+        self._reused_paths.append(path)
+        if len(self._reused_paths) > MAX_REUSED_COUNT:
+            self.read_file(path := self._reused_paths.popleft())
+            self._remove_output(path, "python")
+
+    def write_with_timeout(self, interface, generator):
+        """The sites write one name in turn, so that a writer that gives up is followed by an acknowledged one."""
+        site_count = len(self._scenario.slots)
+        round_number = int(time.time() / WRITER_INTERVAL / site_count) + 1
+        turn = round_number * site_count + (round_number + self._site_index) % site_count
+        time.sleep(max(0, turn * WRITER_INTERVAL - time.time()))
+        path, version = f"{OUTPUT_DIRECTORY}/turns/{interface}.{round_number}", self._create_small_version(generator)
+        with self._recorder.record_operation("write", path=path, version=version, interface=interface):
+            self._interfaces[interface].write_with_timeout(path, generate_content(version), WRITER_TIMEOUT)
 
     def _abort_output(self, path, version, synced_version):
         """Return whether the fsync of `synced_version` was acknowledged."""
@@ -127,6 +161,10 @@ class FileLoad:
             is_saved = self._write_output(path, version, self._choose_interface(generator))
         if not is_saved:
             return
+        if is_partial:
+            interface = self._choose_interface(generator)
+            with self._recorder.record_operation("read_incomplete", path=path, interface=interface):
+                self._get_default_interface(interface).read_file(path)
         interface = self._choose_interface(generator, COPY_INTERFACES)
         fields = {"path": copy_path, "version": version, "interface": interface, "is_partial": is_partial}
         with self._recorder.record_operation("write", source=path, **fields) as result:
@@ -135,7 +173,7 @@ class FileLoad:
         self._stat_output(copy_path, self._choose_interface(generator))
         if result.error is None:
             interface = self._choose_interface(generator, FILE_INTERFACES)
-            path = self._rename_output(copy_path, version, interface, is_partial)
+            path = self._rename_output(copy_path, version, interface, is_partial=is_partial)
             self._stat_output(path, self._choose_interface(generator))
             self.read_file(path, self._choose_interface(generator))
             self._remove_output(path, self._choose_interface(generator))
@@ -149,9 +187,9 @@ class FileLoad:
         self._read_ranges(path, choose_ranges(generator, get_size(path)), interface)
 
     def read_sparse_ranges(self, generator):
-        """Read pages of a few blocks, since a substitute of this topology has space for only one."""
         ranges = [(index * BLOCK_SIZE + generator.randrange(BLOCK_SIZE), 5000) for index in (10, 2, 1, 0)]
-        self._read_ranges(LARGE_PATH, ranges, self._choose_interface(generator, FILE_INTERFACES))
+        (path,) = self._scenario.list_files(LARGE_DATASET)
+        self._read_ranges(path, ranges, self._choose_interface(generator, FILE_INTERFACES))
 
     def read_directory(self, generator):
         """Read many small cold files in one call, which batches their recalls."""

@@ -30,6 +30,10 @@ class AbortedWriteError(Exception):
     """Raised on purpose inside the `with` block of an output."""
 
 
+class AbandonedWriteError(Exception):
+    """The writer was killed, or closed its connection, before the acknowledgement."""
+
+
 class GatewayError(Exception):
     """An HTTP error status, or a broken connection."""
 
@@ -49,6 +53,18 @@ def run_costage(*arguments, input=b""):
 def run_cp(*arguments):
     if (result := subprocess.run(["cp", *arguments], capture_output=True, text=True)).returncode:
         raise CommandError(result.stderr)
+
+
+def run_writer(command, data, timeout):
+    """Kill the process after `timeout`. This does not wait for its exit, which a mount can delay."""
+    process = subprocess.Popen(command, stdin=subprocess.PIPE, stderr=subprocess.PIPE)
+    try:
+        _, message = process.communicate(data, timeout)
+    except subprocess.TimeoutExpired:
+        process.kill()
+        raise AbandonedWriteError from None
+    if process.returncode:
+        raise CommandError(message.decode()[-900:])
 
 
 def wait_for_agent():
@@ -91,7 +107,7 @@ class FileInterface:
 
 class PythonInterface(FileInterface):
     def __init__(self, **storage_options):
-        self._client = costage.Client(**storage_options, allow_incomplete=True)
+        self._client = costage.Client(**storage_options)
 
     def open_file(self, path, mode):
         return self._client.open(path, mode)
@@ -118,8 +134,11 @@ class PythonInterface(FileInterface):
 
 
 class CommandInterface:
+    def __init__(self, allow_incomplete=False):
+        self._flags = ["--allow-incomplete"] * allow_incomplete
+
     def read_file(self, path):
-        return run_costage("cat", "--allow-incomplete", path)
+        return run_costage("cat", *self._flags, path)
 
     def read_ranges(self, path, ranges):
         with tempfile.TemporaryDirectory() as directory:
@@ -131,6 +150,11 @@ class CommandInterface:
         with tempfile.NamedTemporaryFile() as file:
             Path(file.name).write_bytes(data)
             run_costage("put", *["--overwrite"] * (not is_exclusive), file.name, path)
+
+    def write_with_timeout(self, path, data, timeout):
+        with tempfile.NamedTemporaryFile() as file:
+            Path(file.name).write_bytes(data)
+            run_writer([*COSTAGE_COMMAND, "put", "--overwrite", file.name, path], b"", timeout)
 
     def remove_file(self, path):
         run_costage("rm", path)
@@ -151,9 +175,12 @@ class CommandInterface:
 
 
 class FsspecInterface(FileInterface):
+    def __init__(self, **storage_options):
+        self._storage_options = storage_options
+
     def _create_file_system(self):
         # An instance refuses range reads of an output that was replaced since it first read it.
-        return fsspec.filesystem("costage", skip_instance_cache=True, allow_incomplete=True)
+        return fsspec.filesystem("costage", skip_instance_cache=True, **self._storage_options)
 
     def open_file(self, path, mode):
         return self._create_file_system().open(f"costage://{path}", mode)
@@ -182,12 +209,13 @@ class FsspecInterface(FileInterface):
 
 
 class MountInterface(FileInterface):
-    def __init__(self, mount_point=None):
+    def __init__(self, mount_point=None, allow_incomplete=False):
         """Without the `mount_point` of a job, run `costage mount` until this process exits."""
         self._mount_point = mount_point or tempfile.mkdtemp(prefix="history-mount-")
         if mount_point is None:
             wait_for_agent()  # Like every command, `costage mount` gives up after 30 s without an answer.
-            process = subprocess.Popen([*COSTAGE_COMMAND, "mount", "--allow-incomplete", self._mount_point])
+            flags = ["--allow-incomplete"] * allow_incomplete
+            process = subprocess.Popen([*COSTAGE_COMMAND, "mount", *flags, self._mount_point])
             atexit.register(lambda: (process.terminate(), process.wait()))
             while not os.path.ismount(self._mount_point):
                 if process.poll() is not None:
@@ -211,6 +239,11 @@ class MountInterface(FileInterface):
         os.makedirs(os.path.dirname(self._mount_point + path), exist_ok=True)
         super().write_file(path, data, is_exclusive)
 
+    def write_with_timeout(self, path, data, timeout):
+        code = "import os, sys; os.makedirs(os.path.dirname(sys.argv[1]), exist_ok=True); "
+        code += "f = open(sys.argv[1], 'wb'); f.write(sys.stdin.buffer.read()); f.close()"
+        run_writer([sys.executable, "-S", "-c", code, self._mount_point + path], data, timeout)
+
     def remove_file(self, path):
         os.unlink(self._mount_point + path)
 
@@ -232,19 +265,21 @@ class MountInterface(FileInterface):
 
 
 class HttpsInterface:
-    def __init__(self):
+    def __init__(self, allow_incomplete=False):
         config = tomllib.loads(Path(os.environ["COSTAGE_CONFIG"]).read_text())
         self._address = next(each for each in config["gateways"] if each["site"] == os.environ["COSTAGE_SITE"])[
             "address"
         ]
         self._context = ssl.create_default_context(cafile=Path(config["security_directory"], "ca.pem"))
         self._headers = {"Authorization": f"Bearer {Path(os.environ['BEARER_TOKEN_FILE']).read_text()}"}
-        self._headers["Costage-Allow-Incomplete"] = "true"
+        if allow_incomplete:
+            self._headers["Costage-Allow-Incomplete"] = "true"
 
-    def _send_request(self, method, path, body=None, **headers):
+    def _send_request(self, method, path, body=None, timeout=None, **headers):
         """Return the reply's headers and body. Only a refused connection is retried: the gateway may be starting."""
         while True:
-            with closing(http.client.HTTPSConnection(self._address, context=self._context)) as connection:
+            connection = http.client.HTTPSConnection(self._address, timeout=timeout, context=self._context)
+            with closing(connection):
                 try:
                     connection.request(method, path, body, self._headers | headers)
                     response = connection.getresponse()
@@ -253,7 +288,7 @@ class HttpsInterface:
                 except ConnectionRefusedError:
                     time.sleep(0.2)
                 except (OSError, http.client.HTTPException) as error:
-                    raise GatewayError(repr(error)) from None
+                    raise (AbandonedWriteError if timeout else GatewayError)(repr(error)) from None
         if response.status == http.HTTPStatus.REQUESTED_RANGE_NOT_SATISFIABLE:
             return response.headers, b""
         if response.status >= 300:
@@ -271,6 +306,9 @@ class HttpsInterface:
 
     def write_file(self, path, data, is_exclusive=False):
         self._send_request("PUT", path, data, **({"If-None-Match": "*"} if is_exclusive else {}))
+
+    def write_with_timeout(self, path, data, timeout):
+        self._send_request("PUT", path, data, timeout)
 
     def abort_write(self, path, data):
         with (

@@ -3,18 +3,22 @@
 import itertools
 import json
 import sys
+import tempfile
 import time
+from contextlib import suppress
+from pathlib import Path
 
 import costage
 from tests.history.checks.history import FINAL_STATES
 from tests.history.interfaces import PythonInterface, run_costage
 from tests.history.record import Recorder
-from tests.history.scenario import HOT_DATASETS
+from tests.history.scenario import DIGESTS_PREFIX, EDGE_DATASET, HOT_DATASETS, OUTPUT_DIRECTORY
 from tests.history.worker import read_at_rate
 
 STATUS_FIELDS = ("id", "name", "state", "reason_code", "reason", "site", "attempt", "start_deadline", "started_at")
 POLL_INTERVAL = 1.0
 WORKER_RATE = 2e6
+MAX_RETRY_COUNT = 2
 
 
 def describe_status(status):
@@ -37,13 +41,13 @@ class JobLoad:
     def _create_name(self):
         return f"{self._recorder.process}.{next(self._job_numbers)}"
 
-    def _submit_job(self, dataset, options, behavior, interface="python", **fields):
+    def _submit_job(self, dataset, options, behavior, interface="python", module="worker", **fields):
         """Return the job's id, or None. Without `behavior`, which is the worker's argument, the job only stages."""
-        command = [sys.executable, "-m", "tests.history.worker", str(self._history_directory), json.dumps(behavior)]
+        command = [sys.executable, "-m", f"tests.history.{module}", str(self._history_directory), json.dumps(behavior)]
         if behavior and behavior["interface"] == "mount":
             command.append("{file_list}")
         fields |= {"name": options["name"], "dataset": dataset, "options": options, "behavior": behavior}
-        with self._recorder.record_operation("submit", interface=interface, **fields) as result:
+        with self._recorder.record_operation("submit", interface=interface, module=module, **fields) as result:
             if behavior is None:
                 result["job"] = self._client.stage(dataset, **options).id
             elif interface == "command":
@@ -96,6 +100,36 @@ class JobLoad:
             job_id = self._submit_job(*arguments) or job_id
         if job_id is not None:
             self._follow_job(job_id, time.time() + generator.uniform(0, 6) if variant == "cancel" else None)
+
+    def run_digest_job(self, generator):
+        """Run a job whose result follows from its inputs, retry it, and download its directory after each attempt."""
+        dataset = generator.choice([EDGE_DATASET, *HOT_DATASETS, self._scenario.get_small_dataset(time.time())])
+        site = generator.choice([site for site, slot_count in self._scenario.slots.items() if slot_count])
+        options = self._build_options(site, generator.randint(1, 2), 10)
+        options["on_revoke"] = generator.choice(["stop", "requeue"])
+        names = "has_output_glob", "has_background_writer", "should_fail_once"
+        behavior = {"interface": "python"} | {name: generator.random() < 0.5 for name in names}
+        if behavior["has_output_glob"]:
+            options["output"] = f"{DIGESTS_PREFIX}*"
+        if (job_id := self._submit_job(dataset, options, behavior, module="digest_worker")) is None:
+            return
+        while True:
+            time.sleep(POLL_INTERVAL)
+            # A retry is refused while the workers of the previous attempt exit.
+            with suppress(costage.UnavailableError, costage.ConflictError):
+                status = (job := self._client.get_job(job_id)).last_status
+                if status.state in FINAL_STATES:
+                    self._download_result(dataset, status)
+                    if status.state not in ("failed", "revoked") or status.attempt >= MAX_RETRY_COUNT:
+                        return self._follow_job(job_id)
+                    job.retry()
+
+    def _download_result(self, dataset, status):
+        operation = self._recorder.record_operation("job_result", job=status.id, dataset=dataset, state=status.state)
+        with tempfile.TemporaryDirectory() as directory, operation as result:
+            run_costage("get", "--recursive", f"{OUTPUT_DIRECTORY}/{status.id}", f"{directory}/copy")
+            paths = Path(directory).rglob(f"{DIGESTS_PREFIX}*")
+            result["lines"] = [line for path in paths for line in path.read_text().splitlines()]
 
     def _use_reservation(self, dataset, duration):
         options = self._build_options(self._site, 1, duration)

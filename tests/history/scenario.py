@@ -13,8 +13,8 @@ EDGE_SIZES = (0, 1, BLOCK_SIZE - 1, BLOCK_SIZE, BLOCK_SIZE + 1, 2 * BLOCK_SIZE +
 EDGE_DATASET = "/data/edges"
 HOT_DATASETS = ("/data/hot0", "/data/hot1")
 LARGE_DATASET = "/data/large"
-LARGE_PATH = f"{LARGE_DATASET}/file0-18000000"
-"""Only files above 16 MiB have full-size blocks, substitutes and direct scans in the gateway."""
+DEFAULT_FILE_SIZE = 18_000_000
+"""Only files above 16 MiB have full-size blocks."""
 CORRUPT_DATASET = "/data/corrupt"
 CORRUPT_PATH = f"{CORRUPT_DATASET}/file0-1500000"
 """Permanently corrupt on tape."""
@@ -23,6 +23,8 @@ COLD_DATASET_INTERVAL = 6.0
 SMALL_DATASET_PREFIX = "/data/small"
 SMALL_DATASET_INTERVAL = 15.0
 SMALL_FILE_COUNT = 10
+DIGESTS_PREFIX = "digests."
+"""Of the outputs in which a job lists the digests of its inputs."""
 
 
 @dataclass
@@ -42,6 +44,8 @@ class Scenario:
     start: float = 0.0
     has_one_clock: bool = True
     """Whether all sites run on one machine."""
+    file_size: int = DEFAULT_FILE_SIZE
+    """Of the file in `LARGE_DATASET`."""
 
     @property
     def end(self):
@@ -61,6 +65,12 @@ class Scenario:
             if role in (None, process["role"]) and site in (None, process["site"])
         ]
 
+    def get_host(self, name):
+        return self.processes[name]["address"].rpartition(":")[0]
+
+    def list_host_processes(self, *hosts):
+        return [name for name in self.processes if self.get_host(name) in hosts]
+
     def get_cold_dataset(self, time):
         return f"/data/cold{int(min(max(time - self.start, 0), self.duration) / COLD_DATASET_INTERVAL)}"
 
@@ -69,7 +79,7 @@ class Scenario:
 
     def list_files(self, dataset):
         if dataset == LARGE_DATASET:
-            return [LARGE_PATH]
+            return [f"{dataset}/file0-{self.file_size}"]
         if dataset == CORRUPT_DATASET:
             return [CORRUPT_PATH]
         generator = random.Random(f"{self.seed} {dataset}")

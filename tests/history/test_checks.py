@@ -8,11 +8,14 @@ import sys
 import pytest
 
 from costage.model.striping import geometry as layout
+from costage.model.striping.codes import compute_parities
+from costage.model.striping.tags import tag_block
 from tests.history.checks import find_violations
+from tests.history.checks.disks import StoredBlock, list_complete_sites
 from tests.history.checks.history import History
 from tests.history.content import (
     BLOCK_SIZE,
-    MAX_FILE_SIZE,
+    SECOND_PARITY,
     compute_expected_digest,
     compute_expected_metadata,
     find_intact_blocks,
@@ -35,6 +38,7 @@ PROCESSES = {"mover-0": {"role": "mover", "site": "archive"}} | {
     for site in SLOTS
     for role, name in (("agent", f"agent-{site}"), ("blockserver", f"server-{site}-0"))
 }
+SCENARIO = Scenario(0, 200, PROCESSES, SLOTS, recall_window=90, server_lost_timeout=30, round_trip=0.03)
 
 
 class HistoryBuilder:
@@ -90,9 +94,8 @@ class HistoryBuilder:
             self.add_event("read", start, end, process=process, path=PATH, digests=[compute_expected_digest(PATH)])
 
     def find_rules(self):
-        scenario = Scenario(0, 200, PROCESSES, SLOTS, recall_window=90, server_lost_timeout=30, round_trip=0.03)
         events = sorted(self.events, key=lambda event: event.start)
-        return {each.rule for _, each in find_violations(History(scenario, events, self.tape_reads, self.log_entries))}
+        return {each.rule for _, each in find_violations(History(SCENARIO, events, self.tape_reads, self.log_entries))}
 
 
 @pytest.fixture
@@ -106,7 +109,7 @@ def test_checks_import_nothing_from_costage():
 
 
 def test_each_block_of_the_layout_has_a_label():
-    for size in [*range(0, 9 * BLOCK_SIZE + 1, 4096), *range(MAX_FILE_SIZE, 16 * BLOCK_SIZE, -4096)]:
+    for size in [*range(0, 18 * BLOCK_SIZE + 1, 4096), 10**9]:
         assert len(list_labelled_blocks(size)) == layout.count_blocks(size)
 
 
@@ -405,4 +408,91 @@ def test_swap_lasts_until_its_undo_or_a_repair(history, undone_at, is_repaired, 
         history.add_copy(PATH, "east", 30)
     history.add_fault("erase", 40, 45, "server-west-0")
     history.add_recall(50, "copies_lost")
+    assert history.find_rules() == expected_rules
+
+
+@pytest.mark.parametrize("first_index", [0, 6, 300])
+def test_second_parity_block_is_found_on_disk(first_index):
+    name, indexes = f"version-{400 * BLOCK_SIZE}", list(range(first_index, first_index + 3))
+    blocks = [tag_block(1, index, generate_content(name, index * BLOCK_SIZE, BLOCK_SIZE)) for index in indexes]
+    data = bytes(compute_parities(1, first_index // 3, blocks, 2)[1].data)
+    assert find_intact_blocks(data, range(64)) == [(get_key(name), [*indexes, SECOND_PARITY])]
+    assert find_intact_blocks(data[:-1], range(64)) == []
+
+
+@pytest.mark.parametrize(("last_operands", "expected"), [([0, 1, 2, SECOND_PARITY], ["east"]), ([0, 1, 2], [])])
+def test_two_missing_blocks_need_both_parity_blocks(last_operands, expected):
+    blocks = [StoredBlock("server", "east", frozenset(each), 0) for each in ([0], [0, 1, 2], last_operands)]
+    assert list_complete_sites(f"version-{3 * MIN_BLOCK_SIZE}", blocks) == expected
+
+
+@pytest.mark.parametrize(
+    ("error", "end", "expected_rules"),
+    [
+        ("FileNotFoundError", 12, {"missing_output"}),
+        ("UnavailableError", 9, {"missing_output"}),
+        ("UnavailableError", 12, set()),
+    ],
+)
+def test_removal_that_was_refused_or_has_ended_undoes_no_write(history, error, end, expected_rules):
+    history.add_fault("pause", 1, 20, "agent-east")
+    history.add_event("remove", 5, end, path=OUTPUT, error=error)
+    history.add_write("first-1000", 10)
+    history.add_output_read(None, 30)
+    assert history.find_rules() == expected_rules
+
+
+@pytest.mark.parametrize(("start", "expected_rules"), [(5, {"late_change"}), (9.5, set())])
+def test_abandoned_write_replaces_only_a_concurrent_one(history, start, expected_rules):
+    history.add_write("first-1000", start, error="AbandonedWriteError")
+    history.add_write("second-1000", 10)
+    history.add_output_read("first-1000", 30)
+    assert history.find_rules() == expected_rules
+
+
+@pytest.mark.parametrize(
+    ("result", "expected_rules"),
+    [
+        ({"error": "ConflictError", "message": "it is incomplete"}, set()),
+        ({"error": "IntegrityError", "message": "wrong tag"}, {"unexpected_read_incomplete_error"}),
+        ({}, {"unrequested_incomplete_output"}),
+    ],
+)
+def test_incomplete_output_is_refused_by_default(history, result, expected_rules):
+    history.add_event("read_incomplete", 1, 2, path=OUTPUT, **result)
+    assert history.find_rules() == expected_rules
+
+
+@pytest.mark.parametrize(("failed_site", "expected_rules"), [("archive", set()), ("east", {"not_rebuilt"})])
+def test_copy_on_a_failed_disk_does_not_count(history, failed_site, expected_rules):
+    history.add_write("first-1000", 1)
+    entries = {OUTPUT: (compute_expected_metadata("first-1000"), True)}
+    history.add_event("list", 5, 6, path=OUTPUT_DIRECTORY, entries=entries)
+    history.add_event("disk_audit", 50, 50, failed_servers=[f"server-{failed_site}-0"])
+    assert history.find_rules() == expected_rules
+
+
+def test_copy_behind_one_cut_link_is_reachable_through_a_third_site(history):
+    history.add_copy(PATH, "west", 1)
+    history.add_fault("partition", 10, 70, "agent-east", "server-east-0")
+    history.events[-1]["other_side"] = ["agent-west", "server-west-0"]
+    history.add_event("read", 11, 70, path=PATH, digests=[compute_expected_digest(PATH)])
+    assert history.find_rules() == {"delayed_read"}
+    history.add_fault("kill", 10, 70, "server-archive-0")
+    assert history.find_rules() == set()
+
+
+@pytest.mark.parametrize(
+    ("state", "indexes", "expected_rules"),
+    [
+        ("completed", [2, 0, 1], set()),
+        ("completed", [0, 1], {"wrong_result"}),
+        ("completed", [0, 1, 2, 2], {"wrong_result"}),
+        ("failed", [0, 1], {"partial_result"}),
+    ],
+)
+def test_job_result_has_each_input_once(history, state, indexes, expected_rules):
+    paths = SCENARIO.list_files("/data/hot0")
+    lines = [f"{paths[index]} {compute_expected_digest(paths[index])}" for index in indexes]
+    history.add_event("job_result", 1, 2, dataset="/data/hot0", state=state, lines=lines)
     assert history.find_rules() == expected_rules

@@ -1,30 +1,43 @@
 """Records a history on a testbed."""
 
+import math
 import os
 import shutil
 import subprocess
+import threading
 import time
 from contextlib import suppress
 from pathlib import Path
 
-from costage.testbed import ArchiveFile, LinkConditions, Server, Site, Tape, Testbed, Topology
+from costage.testbed import ArchiveFile, LinkConditions, Server, Site, Tape, Testbed, Topology, wait_until
+from tests.history import final_faults
 from tests.history.checks.durability import check_final_disks
 from tests.history.checks.history import History
 from tests.history.content import get_size
 from tests.history.disk_observer import DiskObserver
 from tests.history.fault_schedule import Fault, get_added_server, run_schedule
 from tests.history.interfaces import COSTAGE_COMMAND, run_costage
+from tests.history.patches import disk_errors
 from tests.history.record import Recorder
-from tests.history.scenario import CORRUPT_PATH, Scenario
+from tests.history.scenario import CORRUPT_PATH, DEFAULT_FILE_SIZE, Scenario
 
 REPOSITORY = Path(__file__).parents[2]
 RECOVERY_TIMEOUT = 120.0
 """The time that each step after the last fault may take."""
 
 
-def build_topology(has_gateways):
+def configure_environment(history_directory, patch_names=()):
+    """Movers import the content function, clients and workers this package, and every process the patches."""
+    os.environ["PYTHONPATH"] = os.pathsep.join(map(str, [REPOSITORY, Path(__file__).with_name("patches")]))
+    os.environ["HISTORY_PATCHES"] = " ".join(["disk-errors", *patch_names])
+    os.environ[disk_errors.DIRECTORY_VARIABLE] = str(history_directory)
+    os.environ["OPENBLAS_NUM_THREADS"] = "1"
+
+
+def build_topology(has_gateways, disks_per_host, file_size):
     """The caches fill within minutes, and a degraded link carries less than one worker's rate."""
-    servers = (Server(count=4, capacity=150 * 10**6, rate=30e6),)
+    capacity = (150 * 10**6 + max(0, file_size - DEFAULT_FILE_SIZE)) // disks_per_host
+    servers = (Server(4 * disks_per_host, capacity, 30e6 / disks_per_host, disks_per_host),)
     slots = {"archive": 0, "east": 5, "west": 5}
     return Topology(
         sites=tuple(Site(name, count, servers, gateway=has_gateways) for name, count in slots.items()),
@@ -79,11 +92,22 @@ class TestbedRun:
     def snapshot_disks(self, fault):
         self._run_fault_command("snapshot", *fault.targets)
 
+    def _run_admin(self, *arguments):
+        return self._testbed.run_command("archive", [*COSTAGE_COMMAND, "admin", *arguments], user="admin")
+
+    def _set_fault(self, fault, is_active):
+        if fault.fault != "fail-disk":
+            self._run_fault_command(fault.fault, *fault.arguments, *["--undo"] * (not is_active))
+            return
+        for name in fault.targets:
+            data_directory = self._scenario.processes[name]["data_directory"]
+            disk_errors.set_disk_error(name, data_directory, fault.arguments[0] if is_active else None)
+
     def apply_fault(self, fault):
-        self._run_fault_command(fault.fault, *fault.arguments)
+        self._set_fault(fault, True)
 
     def undo_fault(self, fault):
-        self._run_fault_command(fault.fault, *fault.arguments, "--undo")
+        self._set_fault(fault, False)
         if fault.fault == "destroy":
             self._start_client(fault.arguments[0], "load")
         self._restart_exited_processes()
@@ -115,15 +139,39 @@ class TestbedRun:
             self._start_client(site, phase)
         return self._wait_for_clients()
 
-    def _wait_for_disks(self):
+    def _wait_for_disks(self, failed_servers=()):
         deadline = time.monotonic() + RECOVERY_TIMEOUT
         while True:
-            self._recorder.record_event("disk_audit")
+            self._recorder.record_event("disk_audit", failed_servers=failed_servers)
             if not any(check_final_disks(History.load(self._directory))) or time.monotonic() > deadline:
                 return
             time.sleep(3)
 
-    def _audit_cluster(self):
+    def _restore_backup(self, site):
+        """Servers at every site return only after the restore. Then every name must be as it was before."""
+        scenario = self._scenario
+        names = [name for each in scenario.slots for name in final_faults.list_critical_servers(scenario, each)]
+        with self._recorder.record_operation("fault", **vars(Fault("restore", [], list(scenario.processes)))):
+            self.apply_fault(outage := Fault("kill", names, names))
+            try:
+                final_faults.restore_backup(self._directory, self._run_admin)
+            finally:
+                self.undo_fault(outage)
+            wait_until(lambda: final_faults.has_search_ended(self._run_admin), RECOVERY_TIMEOUT)
+        self._start_client(site, "audit_archive")
+        self._run_clients([site], "audit_files")
+
+    def _run_final_faults(self, names, site):
+        for name in names:
+            if name == "restore":
+                self._restore_backup(site)
+                continue
+            fault = final_faults.build_disk_failure(self._scenario, site, name)
+            self._recorder.record_event("fault", end=math.inf, **vars(fault))
+            self.apply_fault(fault)
+            self._wait_for_disks(fault.targets)
+
+    def _audit_cluster(self, final_fault_names):
         """Check the recovered cluster, then destroy a site for good and read every output again."""
         sites = list(self._scenario.slots)
         lost_site = sites.pop(self._scenario.seed % len(sites))
@@ -132,13 +180,14 @@ class TestbedRun:
         ):
             return
         self._wait_for_disks()
+        self._run_final_faults(final_fault_names, sites[-1])
         self._restart_exited_processes()
         fault = Fault("destroy", [lost_site], self._scenario.list_processes(site=lost_site))
         with self._recorder.record_operation("fault", **vars(fault)):
             self.apply_fault(fault)
             self._run_clients(sites[:1], "audit_files")
 
-    def record_history(self, schedule, should_audit):
+    def record_history(self, schedule, should_audit, final_fault_names):
         scenario = self._scenario
         self._testbed.archive_files(list_archive_files(scenario))
         self._run_fault_command("corrupt-tape", CORRUPT_PATH)
@@ -148,30 +197,37 @@ class TestbedRun:
             servers[name] = {"site": site, "data_directory": self._testbed.directory / "data" / name}
         scenario.start = time.time() + 2
         scenario.save(self._directory)
-        with DiskObserver(Recorder(self._directory, "observer"), servers):
+        if "restore" in final_fault_names:
+            arguments = scenario, self._directory, self._run_admin
+            threading.Thread(target=final_faults.create_backup, args=arguments, daemon=True).start()
+        with DiskObserver(scenario, Recorder(self._directory, "observer"), servers):
             for site in scenario.slots:
                 self._start_client(site, "load")
             run_schedule(scenario, schedule, self._recorder, self)
             time.sleep(max(0, scenario.end - time.time()))
-            if self._wait_for_clients() and should_audit:
-                self._audit_cluster()
+            has_recovered = self._wait_for_clients()
+            if has_recovered and should_audit:
+                self._audit_cluster(final_fault_names)
+            elif has_recovered:
+                self._run_clients(["archive"], "audit_files")
             self._restart_exited_processes()
 
 
-def run_on_testbed(directory, create_schedule, patch_names=(), should_audit=True, **settings):
+def run_on_testbed(
+    directory, create_schedule, patch_names=(), should_audit=True, final_fault_names=(), disks_per_host=1, **settings
+):
     """Return the history, which is also saved in `directory` with the services' logs."""
     history_directory = directory / "history"
     history_directory.mkdir(parents=True)
-    # Movers import the content function, and clients and workers this package.
-    os.environ["PYTHONPATH"] = os.pathsep.join(map(str, [REPOSITORY, Path(__file__).with_name("patches")]))
-    os.environ["HISTORY_PATCHES"] = " ".join(patch_names)
-    os.environ["OPENBLAS_NUM_THREADS"] = "1"
-    topology = build_topology("https" in settings["interfaces"])
+    configure_environment(history_directory, patch_names)
+    file_size = settings.get("file_size", DEFAULT_FILE_SIZE)
+    topology = build_topology("https" in settings["interfaces"], disks_per_host, file_size)
     with Testbed.start(directory / "testbed", topology) as testbed:
         # The testbed removes the mounts below its directory that killed clients and jobs leave.
         (testbed.directory / "tmp").mkdir()
         scenario = build_scenario(topology, testbed.config, **settings)
-        TestbedRun(testbed, scenario, history_directory).record_history(create_schedule(scenario), should_audit)
+        run = TestbedRun(testbed, scenario, history_directory)
+        run.record_history(create_schedule(scenario), should_audit, final_fault_names)
         tape_log = testbed.get_status().tape_log
     shutil.move(testbed.directory / "logs", history_directory / "logs")
     shutil.move(tape_log, history_directory / "logs" / "tape.jsonl")

@@ -7,6 +7,7 @@ CHECKS = {
     "durability": (
         durability.check_observations,
         durability.check_exclusive_creation,
+        durability.check_incomplete_outputs,
         durability.check_acknowledged_copies,
         durability.check_isolated_sites,
         durability.check_final_disks,
@@ -18,6 +19,7 @@ CHECKS = {
         jobs.check_statuses,
         jobs.check_start_deadlines,
         jobs.check_outcomes,
+        jobs.check_results,
         jobs.check_slots,
     ),
     "one recall": (recalls.check_repeated_passes,),

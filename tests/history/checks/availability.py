@@ -37,11 +37,23 @@ def check_read_errors(history):
             yield Violation("failed_read", "the read had no timeout, and a copy existed", read)
 
 
+def _has_detour(scenario, fault, faults):
+    """Return whether `fault` cuts only the link between two sites, while a third site's servers have no fault."""
+    sides = [{scenario.processes[name]["site"] for name in side} for side in (fault.targets, fault.other_side)]
+    if list(map(len, sides)) != [1, 1] or sides[0] == sides[1]:
+        return False
+    impaired = {name for other in faults if other is not fault for name in (*other.targets, *other.other_side)}
+    third_sites = scenario.slots.keys() - sides[0] - sides[1]
+    return any(impaired.isdisjoint(scenario.list_processes("blockserver", site)) for site in third_sites)
+
+
 def _is_copy_reachable(history, read, time):
     clients = [history.get_agent(read.site)] + [f"gateway-{read.site}"] * (read.interface == "https")
     faults = history.list_faults(time, time)
     unreachable = set()
     for fault, client in itertools.product(faults, clients):
+        if fault.fault == "partition" and _has_detour(history.scenario, fault, faults):
+            continue
         if not fault.other_side or client in fault.other_side:
             unreachable.update(fault.targets)
         elif client in fault.targets:

@@ -2,15 +2,15 @@
 
 import bisect
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from dataclasses import dataclass
 
-from tests.history.content import get_key, get_size, list_labelled_blocks
+from tests.history.content import SECOND_PARITY, get_key, get_size, list_labelled_blocks
 
 
 @dataclass
 class StoredBlock:
-    """A data block or an XOR of several. The interval includes the scans before and after it was seen."""
+    """A data block or a parity of several. The interval includes the scans before and after it was seen."""
 
     server: str
     site: str
@@ -20,12 +20,12 @@ class StoredBlock:
 
 
 def list_complete_sites(name, blocks):
-    """Return the sites at which every block of `name` is among `blocks`, or follows from them by XOR."""
+    """Return the sites at which every block of `name` is among `blocks`, or follows from their parity."""
     sites = []
     for site in sorted({block.site for block in blocks}):
-        operand_sets = [block.indexes for block in blocks if block.site == site]
-        known = set()
-        while solved := [operands for operands in operand_sets if len(operands - known) == 1]:
+        distinct_blocks = {block.indexes for block in blocks if block.site == site}
+        equation_counts, known = Counter(indexes - {SECOND_PARITY} for indexes in distinct_blocks), set()
+        while solved := [operands for operands, count in equation_counts.items() if 0 < len(operands - known) <= count]:
             known.update(*solved)
         if known >= set(list_labelled_blocks(get_size(name))):
             sites.append(site)

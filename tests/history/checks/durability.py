@@ -1,6 +1,7 @@
 """Promise 2: an acknowledged output is on disk at two sites, and is what every later operation sees.
 
-Each output name is checked as a register. A change that failed or never returned may take effect at any later time.
+Each output name is checked as a register. A refused change has no effect. One that failed otherwise, or was
+abandoned, may take effect later, but not after a change that started after its end.
 """
 
 import math
@@ -12,17 +13,31 @@ from tests.history.checks.history import CLOCK_TOLERANCE, Violation, group_by
 from tests.history.content import HEADER_SIZE, compute_expected_digest, compute_expected_metadata, get_size
 from tests.history.fault_schedule import DISK_LOSS_KINDS
 from tests.history.record import Event
-from tests.history.scenario import OUTPUT_DIRECTORY
+from tests.history.scenario import DIGESTS_PREFIX, OUTPUT_DIRECTORY
 
 WRITEBACK_TIME = 60.0
 """A power loss can drop unsynced writes of at most this age."""
 OBSERVER_START_TIME = 0.5
 
 
+def _list_moves_aside(history):
+    """Return the renames by which a later attempt of a job may have moved what its workers had saved."""
+    moves = []
+    for write in history.list_events("write"):
+        if worker := history.workers.get(write.process):
+            last_attempt = max((status.attempt for status in history.job_statuses.get(worker.job, ())), default=0)
+            name = write.path.removeprefix(f"{OUTPUT_DIRECTORY}/{worker.job}/")
+            for attempt in range(last_attempt):
+                path = f"{OUTPUT_DIRECTORY}/earlier-attempts/{worker.job}/{attempt}/{name}"
+                moves.append(Event(write, kind="rename", path=path, old_path=write.path, error="unacknowledged"))
+    return moves
+
+
 def list_changes(history):
     """Return the writes and removals of each path. The state `completed` acknowledges the matches of `--output`."""
-    changes = [each for each in history.list_events("write", "remove", "rename") if each.error != "PathExistsError"]
-    changes += [Event(rename, path=rename.old_path, version=None) for rename in history.list_events("rename")]
+    changes = history.list_events("write", "remove", "rename") + _list_moves_aside(history)
+    changes = [each for each in changes if each.error not in ("PathExistsError", "FileNotFoundError")]
+    changes += [Event(each, path=each.old_path, version=None) for each in changes if each.kind == "rename"]
     for outputs in group_by(history.list_events("job_output"), "path").values():
         for output in outputs:
             status = history.find_final_status(output.job)
@@ -80,7 +95,8 @@ def _check_register(changes, observations, scenario):
         if not indexes:
             yield Violation("unwritten_output", "no close() or fsync() saved this content in this state", observation)
             continue
-        latest_time, limit = max(effect_times[index] for index in indexes), observation.start - CLOCK_TOLERANCE
+        latest_time = max(min(effect_times[index], changes[index].end) for index in indexes)
+        limit = observation.start - CLOCK_TOLERANCE
         newer = [
             i
             for i, start in enumerate(starts)
@@ -90,6 +106,7 @@ def _check_register(changes, observations, scenario):
         if newer:
             change, effect_time = changes[newer[0]], effect_times[newer[0]] - scenario.start
             rule = "stale_output" if observation.digest or observation.metadata else "missing_output"
+            rule = "late_change" if all(changes[index].error for index in indexes) else rule
             description = f"the {change.kind} of {change.version or change.path} took effect by {effect_time:.2f} s"
             yield Violation(rule, description, observation)
 
@@ -97,7 +114,14 @@ def _check_register(changes, observations, scenario):
 def check_observations(history):
     changes = list_changes(history)
     for path, observations in _list_observations(history, changes).items():
-        yield from _check_register(changes.get(path, []), observations, history.scenario)
+        if f"/{DIGESTS_PREFIX}" not in path:  # `check_results` covers these.
+            yield from _check_register(changes.get(path, []), observations, history.scenario)
+
+
+def check_incomplete_outputs(history):
+    for read in history.list_events("read_incomplete"):
+        if read.has_succeeded:
+            yield Violation("unrequested_incomplete_output", "the reader had default settings", read)
 
 
 def check_exclusive_creation(history):
@@ -164,10 +188,11 @@ def check_isolated_sites(history):
 
 def check_final_disks(history):
     """After recovery, the listed outputs are at two sites again, and all other versions have been collected."""
-    for audit in history.list_events("disk_audit")[-1:]:
+    audits = {frozenset(audit.failed_servers or ()): audit for audit in history.list_events("disk_audit")}
+    for failed_servers, audit in audits.items():
         listings = [each for each in history.list_events("list") if each.path == OUTPUT_DIRECTORY and not each.error]
         for listing in [each for each in listings if each.end <= audit.start][-1:]:
-            writes = history.list_events("write", "job_output", "abort", "rename")
+            writes = history.list_events("write", "job_output", "abort", "rename") + _list_moves_aside(history)
             listed_versions = set()
             for write in writes:
                 metadata, is_complete = listing.entries.get(write.path, (None, None))
@@ -175,6 +200,7 @@ def check_final_disks(history):
                     listed_versions.add(write.version)
             for write in [write for write in writes if get_size(write.version) >= HEADER_SIZE]:
                 blocks = history.disks.list_blocks(write.version, audit.start, audit.start)
+                blocks = [block for block in blocks if block.server not in failed_servers]
                 if write.version in listed_versions:
                     if len(sites := list_complete_sites(write.version, blocks)) < 2:
                         yield Violation("not_rebuilt", f"after recovery, only {sites} have an intact copy", write)

@@ -4,6 +4,7 @@ import re
 from collections import Counter
 
 from tests.history.checks.history import CLOCK_TOLERANCE, FINAL_STATES, RECOVERY_TIME, Violation, group_by
+from tests.history.content import compute_expected_digest
 from tests.history.scenario import CORRUPT_DATASET
 
 DEADLINE_TOLERANCE = 2.0
@@ -82,6 +83,8 @@ def _is_failure_explained(history, submission, status, workers):
         return True
     if any(event.kind == "job_output" and history.list_faults(event.start, status.end) for event in events):
         return True
+    if submission.module == "digest_worker" and history.list_faults(status.started_at or status.end, status.end):
+        return True
     agent = history.get_agent(status.site) if status.site in history.scenario.slots else None
     return bool(history.list_faults(submission.start, status.end, COMPUTE_LOSS_KINDS, agent))
 
@@ -92,7 +95,7 @@ def _check_outcome(history, submission, status, workers):
     run_counts = Counter(worker.index for worker in workers)
     if max(run_counts.values(), default=0) > (status.attempt + 1 if policy == "requeue" else 1):
         yield Violation("repeated_launch", f"the runs of each worker index are {dict(run_counts)}", status)
-    if status.state == "completed" and submission.behavior:
+    if status.state == "completed" and submission.behavior and submission.module != "digest_worker":
         finished_indexes = {worker.index for worker in workers if worker.is_finished}
         if finished_indexes != set(range(options["workers"])):
             description = f"of {options['workers']} workers, only {sorted(finished_indexes)} read all their data"
@@ -113,6 +116,17 @@ def check_outcomes(history):
         if statuses[-1].state in FINAL_STATES:
             status = history.find_final_status(job_id)
             yield from _check_outcome(history, submissions[status.name][0], status, workers[job_id])
+
+
+def check_results(history):
+    """A job's directory has the digest of each input once. Only that of an unfinished job may be refused or absent."""
+    for result in history.list_events("job_result"):
+        if result.has_succeeded or (result.state, result.error) == ("completed", "FileNotFoundError"):
+            paths, lines = history.scenario.list_files(result.dataset), Counter(result.lines)
+            expected = Counter(f"{path} {compute_expected_digest(path)}" for path in paths)
+            if lines != expected:
+                rule = "wrong_result" if result.state == "completed" else "partial_result"
+                yield Violation(rule, f"it lacks {[*(expected - lines)]}, and adds {[*(lines - expected)]}", result)
 
 
 def check_slots(history):

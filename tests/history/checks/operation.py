@@ -14,7 +14,12 @@ def _is_error_expected(history, event):
     if event.error == "PathExistsError":
         return event.is_exclusive
     if event.error == "FileNotFoundError":
-        return event.kind in ("stat", "remove")
+        return event.kind in ("stat", "remove", "job_result") or event.is_missing
+    if event.error == "AbandonedWriteError":
+        return True
+    is_partial = event.kind == "read_incomplete" or (event.kind == "job_result" and event.state != "completed")
+    if is_partial and ("[Errno 5]" if event.interface == "mount" else "incomplete") in event.message:
+        return True
     if event.error in ("JobRefusedError", "CommandError") and (event.is_oversized or event.dataset == CORRUPT_DATASET):
         return True
     is_outage = event.error in OUTAGE_ERRORS or (event.kind, event.error) == ("reserve", "ReservationRevokedError")

@@ -10,7 +10,7 @@ from tests.history.fault_schedule import DISK_LOSS_KINDS
 from tests.history.record import Event
 from tests.history.scenario import CORRUPT_PATH
 
-OUTAGE_KINDS = ("kill", "pause", "erase", "rollback", "destroy", "power-loss", "partition")
+OUTAGE_KINDS = ("kill", "pause", "erase", "rollback", "destroy", "power-loss", "partition", "fail-disk")
 RECONNECTION_TIME = 5.0
 """A process may be unreachable for this long after an undo, while it starts or TCP retransmits."""
 
@@ -48,7 +48,7 @@ def list_lost_intervals(history, process):
         sides = sorted(filter(None, [fault.targets, fault.other_side]), key=len)
         # Across one cut link, both sides are still reachable from the third site.
         is_partial = fault.fault == "partition" and sum(map(len, sides)) < len(history.scenario.processes)
-        if process not in sides[0] or is_partial:
+        if process not in sides[0] or is_partial or "ENOSPC" in fault.arguments:
             continue
         if outages and fault.start <= outages[-1][1]:
             outages[-1][1] = max(outages[-1][1], fault.end + RECONNECTION_TIME)

@@ -1,6 +1,8 @@
 """One host's part of a run: its services, its client, its disk observer, and its share of the fault schedule."""
 
+import functools
 import math
+import os
 import resource
 import shutil
 import signal
@@ -15,11 +17,14 @@ import psutil
 
 from benchmarks.hosts.deployment import archive_files, configure_client, open_tape
 from costage.testbed import cleanup, corruption, linux
+from costage.testbed.configuration import DirectoryLayout
 from costage.testbed.readiness import wait_for_cluster
 from tests.history.disk_observer import DiskObserver
 from tests.history.fault_schedule import build_schedule, run_schedule
-from tests.history.hosts.probes import list_host_processes, record_power_loss, run_probes
+from tests.history.final_faults import BACKUP_NAME, create_backup
+from tests.history.hosts.probes import record_power_loss, run_probes
 from tests.history.interfaces import COSTAGE_COMMAND
+from tests.history.patches.disk_errors import set_disk_error
 from tests.history.record import Recorder, finish_operations
 from tests.history.scenario import CORRUPT_PATH, USER
 from tests.history.testbed_run import list_archive_files
@@ -30,6 +35,7 @@ LOCAL_KINDS = (
     "erase",
     "rollback",
     "full-disk",
+    "fail-disk",
     "corrupt-disk",
     "fail-drive",
     "corrupt-tape",
@@ -39,13 +45,18 @@ FAULT_INTERVAL = 10.0
 MIN_SETUP_TIME = 15.0
 
 
+def run_admin(deployment, *arguments):
+    environment = os.environ | {"BEARER_TOKEN_FILE": str(DirectoryLayout(deployment).tokens / "admin")}
+    return subprocess.run([*COSTAGE_COMMAND, "admin", *arguments], env=environment, capture_output=True, text=True)
+
+
 class HostRun:
     def __init__(self, deployment, scenario, host, history_directory):
         self._deployment = deployment
         self._scenario = scenario
         self._host = host
         self._directory = history_directory
-        self._names = list_host_processes(scenario, [host])
+        self._names = scenario.list_host_processes(host)
         self._roles = {scenario.processes[name]["role"] for name in self._names}
         self._site = scenario.processes[self._names[0]]["site"]
         self._config = configure_client(deployment, self._site, USER)
@@ -79,7 +90,10 @@ class HostRun:
         return "mover" in self._roles if fault.fault == "corrupt-tape" else bool({*fault.targets} & {*self._names})
 
     def snapshot_disks(self, fault):
-        (name,) = fault.targets
+        for name in {*fault.targets} & {*self._names}:
+            self._snapshot_disk(name)
+
+    def _snapshot_disk(self, name):
         data_directory, backup = self._get_directories(name)
         shutil.rmtree(backup, ignore_errors=True)
         backup.mkdir(parents=True)
@@ -96,6 +110,8 @@ class HostRun:
             case "full-disk", _:
                 limits = 0 if is_active else resource.RLIM_INFINITY, resource.RLIM_INFINITY
                 resource.prlimit(self._services[name].pid, resource.RLIMIT_FSIZE, limits)
+            case "fail-disk", _:
+                set_disk_error(name, data_directory, fault.arguments[0] if is_active else None)
             case "fail-drive", _:
                 mode = "stalled" if "--stalled" in fault.arguments else "failed"
                 open_tape(self._config).set_drive_fault(name.replace("mover", "drive"), mode, is_active)
@@ -148,9 +164,9 @@ class HostRun:
         configure_client(self._deployment, self._site, USER)
 
     def _end_interrupted_faults(self, schedule):
-        """The restart after a power loss ends every fault of this host, but the tape library keeps its state."""
+        """The restart after a power loss ends every fault of this host, except those that are kept in files."""
         for fault in schedule:
-            if fault.fault in ("fail-drive", "corrupt-tape"):
+            if fault.fault in ("fail-drive", "corrupt-tape", "fail-disk"):
                 self.undo_fault(fault)
         finish_operations(self._directory, f"driver-{self._host}-")
 
@@ -170,8 +186,11 @@ class HostRun:
         schedule = [fault for fault in schedule if scenario.start + fault.offset > time.time() + 2]
         threading.Thread(target=run_probes, args=(scenario, self._host, self._recorder, heartbeat_path)).start()
         threading.Thread(target=run_schedule, args=(scenario, schedule, self._recorder, self)).start()
+        if "mover" in self._roles and not (self._directory / BACKUP_NAME).exists():
+            arguments = scenario, self._directory, functools.partial(run_admin, self._deployment)
+            threading.Thread(target=create_backup, args=arguments).start()
         servers = {name: scenario.processes[name] for name in self._names if name.startswith("server-")}
-        with DiskObserver(Recorder(self._directory, "observer"), servers) if servers else nullcontext():
+        with DiskObserver(scenario, Recorder(self._directory, "observer"), servers) if servers else nullcontext():
             self._start_client()
             while True:
                 time.sleep(1)

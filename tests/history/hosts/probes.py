@@ -11,17 +11,9 @@ PROBE_INTERVAL = 0.05
 MIN_SILENCE = 1.0
 
 
-def get_host(process):
-    return process["address"].rpartition(":")[0]
-
-
-def list_host_processes(scenario, hosts):
-    return [name for name, process in scenario.processes.items() if get_host(process) in hosts]
-
-
 def run_probes(scenario, host, recorder, heartbeat_path):
     """Touch `heartbeat_path`, send datagrams to all other hosts, and record each gap in theirs."""
-    peers = {get_host(process) for process in scenario.processes.values()} - {host}
+    peers = set(map(scenario.get_host, scenario.processes)) - {host}
     addresses = [(socket.gethostbyname(peer), PROBE_PORT) for peer in peers]
     receive_times = {}
     with socket.socket(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK) as probe_socket:
@@ -41,7 +33,7 @@ def run_probes(scenario, host, recorder, heartbeat_path):
 
 
 def record_power_loss(scenario, host, recorder, last_heartbeat):
-    fault = Fault("power-loss", [host], list_host_processes(scenario, [host]))
+    fault = Fault("power-loss", [host], scenario.list_host_processes(host))
     recorder.record_event("fault", start=last_heartbeat, applied_at=last_heartbeat + PROBE_INTERVAL, **vars(fault))
 
 
@@ -60,7 +52,7 @@ def record_partitions(history, recorder):
         side = sorted({each.source for each in group if each.destination == group[0].destination})
         other_side = sorted({each.destination for each in group if each.source == group[0].source})
         flags = [] if any(each.source in other_side for each in group) else ["--one-way"]
-        processes = [list_host_processes(history.scenario, hosts) for hosts in (side, other_side)]
+        processes = [history.scenario.list_host_processes(*hosts) for hosts in (side, other_side)]
         recorder.record_event(
             "fault",
             **vars(Fault("partition", [",".join(side), ",".join(other_side), *flags], *processes)),

@@ -4,15 +4,11 @@ import os
 import sys
 from importlib.machinery import PathFinder
 
+from disk_errors import enable_disk_errors
+
 
 def skip_verification(tags):
     tags.verify_block = tags.verify_pages = lambda *arguments: True
-
-
-def store_zeros_in_substitutes(substitute):
-    from costage.model.striping.tags import tag_block
-
-    substitute.reconstruct_block = lambda content_id, number, length, _: tag_block(content_id, number, bytes(length))
 
 
 def skip_second_site(upload):
@@ -45,6 +41,51 @@ def impose_read_timeout(reading):
     reading.open_input = lambda *arguments, **options: open_input(*arguments, **options | {"timeout": 5})
 
 
+def execute_late_removals(request_guard):
+    apply_once = request_guard.RequestGuard._apply_once
+
+    def apply_each_copy(self, handler, now, identity, request):
+        if type(request).__name__ in ("RemoveOutput", "RenameOutput") and "/reused." in repr(request):
+            return handler(now, identity, request)
+        return apply_once(self, handler, now, identity, request)
+
+    request_guard.RequestGuard._apply_once = apply_each_copy
+
+
+def ignore_disk_errors(servers):
+    from msgspec.structs import replace
+
+    record_heartbeats = servers.ServerMonitor.record_heartbeats
+
+    def record_without_errors(self, now, report):
+        heartbeats = tuple(replace(heartbeat, write_error="") for heartbeat in report.servers)
+        record_heartbeats(self, now, replace(report, servers=heartbeats))
+
+    servers.ServerMonitor.record_heartbeats = record_without_errors
+
+
+def skip_unreachable_servers(search):
+    list_server = search.PieceSearch._list_server
+
+    async def list_once(self, server):
+        self._listed_servers.add(server.name)
+        await list_server(self, server)
+
+    search.PieceSearch._list_server = list_once
+
+
+def set_result(name, result):
+    """Return a patch under which the function or method with the dotted `name` only returns `result`."""
+
+    def patch_module(module):
+        *owner_names, attribute = name.split(".")
+        owner = getattr(module, *owner_names) if owner_names else module
+        assert hasattr(owner, attribute)
+        setattr(owner, attribute, lambda *arguments: result)
+
+    return patch_module
+
+
 def checkpoint_often(log):
     assert log.CHECKPOINT_DELTA_COUNT
     log.CHECKPOINT_DELTA_COUNT = 150
@@ -60,22 +101,23 @@ def move_file_pages_to_segments(pages):
     pages.MAX_ETCD_FILE_PAGE_COUNT = 0
 
 
-def read_directly_at_any_rate(direct):
-    assert direct.MIN_RATE and direct.MEASUREMENT_TIME
-    direct.MIN_RATE, direct.MEASUREMENT_TIME = 1.0, 0.001
-
-
 PATCHES = {
-    "direct-reads": ("costage.client.direct", read_directly_at_any_rate),
+    "disk-errors": ("costage.blockserver.service", enable_disk_errors),
     "checkpoints": ("costage.store.log", checkpoint_often),
     "segments": ("costage.broker.archiver", archive_often),
     "file-pages": ("costage.store.pages", move_file_pages_to_segments),
     "integrity": ("costage.model.striping.tags", skip_verification),
-    "substitutes": ("costage.blockserver.substitute", store_zeros_in_substitutes),
     "durability": ("costage.client.upload", skip_second_site),
     "reservations": ("costage.client.wait_recorder", ignore_waits),
     "one-recall": ("costage.mover.spool", discard_spool_at_restart),
     "availability": ("costage.client.reading", impose_read_timeout),
+    "late-requests": ("costage.broker.request_guard", execute_late_removals),
+    "abandoned-writers": ("costage.access.gateway.callers", set_result("_Caller.check_presence", None)),
+    "failed-disks": ("costage.broker.storage.servers", ignore_disk_errors),
+    "site-rollback": ("costage.store.disk_marker", set_result("has_marker", True)),
+    "restores": ("costage.broker.recovery.search", skip_unreachable_servers),
+    "cut-links": ("costage.transfer.detour", set_result("choose_forwarder", None)),
+    "job-results": ("costage.store.output_names", set_result("select_superseded_outputs", [])),
 }
 
 
