@@ -1,6 +1,8 @@
 """A worker saves its outputs in parallel."""
 
+import subprocess
 import threading
+from pathlib import Path
 from unittest.mock import Mock
 
 import pytest
@@ -8,7 +10,8 @@ import pytest
 from costage.client import output
 from costage.model.errors import QuotaExceededError
 from costage.worker.errors import ShareError
-from costage.worker.outputs import detect_overwrites, find_outputs
+from costage.worker.outputs import find_outputs
+from costage.worker.overwrites import detect_overwrites
 from costage.worker.publication import publish_outputs
 
 NAMES = [f"{index:02d}.root" for index in range(24)]
@@ -66,3 +69,37 @@ def test_a_later_run_may_append_to_an_output_but_not_replace_it(tmp_path):
         (tmp_path / "sums.txt").write_text(content)
     with pytest.raises(ShareError, match=r"overwrote sums\.txt"):
         next(runs)
+
+
+@pytest.mark.parametrize("has_inotify", [True, False])
+@pytest.mark.parametrize(
+    ("pattern", "scripts", "is_overwritten"),
+    [
+        ("out", ["mkdir out", "mkdir out/a; echo 1 > out/a/b", "true", "echo 22 > out/a/b"], True),
+        ("out/*.txt", ["true", "mkdir real; ln -s real out", "echo 1 > real/a.txt", "echo 22 > real/a.txt"], True),
+        ("*.txt", ["true", "echo 1 > data; ln -s data a.txt", "echo 22 > data"], True),
+        ("**/*.txt", ["true", "echo 1 > a.txt", "echo 22 > new; mv new a.txt"], True),
+        ("**/*.txt", ["echo 1 > scratch; echo 1 > .a.txt", "echo 22 > scratch; echo 22 > .a.txt"], False),
+    ],
+)
+def test_overwrites_are_found_through_links_and_renames(
+    tmp_path, monkeypatch, has_inotify, pattern, scripts, is_overwritten
+):
+    if not has_inotify:
+        monkeypatch.setattr("costage.worker.overwrites.Inotify", Mock(side_effect=OSError))
+    runs = detect_overwrites([["sh", "-ec", script] for script in scripts], tmp_path, [pattern])
+    for _ in scripts:
+        subprocess.run(next(runs), cwd=tmp_path, check=True)
+    with pytest.raises(ShareError if is_overwritten else StopIteration):
+        next(runs)
+
+
+def test_a_run_does_not_examine_the_unchanged_outputs_of_earlier_runs(tmp_path, monkeypatch):
+    examined_names, stat_path = [], Path.stat
+    monkeypatch.setattr(
+        Path, "stat", lambda path, **options: examined_names.append(path.name) or stat_path(path, **options)
+    )
+    for (name,) in detect_overwrites([[name] for name in NAMES], tmp_path, ["*.root"]):
+        (tmp_path / name).write_text(name)
+        examined_names.clear()
+    assert set(examined_names) == {NAMES[-1]}

@@ -5,22 +5,18 @@ once a command, shortly before a command's end or while one had them open. The a
 """
 
 import contextlib
-import ctypes
 import itertools
 import os
 import select
-import struct
 import threading
 import time
 from dataclasses import dataclass
 from pathlib import Path
 
-from costage.model.linux import call_libc
+from costage.worker.inotify import IN_CLOSE_WRITE, IN_CREATE, IN_ISDIR, IN_MOVED_TO, Inotify
 from costage.worker.process_tree import list_descendants, list_process_directory
 
 MAX_DIRECTORY_COUNT = 256
-_IN_CLOSE_WRITE, _IN_MOVED_TO, _IN_CREATE, _IN_ISDIR = 0x8, 0x80, 0x100, 0x40000000
-_EVENT_HEADER = struct.Struct("iI4xI")
 _SAMPLE_SIZE = 1 << 16
 _EXIT_DELAY_MAX = 5.0
 """A file that was written longer before a command's end is attributed to a worker only if one had it open."""
@@ -44,22 +40,20 @@ def _read_sample(descriptor: int, size: int) -> bytes:
 class CollisionWatcher:
     def __init__(self, directory: Path) -> None:
         self._root = directory
-        self._directories: dict[int, Path] = {}
         self._histories: dict[Path, _FileHistory] = {}
         self._lock = threading.Lock()
-        self._descriptor = -1
+        self._inotify: Inotify | None = None
         # A host can run out of inotify instances, which is no reason to fail the job.
         with contextlib.suppress(OSError):
-            self._descriptor = call_libc("inotify_init1", os.O_CLOEXEC | os.O_NONBLOCK)
+            self._inotify = Inotify(IN_CLOSE_WRITE | IN_MOVED_TO | IN_CREATE)
             self._watch_directory(directory)
-            threading.Thread(target=self._watch_forever, daemon=True).start()
+            threading.Thread(target=self._watch_forever, args=[self._inotify.descriptor], daemon=True).start()
 
     def _watch_directory(self, directory: Path) -> None:
-        if len(self._directories) < MAX_DIRECTORY_COUNT:
-            mask = ctypes.c_uint32(_IN_CLOSE_WRITE | _IN_MOVED_TO | _IN_CREATE)
-            self._directories[call_libc("inotify_add_watch", self._descriptor, bytes(directory), mask)] = directory
+        if self._inotify and self._inotify.count_watches() < MAX_DIRECTORY_COUNT:
+            self._inotify.add_watch(directory)
 
-    def _watch_forever(self) -> None:
+    def _watch_forever(self, descriptor: int) -> None:
         for parent, names, _ in itertools.islice(os.walk(self._root), MAX_DIRECTORY_COUNT):
             names[:] = [name for name in names if not _is_ignored(name)]
             for name in names:
@@ -67,26 +61,22 @@ class CollisionWatcher:
                     self._watch_directory(Path(parent, name))
             self._handle_events()
         poller = select.poll()
-        poller.register(self._descriptor, select.POLLIN)
+        poller.register(descriptor, select.POLLIN)
         while poller.poll():
             self._handle_events()
 
     def _handle_events(self) -> None:
-        with self._lock, contextlib.suppress(OSError):
-            data, offset = os.read(self._descriptor, 1 << 20), 0
-            while offset < len(data):
-                watch_id, mask, length = _EVENT_HEADER.unpack_from(data, offset)
-                offset += _EVENT_HEADER.size + length
-                name = os.fsdecode(data[offset - length : offset].rstrip(b"\0"))
-                if name and not _is_ignored(name):
+        with self._lock:
+            for path, mask in self._inotify.read_events() if self._inotify else ():
+                if mask & (IN_CLOSE_WRITE | IN_MOVED_TO | IN_CREATE) and not _is_ignored(path.name):
                     with contextlib.suppress(OSError):
-                        self._handle_event(self._directories[watch_id] / name, mask)
+                        self._handle_event(path, mask)
 
     def _handle_event(self, path: Path, mask: int) -> None:
-        if mask & _IN_ISDIR:
+        if mask & IN_ISDIR:
             self._watch_directory(path)
             return
-        if mask & _IN_CREATE:
+        if mask & IN_CREATE:
             # ROOT's RECREATE unlinks a file that another worker may still be writing.
             if history := self._histories.get(path):
                 history.is_replaced = True

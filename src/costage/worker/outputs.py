@@ -1,7 +1,6 @@
 """The private working directory of a share with `--output`, and its matches."""
 
 import glob
-import hashlib
 import os
 import shutil
 from collections.abc import Iterator, Sequence
@@ -9,8 +8,6 @@ from fnmatch import fnmatchcase
 from pathlib import Path
 
 from costage.worker.errors import ShareError
-
-_HASH_CHUNK_SIZE = 2**20
 
 
 def import_arguments(
@@ -48,7 +45,7 @@ def _import_file(argument: str, submit_directory: Path, private_directory: Path)
     return argument
 
 
-def _match_files(directory: Path, pattern: str) -> set[Path]:
+def match_files(directory: Path, pattern: str) -> set[Path]:
     if os.path.isabs(pattern) or ".." in Path(pattern).parts:
         raise ShareError("output_missing", f"--output {pattern!r} leaves the worker's directory")
     names = glob.iglob(pattern, root_dir=directory, recursive=True)
@@ -72,41 +69,11 @@ def _iterate_files(directory: Path, path: Path) -> Iterator[Path]:
         raise ShareError("output_missing", f"the output {name!r} is a link to a missing file")
 
 
-def _hash_prefix(path: Path, size: int) -> bytes:
-    digest = hashlib.sha256()
-    with path.open("rb") as file:
-        while chunk := file.read(min(size - file.tell(), _HASH_CHUNK_SIZE)):
-            digest.update(chunk)
-    return digest.digest()
-
-
-def detect_overwrites(commands: list[list[str]], directory: Path, output_globs: Sequence[str]) -> Iterator[list[str]]:
-    """Yield each command to be run, and raise if it replaced an earlier one's output. It may append to one."""
-    versions: dict[Path, tuple[int, int, bytes]] = {}
-    for command in commands:
-        yield command
-        if len(commands) == 1:
-            return
-        for path in {path for pattern in output_globs for path in _match_files(directory, pattern)}:
-            status = path.stat()
-            if path in versions:
-                change_time, size, digest = versions[path]
-                if (change_time, size) == (status.st_ctime_ns, status.st_size):
-                    continue
-                if _hash_prefix(path, size) != digest:
-                    raise ShareError(
-                        "output_overwritten",
-                        f"the command runs once a file, and overwrote {path.relative_to(directory)} of an earlier run: "
-                        "name each output after its input, or use {files}",
-                    )
-            versions[path] = status.st_ctime_ns, status.st_size, _hash_prefix(path, status.st_size)
-
-
 def find_outputs(directory: Path, output_globs: Sequence[str]) -> list[str]:
     """Return the relative paths of the matching files, and of the files below matching directories."""
     paths: set[Path] = set()
     for pattern in output_globs:
-        if not (files := _match_files(directory, pattern)):
+        if not (files := match_files(directory, pattern)):
             raise ShareError("output_missing", f"no file matches --output {pattern!r}")
         paths |= files
     return sorted(str(path.relative_to(directory)) for path in paths)

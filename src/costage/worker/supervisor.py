@@ -29,7 +29,8 @@ from costage.worker.errors import ShareError
 from costage.worker.job_directory import STREAMS, JobDirectory, Launch, Share, ShareResult
 from costage.worker.meter import SupervisorMeter
 from costage.worker.mount import Mount
-from costage.worker.outputs import detect_overwrites, find_outputs, import_arguments
+from costage.worker.outputs import find_outputs, import_arguments
+from costage.worker.overwrites import detect_overwrites
 from costage.worker.process_tree import kill_descendants
 from costage.worker.processes import ProcessSet
 from costage.worker.publication import preload_client, publish_outputs

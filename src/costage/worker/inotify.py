@@ -1,0 +1,47 @@
+"""Linux's notifications of changed files."""
+
+import contextlib
+import ctypes
+import os
+import struct
+from collections import defaultdict
+from pathlib import Path
+
+from costage.model.linux import call_libc
+
+IN_MODIFY, IN_CLOSE_WRITE, IN_MOVED_TO, IN_CREATE, IN_ISDIR = 0x2, 0x8, 0x80, 0x100, 0x40000000
+_IN_Q_OVERFLOW = 0x4000
+_EVENT_HEADER = struct.Struct("iI4xI")
+
+
+class Inotify:
+    def __init__(self, mask: int) -> None:
+        """Raises OSError if the user has no instance left."""
+        self.descriptor = call_libc("inotify_init1", os.O_CLOEXEC | os.O_NONBLOCK)
+        self.has_overflowed = False
+        self._mask = ctypes.c_uint32(mask)
+        self._paths: defaultdict[int, set[Path]] = defaultdict(set)
+        """By watch id. Links give one directory several paths."""
+
+    def count_watches(self) -> int:
+        return len(self._paths)
+
+    def add_watch(self, path: Path) -> None:
+        self._paths[call_libc("inotify_add_watch", self.descriptor, bytes(path), self._mask)].add(path)
+
+    def read_events(self) -> list[tuple[Path, int]]:
+        """Return the path and the mask of each queued event."""
+        events = []
+        with contextlib.suppress(BlockingIOError):
+            while data := os.read(self.descriptor, 1 << 16):
+                offset = 0
+                while offset < len(data):
+                    watch_id, mask, length = _EVENT_HEADER.unpack_from(data, offset)
+                    offset += _EVENT_HEADER.size + length
+                    name = os.fsdecode(data[offset - length : offset].rstrip(b"\0"))
+                    self.has_overflowed |= bool(mask & _IN_Q_OVERFLOW)
+                    events += [(path / name, mask) for path in self._paths.get(watch_id, ())]
+        return events
+
+    def close(self) -> None:
+        os.close(self.descriptor)
