@@ -45,7 +45,7 @@ def disk_reads(monkeypatch):
 
 @pytest.fixture
 async def cluster(tmp_path, monkeypatch, slot_count, disk_reads):
-    monkeypatch.setattr("costage.blockserver.service.choose_run_memory", lambda _: slot_count * SLOT_SIZE)
+    monkeypatch.setattr("costage.blockserver.service.choose_run_memory", lambda *_: slot_count * SLOT_SIZE)
     async with BlockServers(tmp_path) as cluster:
         cluster.start_server("a")
         await write_piece(cluster.get_connection("a"), KEY, BLOCKS)

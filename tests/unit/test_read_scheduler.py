@@ -42,6 +42,20 @@ def test_excess_over_a_reservation_has_no_priority_over_best_effort_readers():
     assert sum(shares) == pytest.approx(1)
 
 
+def test_job_keeps_the_share_of_a_row_until_it_exceeds_its_booking_at_the_site():
+    def count_unreserved_bytes(job_rates):
+        scheduler = ReadScheduler("east", SERVER_RATE, 1 / 40)
+        scheduler.add_connection("job", reserve_rate(1, 80e6), "east")
+        scheduler.set_job_rates(job_rates)
+        for step in range(1000):
+            scheduler.charge_flow(step / 10, scheduler.choose_flow(step / 10)[0], 10**6)
+        assert scheduler.job_sizes == {1: 10**9}
+        return scheduler.unreserved_sent_bytes["east"]
+
+    assert count_unreserved_bytes({}) == 0
+    assert count_unreserved_bytes({1: 80e6}) == pytest.approx(0.77e9, rel=0.01)
+
+
 def test_only_the_last_admitted_job_falls_short():
     first, second, third = measure_shares([(reserve_rate(order, 40e6), "east") for order in range(3)])
     assert min(first, second) >= 0.4 > third

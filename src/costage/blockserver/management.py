@@ -11,10 +11,18 @@ from costage.blockserver.copier import Copier
 from costage.blockserver.disk.driver import Disk
 from costage.blockserver.disk.labels import LabelStore
 from costage.blockserver.network.dispatcher import MIN_SEND_SIZE, Dispatcher
+from costage.blockserver.network.scheduler import RESERVED_FACTOR
 from costage.model.errors import ProtocolError, SupersededError
 from costage.protocol import block_admin
 from costage.protocol.block import MAX_MESSAGE_SIZE, DiskError, PieceKey
-from costage.protocol.block_admin import MAX_PIECES_PER_REQUEST, InventoryPage, PieceInfo, ServerStatus
+from costage.protocol.block_admin import (
+    MAX_PIECES_PER_REQUEST,
+    InventoryPage,
+    JobLimits,
+    JobUsage,
+    PieceInfo,
+    ServerStatus,
+)
 from costage.protocol.conditions import ChangeTracker, Condition, Revision
 
 _MAX_TOMBSTONE_COUNT = 20_000
@@ -24,11 +32,12 @@ _decoder: msgspec.msgpack.Decoder[block_admin.ManagementRequest] = msgspec.msgpa
 
 
 class Manager:
-    def __init__(self, disk: Disk, dispatcher: Dispatcher, copier: Copier) -> None:
+    def __init__(self, disk: Disk, dispatcher: Dispatcher, site_share: float, copier: Copier) -> None:
         self._disk = disk
         self._store = disk.store
         self._labels = LabelStore(disk.store.directory)
         self._dispatcher = dispatcher
+        self._site_share = site_share
         self._copier = copier
         self._observations = ChangeTracker(secrets.randbits(63), time.monotonic())
         self._deletion_lock = asyncio.Lock()
@@ -42,7 +51,9 @@ class Manager:
 
     async def _execute_request(self, request: block_admin.ManagementRequest) -> object:
         match request:
-            case block_admin.GetStatus(damage_cursor):
+            case block_admin.GetStatus(damage_cursor, job_limits):
+                if job_limits:
+                    self._set_job_limits(job_limits)
                 return self._get_status(damage_cursor)
             case block_admin.ListInventory(after_key):
                 keys = await self._disk.run(self._store.inventory.list_keys, after_key, MAX_PIECES_PER_REQUEST)
@@ -84,10 +95,16 @@ class Manager:
                 self._observations.check_condition(time.monotonic(), condition, [key])
                 await self._disk.run(self._store.delete_blocks, key, block_numbers)
 
+    def _set_job_limits(self, limits: JobLimits) -> None:
+        share = RESERVED_FACTOR * self._site_share
+        self._disk.scheduler.set_allowances({job_id: share * count for job_id, count in limits.disk_counts.items()})
+        self._dispatcher.scheduler.set_job_rates(limits.rates)
+
     def _get_status(self, damage_cursor: int) -> ServerStatus:
         if read_error := self._disk.get_read_error():
             raise DiskError(read_error)
         inventory, scheduler = self._store.inventory, self._dispatcher.scheduler
+        meter, job_times = self._disk.scheduler.meter, self._disk.scheduler.job_times
         damaged_pieces, damage_cursor = inventory.list_damage(damage_cursor)
         return ServerStatus(
             disk_id=self._store.disk_id,
@@ -105,6 +122,13 @@ class Manager:
             backlog_seconds=self._dispatcher.measure_blocked_times(),
             received_bytes=self._store.received_bytes,
             service_rate=self._dispatcher.get_service_rate(),
+            disk_rate=meter.run_rate,
+            busy_time=meter.busy_time,
+            writing_time=self._disk.scheduler.writing_time,
+            job_usage={
+                job_id: JobUsage(job_times.get(job_id, 0.0), scheduler.job_sizes[job_id])
+                for job_id in job_times.keys() | scheduler.job_sizes.keys()
+            },
         )
 
     def _list_inventory(self, keys: list[PieceKey]) -> InventoryPage:

@@ -54,7 +54,7 @@ async def run_service(config_path: Path, name: str) -> None:
 
 
 def compute_site_share(config: ClusterConfig, server: ServerConfig) -> float:
-    """Return the server's part of a file at its site. Layouts weight servers by capacity, up to one block a stripe."""
+    """Return the server's part of a large dataset. Layouts weight servers by capacity, up to one block a stripe."""
     capacities = [other.capacity for other in config.servers if other.site == server.site]
     layout_count = math.ceil(len(capacities) / MAX_SERVER_COUNT)
     return layout_count * max(server.capacity / max(1, sum(capacities)), 1 / len(capacities))
@@ -71,12 +71,13 @@ async def run_server(
     """Serve the connections of `listener` until cancellation, then close it."""
     with listener, _lock_directory(Path(server.data_directory)):
         authority = load_authority(security_directory)
-        run_memory = choose_run_memory(max(sum(other.host == server.host for other in all_servers), 1))
+        hosts = [split_address(other.address)[0] for other in all_servers or [server]]
+        run_memory = choose_run_memory(server.run_memory, hosts.count(split_address(server.address)[0]))
         disk = Disk(PieceStore(Path(server.data_directory), server.capacity), run_memory)
         dispatcher = Dispatcher(server.site, server.rate, site_share, disk)
         client_context = tls.create_client_context(security_directory)
         copier = Copier(server, authority, client_context, all_servers)
-        manager = Manager(disk, dispatcher, copier)
+        manager = Manager(disk, dispatcher, site_share, copier)
         tls_context = tls.create_server_context(security_directory)
         tls_context.num_tickets = 0  # No client resumes a session.
         context = ServerContext(

@@ -59,6 +59,8 @@ class ServerConfig(ProcessConfig, frozen=True):
     rate: Rate
     host: str = ""
     """The failure domain, which the disks of one machine share. Defaults to the host of `address`."""
+    run_memory: Size | None = None
+    """The buffers for the runs that a hard disk reads ahead. By default 1 GB, or less on a host with little memory."""
 
     def __post_init__(self) -> None:
         if not self.host:

@@ -1,6 +1,6 @@
 """The msgpack bodies of the block protocol's MANAGE operation, which only services may use."""
 
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 import msgspec
 
@@ -12,6 +12,18 @@ from costage.protocol.conditions import Condition, Revision
 MAX_PIECES_PER_REQUEST = 1000
 
 PieceKeys = Annotated[list[PieceKey], msgspec.Meta(max_length=MAX_PIECES_PER_REQUEST)]
+
+
+class JobUsage(NamedTuple):
+    disk_time: float
+    sent_size: int
+
+
+class JobLimits(msgspec.Struct, frozen=True):
+    """By job id, the bookings at the site that jobs exceed. A server then reserves only its share of them."""
+
+    disk_counts: dict[int, Annotated[float, msgspec.Meta(gt=0)]]
+    rates: dict[int, Annotated[float, msgspec.Meta(gt=0)]]
 
 
 class ServerStatus(msgspec.Struct, frozen=True):
@@ -42,7 +54,15 @@ class ServerStatus(msgspec.Struct, frozen=True):
     """By the client's site, the time since the start during which some connection's socket accepted no more bytes."""
     received_bytes: int
     service_rate: float
-    """The send rate while requests were queued; the configured rate until one is measured."""
+    """The configured rate, reduced as far as the disk or the interface is slow; see `SLOW_RATE_FRACTION`."""
+    disk_rate: float | None = None
+    """A hard disk's measured rate in runs; None for flash, and until it is measured."""
+    busy_time: float = 0.0
+    """The disk seconds since the start."""
+    writing_time: float = 0.0
+    """The part of `busy_time` for recalls, fills and outputs."""
+    job_usage: dict[int, JobUsage] = msgspec.field(default_factory=dict)
+    """By job id, the totals of its reserved reads."""
 
 
 class PieceInfo(msgspec.Struct, frozen=True, array_like=True):
@@ -97,6 +117,8 @@ class GetStatus(_Request, frozen=True):
     """Fails with `DiskError` while the disk cannot read, so that the server counts as unreachable."""
 
     damage_cursor: int = 0
+    job_limits: JobLimits | None = None
+    """Replaces the server's limits, unless it is None."""
 
 
 class ListInventory(_Request, frozen=True):

@@ -67,7 +67,7 @@ class GetOverview(BrokerRequest[Overview], frozen=True):
 
 class SiteTelemetry(msgspec.Struct, frozen=True):
     server_rates: dict[str, float]
-    """The rate of each server that is slower than configured."""
+    """The rate of each slow server."""
     link_rates: dict[str, float]
     """The rate towards each site whose link has a backlog."""
     sent_sizes: dict[str, dict[str, int]]
@@ -75,6 +75,8 @@ class SiteTelemetry(msgspec.Struct, frozen=True):
     pending_repair_count: int
     job_rates: dict[int, list[tuple[float, float]]]
     """By job id, the (Unix time, total read rate) samples."""
+    busy_times: dict[str, float]
+    """By server, the disk seconds since its start."""
 
 
 class GetSiteTelemetry(Request[SiteTelemetry], frozen=True):

@@ -29,9 +29,11 @@ class ServerAdmin:
         self._pool = pool
         self._server = server
 
-    async def get_status(self, damage_cursor: int = 0) -> block_admin.ServerStatus:
+    async def get_status(
+        self, damage_cursor: int = 0, job_limits: block_admin.JobLimits | None = None
+    ) -> block_admin.ServerStatus:
         """`damage_cursor` comes from the previous status, of any `inventory_id`."""
-        return await self._send_request(block_admin.GetStatus(damage_cursor), block_admin.ServerStatus)
+        return await self._send_request(block_admin.GetStatus(damage_cursor, job_limits), block_admin.ServerStatus)
 
     async def list_inventory(self, after_key: PieceKey | None = None) -> block_admin.InventoryPage:
         return await self._send_request(block_admin.ListInventory(after_key), block_admin.InventoryPage)

@@ -105,9 +105,15 @@ class _SnapshotCollector(Collector):
         )
         yield _build_metric(
             "slow_server_bytes_per_second",
-            "The rate of a block server that is slower than configured.",
+            "The rate of a block server whose disk or interface is below half of its normal speed.",
             "site server",
             ((site, server, rate) for site, telemetry in sites for server, rate in telemetry.server_rates.items()),
+        )
+        yield _build_metric(
+            "disk_busy_seconds_total",
+            "The time that a block server's disk has worked.",
+            "site server",
+            ((site, server, time) for site, telemetry in sites for server, time in telemetry.busy_times.items()),
         )
         yield _build_metric(
             "saturated_link_bytes_per_second",

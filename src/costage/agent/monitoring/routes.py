@@ -73,6 +73,7 @@ class Monitor:
             self._reconciler.get_sent_sizes(),
             report.pending_repair_count,
             self._job_rates.get_samples(),
+            self._reconciler.get_busy_times(),
         )
 
     def _authenticate_request(self, request: web.Request) -> str:

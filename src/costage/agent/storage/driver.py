@@ -26,7 +26,7 @@ _logger = logging.getLogger(__name__)
 def _send_request(admin: ServerAdmin, request: block_admin.ManagementRequest) -> Awaitable[Any]:
     match request:
         case block_admin.GetStatus():
-            return admin.get_status(request.damage_cursor)
+            return admin.get_status(request.damage_cursor, request.job_limits)
         case block_admin.ListInventory():
             return admin.list_inventory(request.after_key)
         case block_admin.ListTombstones() | block_admin.WriteLabels():

@@ -46,7 +46,7 @@ class StorageReconciler:
         self._index = index = ReplicaIndex(site, state)
         self._calls = calls = CallTable()
         self._servers = ServerIndex(state)
-        self._poller = poller = ServerPoller(calls, self._handle_poll)
+        self._poller = poller = ServerPoller(site, state, calls, self._handle_poll)
         self._deleter = Deleter(calls, poller)
         self._inspector = Inspector(index, calls, poller, self._servers, self._handle_verdict)
         self._auditor = Auditor(index, calls, self._inspector, self._deleter, config.upload_timeout)
@@ -148,6 +148,9 @@ class StorageReconciler:
     def get_sent_sizes(self) -> dict[str, dict[str, int]]:
         return {name: server.status.sent_bytes for name, server in self._poller.servers.items() if server.status}
 
+    def get_busy_times(self) -> dict[str, float]:
+        return {name: server.status.busy_time for name, server in self._poller.servers.items() if server.status}
+
     def get_observed_rates(self) -> dict[str, float]:
         """Return the rate of each slow server, and 0 for each unreachable one."""
         rates = {
@@ -178,6 +181,8 @@ class StorageReconciler:
             deleted=deleted,
             disk_errors={name: server.disk_error for name, server in self._poller.servers.items() if server.disk_error},
             link_rates=self.links.observed_rates,
+            disk_loads=self._poller.usage.disk_loads,
+            writing_disk_count=self._poller.usage.writing_disk_count,
             pending_repair_count=len(self._degraded_ids) + suspect_count,
         )
 

@@ -6,15 +6,16 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from costage.agent.storage.calls import CallTable
+from costage.agent.storage.usage import UsageTracker
 from costage.model.errors import CostageError, UnavailableError
-from costage.protocol.block import DiskError
+from costage.model.state import ClusterState
+from costage.protocol.block import SLOW_RATE_FRACTION, DiskError
 from costage.protocol.block_admin import CopyServer, GetStatus, ServerStatus
 from costage.protocol.service_api import REPORT_INTERVAL, ServerHeartbeat
 
 POLL_INTERVAL = REPORT_INTERVAL
 POLL_TIMEOUT_ROUNDS = 4
 """Counted in rounds, not seconds, so that a pause of the agent is not taken for a pause of its servers."""
-SLOW_RATE_FRACTION = 0.8
 
 
 @dataclass
@@ -41,9 +42,13 @@ class SiteServer:
 
 
 class ServerPoller:
-    def __init__(self, calls: CallTable, handle_poll: Callable[[float, SiteServer], None]) -> None:
+    def __init__(
+        self, site: str, state: ClusterState, calls: CallTable, handle_poll: Callable[[float, SiteServer], None]
+    ) -> None:
         """`handle_poll` runs after each poll, successful or not."""
         self.servers: dict[str, SiteServer] = {}
+        self.usage = UsageTracker(site)
+        self._state = state
         self._calls = calls
         self._handle_poll = handle_poll
         self._next_round_at = -math.inf
@@ -60,12 +65,13 @@ class ServerPoller:
         if now < self._next_round_at:
             return
         self._next_round_at = now + POLL_INTERVAL
+        limits = self.usage.start_round(now, self._state.job_plans)
         for name, server in self.servers.items():
             if server.unanswered_round_count >= POLL_TIMEOUT_ROUNDS:
                 self._calls.fail_calls(now, name, UnavailableError(f"block server {name} does not answer"))
             if not server.unanswered_round_count:
                 handle_reply = functools.partial(self._handle_status, server)
-                self._calls.start_call(server.endpoint, GetStatus(server.damage_cursor), handle_reply)
+                self._calls.start_call(server.endpoint, GetStatus(server.damage_cursor, limits), handle_reply)
             server.unanswered_round_count += 1
 
     def _handle_status(self, server: SiteServer, now: float, status: ServerStatus | CostageError) -> None:
@@ -77,6 +83,7 @@ class ServerPoller:
                 # The connection stays alive, so a call that waits for a hung disk would never end.
                 self._calls.fail_calls(now, server.endpoint.name, status)
         else:
+            self.usage.record_status(server.status, status)
             server.status, server.damage_cursor = status, status.damage_cursor
         self._handle_poll(now, server)
 
@@ -94,6 +101,7 @@ class ServerPoller:
                 status.write_error or "",
                 status.inventory_id,
                 server.host,
+                status.disk_rate,
             )
             for name, server in self.servers.items()
             if (status := server.status)

@@ -6,6 +6,8 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from costage.blockserver.disk.driver import MAX_RUN_MEMORY
+from costage.blockserver.disk.meter import RUN_BLOCK_COUNT
+from costage.blockserver.disk.piece import SLOT_SIZE
 
 _CGROUP_ROOT = Path("/sys/fs/cgroup")
 _LIMIT_FILES = {"": ("memory.max", "memory.high"), "memory": ("memory.limit_in_bytes",)}
@@ -15,10 +17,11 @@ _MEMORY_FRACTION = 0.5
 _BASE_SIZE = 40 * 10**6
 
 
-def choose_run_memory(server_count: int) -> int:
-    """Return the default for each of `server_count` servers that share this machine."""
-    sizes = [os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE"), *_list_cgroup_limits()]
-    return max(min(int(_MEMORY_FRACTION * (min(sizes) / server_count - _BASE_SIZE)), MAX_RUN_MEMORY), 0)
+def choose_run_memory(configured_size: int | None, server_count: int) -> int:
+    """Return the size for each of `server_count` servers that share this machine. It holds at least two runs."""
+    limit = min([os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE"), *_list_cgroup_limits()])
+    default_size = min(int(_MEMORY_FRACTION * (limit / server_count - _BASE_SIZE)), MAX_RUN_MEMORY)
+    return max(default_size if configured_size is None else configured_size, 2 * RUN_BLOCK_COUNT * SLOT_SIZE)
 
 
 def _list_cgroup_limits() -> Iterator[int]:

@@ -6,7 +6,7 @@ from collections import OrderedDict
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 
-from costage.blockserver.disk.meter import RUN_BLOCK_COUNT, estimate_service_time
+from costage.blockserver.disk.meter import RUN_BLOCK_COUNT, RUN_TIME, estimate_service_time
 from costage.blockserver.disk.operations import Callback, DiskAccount, DiskOperation
 from costage.blockserver.disk.piece import PieceFile
 from costage.protocol.capabilities import RequestClass
@@ -17,6 +17,8 @@ HOLD_TIMEOUT = 1.0
 """A scan that is this far behind twice its announced duration holds its slots no longer."""
 SCAN_TIMEOUT = 60.0
 _MIN_BLOCK_COUNT = RUN_BLOCK_COUNT // 4
+_SLOT_TIMEOUT = 0.5
+"""A read waits this long for slots, which a reader that itself waits for another server may hold."""
 
 
 @dataclass(slots=True, eq=False)
@@ -51,6 +53,7 @@ class Scan:
     waiters: list[Callback] = field(default_factory=list)
     read_deadline: float = math.inf
     """The earliest of the reads in `waiters`."""
+    wait_start_time: float = math.inf
     block_interval: float = 0.0
     submit_time: float = 0.0
     expiry_time: float = 0.0
@@ -115,7 +118,7 @@ class RunTable:
         self._wake_readers(scan)
 
     def wait_for_block(
-        self, scan: Scan | None, piece: PieceFile, number: int, deadline: float, callback: Callback
+        self, now: float, scan: Scan | None, piece: PieceFile, number: int, deadline: float, callback: Callback
     ) -> bool:
         """Return whether a load includes the block. If so, `callback` tells when to look for it again."""
         if (block := self._blocks.get((piece.serial_number, number))) and block.waiters is not None:
@@ -125,6 +128,7 @@ class RunTable:
             return False
         scan.waiters.append(callback)
         scan.read_deadline = min(scan.read_deadline, deadline)
+        scan.wait_start_time = min(scan.wait_start_time, max(now, deadline))
         return True
 
     def record_read(self, now: float, scan: Scan, number: int, *, is_whole: bool) -> None:
@@ -162,17 +166,17 @@ class RunTable:
             deadline, load = next(iter(scan.pending.values()))
             # The held blocks show the reader's real progress: deadlines pass while it is slower than it announced.
             is_due = deadline < now + LEAD_TIME and (len(scan.held) - 1) * scan.block_interval < LEAD_TIME / 2
-            is_due = is_due and len(scan.held) <= _MIN_BLOCK_COUNT <= self._count_usable_slots(now, scan)
-            if scan.waiters or ((is_plentiful or is_due) and (load.callback or now < scan.expiry_time)):
+            is_due = is_plentiful or (is_due and len(scan.held) <= _MIN_BLOCK_COUNT)
+            if not scan.waiters and not (is_due and (load.callback or now < scan.expiry_time)):
+                continue
+            if self._count_usable_slots(now, scan) >= _MIN_BLOCK_COUNT or now > scan.wait_start_time + _SLOT_TIMEOUT:
                 yield scan
 
     def start_run(self, now: float, scan: Scan) -> DiskOperation:
         """Assign slots to the next blocks of a due scan. Without slots, its reads go through the page cache."""
         deadline, (_, load) = scan.deadline, next(iter(scan.pending.values()))
         numbers = [number for number, entry in scan.pending.items() if entry[1] is load]
-        # Taking half of the free slots gives all scans runs of about equal length, the longest that fit.
-        usable_count = self._count_usable_slots(now, scan)
-        max_count = min(max(usable_count // 2, _MIN_BLOCK_COUNT), RUN_BLOCK_COUNT)
+        max_count = self._choose_run_length(now, scan)
         del numbers[math.ceil(len(numbers) / math.ceil(len(numbers) / max_count)) :]
         new_blocks = []
         for number in numbers:
@@ -194,6 +198,13 @@ class RunTable:
             scan.account, deadline, expected_time, function, [callback], scan.piece, segments, bool(segments)
         )
 
+    def _choose_run_length(self, now: float, scan: Scan) -> int:
+        """A scan that reads more slowly than the disk holds half of its run on average."""
+        active_scans = (each for each in self._scans if each.waiters or len(each.held) > 1)
+        scan_count = sum(each.block_interval * _MIN_BLOCK_COUNT > RUN_TIME for each in active_scans)
+        block_count = min(2 * self.slot_count // max(scan_count, 1), self._count_usable_slots(now, scan))
+        return min(max(block_count, _MIN_BLOCK_COUNT), RUN_BLOCK_COUNT)
+
     def _count_usable_slots(self, now: float, scan: Scan) -> int:
         is_reserved = scan.account.get_priority(now) == RequestClass.RESERVED_READ
         return max(self.free_count - (0 if is_reserved else self.slot_count // 8), 0)
@@ -211,7 +222,8 @@ class RunTable:
             waiter(None)  # After an error, each read finds out whether its own block is affected.
 
     def _wake_readers(self, scan: Scan) -> None:
-        waiters, scan.waiters, scan.read_deadline = scan.waiters, [], math.inf
+        waiters, scan.waiters = scan.waiters, []
+        scan.read_deadline = scan.wait_start_time = math.inf
         for waiter in waiters:
             waiter(None)
 

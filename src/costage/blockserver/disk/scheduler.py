@@ -77,6 +77,8 @@ class DiskScheduler:
         operation = self._runs.start_run(now, work) if isinstance(work, Scan) else self._pop_operation(work.account)
         operation.account.last_turn = self._turn = self._turn + 1
         operation.start_time, operation.priority = now, priority
+        if operation.account.allowance and priority == RequestClass.RESERVED_READ:
+            operation.account.allowance.consume(now, operation.expected_time / self.meter.speed)
         self._running.append(operation)
         self.meter.record_start(now)
         return operation
@@ -101,8 +103,6 @@ class DiskScheduler:
     def charge_account(self, now: float, account: DiskAccount, duration: float) -> float:
         """End an operation whose start `meter` has recorded, and return its service time."""
         service_time = self.meter.record_end(now, duration)
-        if account.allowance and account.allowance.ready_time <= now:
-            account.allowance.consume(now, service_time)
         if account.job_id is not None:
             self.job_times[account.job_id] += service_time
         elif account.base_priority == RequestClass.RESERVED_WRITE:

@@ -51,7 +51,8 @@ class Loader:
 
     def fetch_segments(self, reply: ReadReply, segments: list[BlockSegment], callback: Callback) -> None:
         """Call `callback` once `reply`, which lacks `segments`, may continue."""
-        disk, scan = self._disk, self._scans.get(reply.key)
+        disk = self._disk
+        wait_for_block = functools.partial(disk.runs.wait_for_block, time.monotonic(), self._scans.get(reply.key))
 
         def finish_read(error: Exception | None) -> None:
             reply.is_cached = True
@@ -59,7 +60,7 @@ class Loader:
 
         if reply.piece is None:
             disk.open_piece(self.account, reply.deadline, reply.key, callback)
-        elif any(disk.runs.wait_for_block(scan, reply.piece, each[0], reply.deadline, callback) for each in segments):
+        elif any(wait_for_block(reply.piece, each[0], reply.deadline, callback) for each in segments):
             disk.schedule_dispatch()
         else:
             disk.cache_segments(self.account, reply.deadline, reply.piece, [each[1:] for each in segments], finish_read)

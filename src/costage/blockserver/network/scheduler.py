@@ -7,11 +7,11 @@ from collections import Counter
 from collections.abc import Mapping
 from typing import Generic, TypeVar
 
-from costage.model.striping.geometry import BLOCK_SIZE
+from costage.model.striping.geometry import BLOCK_SIZE, MAX_DATA_COUNT
 from costage.protocol.capabilities import Claims, RequestClass
 
 RESERVED_FACTOR = 1.1
-"""A job's allowance relative to its rate times the server's share of the site."""
+"""A job's allowance relative to its rate times the server's share of its reads."""
 MARGIN_FACTOR = 0.5
 """The further rate that precedes fills: reads that avoid a slow server add to the other servers' shares."""
 ACTIVITY_TIMEOUT = 2.0
@@ -52,21 +52,26 @@ class TokenBucket:
 class Flow(Generic[Connection]):
     """The connections of one job, or of one user's best-effort reads, from one site."""
 
-    def __init__(self, claims: Claims, site: str, rate: float) -> None:
+    def __init__(self, claims: Claims, site: str) -> None:
         self.site = site
+        is_reserved = claims.request_class == RequestClass.RESERVED_READ
+        self.job_id, self.job_rate = (claims.job_id, claims.rate) if is_reserved else (None, 0.0)
         self.admission_order = claims.admission_order
         self.connections: dict[Connection, float] = {}
         """The deadline of each connection's next reply."""
         self.last_turn = 0
         self.priority = self._base_priority = _BASE_PRIORITIES.get(claims.request_class, Priority.BEST_EFFORT)
         self.allowances: dict[Priority, TokenBucket] = {}
-        self.steady_allowance = TokenBucket(rate * RESERVED_FACTOR, _STEADY_BURST_TIME)
+        self.steady_allowance = TokenBucket(0, _STEADY_BURST_TIME)
         """The part of the reserved allowance for which a link has room beside the unreserved traffic."""
-        if claims.request_class == RequestClass.RESERVED_READ and rate > 0:
-            # A slow job's share of one server is less than a block a second, and its requests arrive in clusters.
-            burst_time = max(_ALLOWANCE_BURST_TIME, 8 * BLOCK_SIZE / rate)
-            self.allowances[Priority.RESERVED] = TokenBucket(rate * RESERVED_FACTOR, burst_time)
-            self.allowances[Priority.MARGIN] = TokenBucket(rate * MARGIN_FACTOR, burst_time)
+
+    def set_rate(self, rate: float) -> None:
+        """Set the part of the job's rate that this server expects."""
+        self.steady_allowance.rate = rate * RESERVED_FACTOR
+        # A slow job's share of one server is less than a block a second, and its requests arrive in clusters.
+        burst_time = max(_ALLOWANCE_BURST_TIME, 8 * BLOCK_SIZE / rate)
+        for priority, factor in ((Priority.RESERVED, RESERVED_FACTOR), (Priority.MARGIN, MARGIN_FACTOR)):
+            self.allowances.setdefault(priority, TokenBucket(0, burst_time)).rate = rate * factor
 
     def update_priority(self, now: float) -> None:
         for priority, bucket in self.allowances.items():
@@ -87,11 +92,13 @@ class ReadScheduler(Generic[Connection]):
     """Orders flows by priority; reserved flows by deadline or admission; and flows of equal rank round robin."""
 
     def __init__(self, site: str, rate: float, site_share: float) -> None:
-        """`site_share` is the fraction of a file's reads that this server gets."""
+        """`site_share` is the fraction of the site's reads that this server gets."""
+        self.job_sizes: Counter[int] = Counter()
         self.sent_bytes: Counter[str] = Counter()
         self.unreserved_sent_bytes: Counter[str] = Counter()
         self._site = site
         self._site_share = site_share
+        self._job_rates: Mapping[int, float] = {}
         self._server_bucket = TokenBucket(rate, _LINK_BURST_TIME)
         self._link_buckets: dict[str, TokenBucket] = {}
         self._throttle_times: dict[str, float] = {}
@@ -148,6 +155,8 @@ class ReadScheduler(Generic[Connection]):
         """Account for a send to the flow that `choose_flow` or `find_uncontended_flow` returned."""
         flow.last_turn = self._last_turn = next(self._turns)
         self.sent_bytes[flow.site] += byte_count
+        if flow.job_id is not None:
+            self.job_sizes[flow.job_id] += byte_count
         if self._server_bucket.ready_time < now + _LINK_BURST_TIME:
             self._server_bucket.consume(now, byte_count)
         if flow.priority in flow.allowances:
@@ -176,6 +185,12 @@ class ReadScheduler(Generic[Connection]):
             bucket.rate = max(rates[site], minimum_rate)
         self._link_buckets = buckets
 
+    def set_job_rates(self, rates: Mapping[int, float]) -> None:
+        """Limit the jobs that exceed these booked rates to this server's share of the site."""
+        self._job_rates = rates
+        for flow in self._flows.values():
+            self._update_rate(flow)
+
     def list_throttled_sites(self, now: float) -> list[str]:
         return [site for site, time in self._throttle_times.items() if now - time < ACTIVITY_TIMEOUT]
 
@@ -185,11 +200,21 @@ class ReadScheduler(Generic[Connection]):
             key: flow for key, flow in self._flows.items() if flow.connections or flow.last_turn > self._expiry_turn
         }
         self._expiry_turn = self._last_turn
+        for job_id in self.job_sizes.keys() - {flow.job_id for flow in self._flows.values()}:
+            del self.job_sizes[job_id]
+
+    def _update_rate(self, flow: Flow[Connection]) -> None:
+        if flow.job_id is not None and flow.job_id in self._job_rates:
+            flow.set_rate(self._job_rates[flow.job_id] * self._site_share)
+        elif flow.job_rate > 0:
+            # All of the job's workers may be on rows that include this server.
+            flow.set_rate(flow.job_rate * max(self._site_share, 1 / MAX_DATA_COUNT))
 
     def _get_flow(self, claims: Claims, site: str) -> Flow[Connection]:
         key = claims.user, claims.job_id, claims.request_class, claims.rate, claims.admission_order, site
         if (flow := self._flows.get(key)) is None:
-            flow = self._flows[key] = Flow(claims, site, claims.rate * self._site_share)
+            flow = self._flows[key] = Flow(claims, site)
+            self._update_rate(flow)
         return flow
 
     def _get_ready_time(self, now: float, site: str) -> float:

@@ -1,0 +1,71 @@
+"""Adds up what the site's block servers have measured for each job, and finds the jobs that exceed their booking."""
+
+from collections import deque
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+
+from costage.model.jobs import JobPlan
+from costage.protocol.block_admin import JobLimits, JobUsage, ServerStatus
+from costage.protocol.service_api import DiskLoad
+
+AVERAGING_TIME = 4.0
+"""Longer than a sequential worker takes for a run, whose disk time comes at once."""
+_TOLERANCE = 1.05
+_NO_USAGE = JobUsage(0.0, 0)
+
+
+@dataclass(slots=True)
+class _Round:
+    start_time: float
+    jobs: dict[int, JobUsage] = field(default_factory=dict)
+    writing_time: float = 0.0
+
+    def add_usage(self, job_id: int, disk_time: float, sent_size: int) -> None:
+        usage = self.jobs.get(job_id, _NO_USAGE)
+        self.jobs[job_id] = JobUsage(usage.disk_time + disk_time, usage.sent_size + sent_size)
+
+
+class UsageTracker:
+    """One server cannot tell an excess from a job whose workers happen to be on its rows. The site's sum can."""
+
+    def __init__(self, site: str) -> None:
+        self.disk_loads: dict[int, DiskLoad] = {}
+        self.writing_disk_count = 0.0
+        self._site = site
+        self._rounds: deque[_Round] = deque()
+
+    def record_status(self, previous: ServerStatus | None, status: ServerStatus) -> None:
+        if previous is None or previous.inventory_id != status.inventory_id:
+            return
+        self._rounds[-1].writing_time += status.writing_time - previous.writing_time
+        for job_id, (disk_time, sent_size) in status.job_usage.items():
+            # A server forgets an idle job, whose totals then restart.
+            earlier = previous.job_usage.get(job_id, _NO_USAGE)
+            if disk_time > earlier.disk_time or sent_size > earlier.sent_size:
+                increments = max(disk_time - earlier.disk_time, 0), max(sent_size - earlier.sent_size, 0)
+                self._rounds[-1].add_usage(job_id, *increments)
+
+    def start_round(self, now: float, plans: Mapping[int, JobPlan]) -> JobLimits:
+        """Update the means from the finished rounds of polls, and return the limits to send with the next."""
+        while len(self._rounds) > 1 and self._rounds[1].start_time <= now - AVERAGING_TIME:
+            self._rounds.popleft()
+        total = _Round(self._rounds[0].start_time if self._rounds else now - AVERAGING_TIME)
+        for each in self._rounds:
+            total.writing_time += each.writing_time
+            for job_id, usage in each.jobs.items():
+                total.add_usage(job_id, *usage)
+        self._rounds.append(_Round(now))
+        duration = now - total.start_time
+        self.writing_disk_count = total.writing_time / duration
+        self.disk_loads = {
+            job_id: DiskLoad(usage.disk_time / duration, usage.sent_size / duration)
+            for job_id, usage in total.jobs.items()
+        }
+        limits = JobLimits({}, {})
+        for job_id in self.disk_loads.keys() & plans.keys():
+            load, plan = self.disk_loads[job_id], plans[job_id]
+            if 0 < (disk_count := plan.disk_counts.get(self._site, 0)) < load.disk_count / _TOLERANCE:
+                limits.disk_counts[job_id] = disk_count
+            if 0 < (rate := sum(plan.source_rates.values())) < load.sent_rate / _TOLERANCE:
+                limits.rates[job_id] = rate
+        return limits

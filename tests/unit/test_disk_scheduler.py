@@ -1,0 +1,180 @@
+"""The disk scheduler against a modelled disk and a virtual clock."""
+
+import math
+from collections import deque
+from types import SimpleNamespace
+
+import pytest
+
+from costage.blockserver.disk.meter import RUN_RATE, RUN_TIME, estimate_service_time
+from costage.blockserver.disk.operations import SCRUB_PRIORITY, DiskAccount, DiskOperation
+from costage.blockserver.disk.piece import SLOT_SIZE
+from costage.blockserver.disk.runs import Load, RunTable, Scan
+from costage.blockserver.disk.scheduler import DiskScheduler
+from costage.model.striping.geometry import BLOCK_SIZE, PAGE_SIZE
+from costage.protocol.capabilities import Claims, RequestClass
+
+BLOCKS = {number: (PAGE_SIZE + number * SLOT_SIZE, BLOCK_SIZE) for number in range(4096)}
+STEP = 0.002
+
+
+class Model:
+    """A disk that serves the started operations in order."""
+
+    def __init__(self, slot_count=1000, speed=1.0):
+        self.runs = RunTable(slot_count, print)
+        self.scheduler = DiskScheduler(self.runs)
+        self.now, self.speed = 0.0, speed
+        self.finished, self.readers = [], []
+        self._running, self._piece_count = deque(), 0
+
+    def create_piece(self):
+        self._piece_count += 1
+        return SimpleNamespace(serial_number=self._piece_count, blocks=BLOCKS)
+
+    def get_account(self, job_id, request_class=RequestClass.RESERVED_READ):
+        return self.scheduler.get_account(Claims("demo", 0, request_class, job_id, job_id))
+
+    def add_read(self, account, slack=0.0, piece=None, segment=(0, BLOCK_SIZE), *, repeats=False):
+        callbacks = [lambda _: self.add_read(account, slack, piece, segment, repeats=True)] * repeats
+        arguments = estimate_service_time([segment]), print, callbacks, piece or self.create_piece(), [segment]
+        operation = DiskOperation(account, self.now + slack, *arguments, is_direct=True)
+        self.scheduler.add_operation(self.now, operation)
+        return operation
+
+    def add_reader(self, account, rate=math.inf):
+        self.readers.append(Reader(self, account, rate))
+        return self.readers[-1]
+
+    def advance_time(self, duration):
+        end_time = self.now + duration
+        while self.now < end_time:
+            for reader in self.readers:
+                reader.read_blocks()
+            self.runs.expire_scans(self.now)
+            while operation := self.scheduler.start_operation(self.now):
+                start_time = self._running[-1][0] if self._running else self.now
+                self._running.append((start_time + operation.expected_time / self.speed, operation))
+            self.now = min(self.now + STEP, self._running[0][0] if self._running else math.inf)
+            if self._running and self._running[0][0] <= self.now:
+                _, operation = self._running.popleft()
+                self.scheduler.finish_operation(self.now, operation, self.now - operation.start_time, 0)
+                self.finished.append(operation)
+                for callback in operation.callbacks:
+                    callback(None)
+
+
+class Reader:
+    """Scans one piece at `rate` blocks a second, and announces each run at least one run ahead."""
+
+    def __init__(self, model, account, rate):
+        self.position = 0
+        self._model, self._rate, self._scan = model, rate, Scan(account, model.create_piece())
+        self._announced_count, self._ready_time = 0, 0.0
+
+    def read_blocks(self):
+        now, runs, scan = self._model.now, self._model.runs, self._scan
+        while self._ready_time <= now:
+            while (start := self._announced_count) <= self.position + 16:
+                deadline = now + (start - self.position) / self._rate
+                runs.add_load(now, scan, range(start, start + 16), deadline, 16 / self._rate, Load(lambda _: None))
+                self._announced_count += 16
+            if runs.find_slot(scan.piece, self.position) is None:
+                assert runs.wait_for_block(now, scan, scan.piece, self.position, now, self._resume_reading)
+                self._ready_time = math.inf
+            else:
+                runs.record_read(now, scan, self.position, is_whole=True)
+                self.position, self._ready_time = self.position + 1, now + 1 / self._rate
+
+    def _resume_reading(self, error):
+        self._ready_time = 0.0
+
+
+def test_urgent_read_precedes_those_with_slack():
+    model = Model()
+    account = model.get_account(1)
+    for _ in range(23):
+        model.add_read(account, slack=20)
+    urgent_read = model.add_read(account)
+    model.advance_time(1)
+    assert (model.finished[0], len(model.finished)) == (urgent_read, 24)
+
+
+def test_classes_are_served_in_order_and_none_waits_forever():
+    model = Model()
+    accounts = [*(model.get_account(1, each) for each in RequestClass), DiskAccount(SCRUB_PRIORITY)]
+    for account in reversed(accounts):
+        model.add_read(account)
+    model.advance_time(1)
+    assert [operation.account for operation in model.finished] == accounts
+    postponed = [model.add_read(account) for account in accounts[1:]]
+    for _ in range(50):
+        model.add_read(accounts[0], repeats=True)
+    model.advance_time(4)
+    assert [operation in model.finished for operation in postponed] == [True, True, True, False]
+    model.advance_time(28)
+    assert postponed[-1] in model.finished
+
+
+def test_reads_are_merged_only_across_gaps_that_take_less_than_a_seek():
+    model = Model()
+    account, piece = model.get_account(1), model.create_piece()
+    for number in (0, 3, 1, 10):
+        model.add_read(account, piece=piece, segment=BLOCKS[number])
+    model.advance_time(1)
+    assert [each.segments for each in model.finished] == [[BLOCKS[0], BLOCKS[1], BLOCKS[3]], [BLOCKS[10]]]
+
+
+@pytest.mark.parametrize("size", [PAGE_SIZE, BLOCK_SIZE, 16 * BLOCK_SIZE])
+def test_speed_is_independent_of_the_read_size_and_follows_the_disk(size):
+    model = Model()
+    assert model.scheduler.meter.run_rate is None
+    for _ in range(4):
+        model.add_read(model.get_account(1), segment=(0, size), repeats=True)
+    for speed in (1.0, 0.2, 1.0, 10.0):
+        model.speed = speed
+        model.advance_time(2)
+        assert model.scheduler.get_speed(model.now) == pytest.approx(speed)
+        assert model.scheduler.meter.run_rate == (pytest.approx(speed * RUN_RATE) if speed < 10 else None)
+    assert model.scheduler.job_times == {1: pytest.approx(8, abs=0.02)}
+
+
+def test_read_that_does_not_return_makes_the_disk_slow():
+    model = Model(speed=0.001)
+    model.add_read(model.get_account(1))
+    model.advance_time(0.6)
+    assert model.scheduler.get_speed(model.now) < 0.1
+
+
+def test_job_that_costs_more_than_its_allowance_starves_no_later_job():
+    model = Model()
+    model.scheduler.set_allowances({1: 0.2})
+    for _ in range(100):
+        model.add_read(model.get_account(1), segment=(0, PAGE_SIZE), repeats=True)
+    readers = [model.add_reader(model.get_account(2), 12) for _ in range(10)]
+    model.advance_time(5)
+    positions = [reader.position for reader in readers]
+    model.advance_time(10)
+    assert min(reader.position - start for reader, start in zip(readers, positions, strict=True)) >= 0.98 * 120
+    assert model.scheduler.meter.busy_time == pytest.approx(15, rel=0.01)
+
+
+@pytest.mark.parametrize(("slot_count", "rate", "min_rate"), [(50, math.inf, 170e6), (220, 10, 160e6), (80, 8, 128e6)])
+def test_scans_keep_long_runs_in_little_memory(slot_count, rate, min_rate):
+    model = Model(slot_count)
+    readers = [model.add_reader(model.get_account(1), rate) for _ in range(16)]
+    model.advance_time(4)
+    start_count = sum(reader.position for reader in readers)
+    model.advance_time(10)
+    assert (sum(reader.position for reader in readers) - start_count) * BLOCK_SIZE / 10 >= min_rate
+
+
+def test_abandoned_scan_releases_its_slots():
+    model = Model(64)
+    scan = Scan(model.get_account(1), model.create_piece())
+    model.runs.add_load(0, scan, range(16), 0, 1.0, Load(lambda _: None))
+    model.advance_time(2 * RUN_TIME)
+    assert model.runs.free_count == 48
+    model.advance_time(3)
+    assert model.runs.free_count == 64
+    assert model.runs.find_slot(scan.piece, 15) is not None
