@@ -10,6 +10,7 @@ from typing import NamedTuple
 import msgspec
 
 from benchmarks import xrootd
+from benchmarks.comparison.batch import CLIENT_ENVIRONMENT
 from benchmarks.disks import cluster, worker
 from benchmarks.disks.readers import Readers
 from benchmarks.goodput.worker import JobFile
@@ -18,11 +19,6 @@ from costage.testbed.tape_content import generate_content
 
 _FIRST_PORT = 1094
 _CHUNK_SIZE = 2**22
-_CLIENT_SETTINGS = {
-    "XRD_WORKERTHREADS": "1",
-    "MALLOC_MMAP_THRESHOLD_": str(2**25),
-    "MALLOC_TRIM_THRESHOLD_": str(2**28),
-}
 
 
 class Tuning(NamedTuple):
@@ -30,7 +26,7 @@ class Tuning(NamedTuple):
     settings: str = ""
 
 
-TUNINGS = {"sequential": Tuning(16 * 2**20), "scan": Tuning(16 * 2**20, "oss.preread 1024 qsize 1024\n")}
+TUNINGS = {"sequential": Tuning(16 * 2**20), "scan": Tuning(16 * 2**20, "oss.preread 128 qsize 1024\n")}
 """The best for each pattern; see journal/disk-benchmarks.md."""
 
 
@@ -78,4 +74,4 @@ def start_xrootd(options: cluster.Options, job: JobFile, disk_indexes: list[int]
 
 
 def start_clients(readers: Readers) -> None:
-    readers.start_processes(xrootd.get_executable("python"), **_CLIENT_SETTINGS)
+    readers.start_processes(xrootd.get_executable("python"), **CLIENT_ENVIRONMENT)

@@ -1,6 +1,5 @@
 """The rates of staging, a fill, outputs and a rebuild."""
 
-import math
 import time
 from contextlib import suppress
 from pathlib import Path
@@ -17,6 +16,7 @@ _TAPE = Tape(OTHER_SITE, drives=1, mount_time=0, seek_time=0)
 _READER_FILE_SIZE = 500 * 10**6
 _WRITE_SIZE = 2**22
 _SERVER_LOST_TIMEOUT = 5.0
+_MIN_REBUILD_TIMEOUT = 30.0
 _REBUILT_FRACTION = 0.99
 
 
@@ -123,7 +123,7 @@ def measure_rebuild(options: Options) -> str:
                 )
 
             # A tenth of a disk's rate is far enough below the target to give up.
-            timeout = _SERVER_LOST_TIMEOUT + math.ceil(10 * lost_size / TRANSFER_RATE)
+            timeout = _SERVER_LOST_TIMEOUT + max(10 * lost_size / TRANSFER_RATE, _MIN_REBUILD_TIMEOUT)
             with suppress(TimeoutError):
                 wait_until(lambda: get_rebuilt_size() >= _REBUILT_FRACTION * lost_size, timeout, interval=0.1)
             rebuilt_size, duration = min(get_rebuilt_size(), lost_size), time.monotonic() - start_time
