@@ -92,6 +92,8 @@ class Job(Record, frozen=True):
     """The scopes of the submitter's token, which bound those of the job's token."""
     slots_per_worker: int = 1
     """More than 1 if a worker needs more CPUs or memory than a slot has."""
+    snapshot_path: str = ""
+    """The output that holds the submit directory, unless the environment does."""
     has_environment: bool = False
     """The environment is stored apart from the state, and `spec` lacks it."""
     environment_digests: dict[int, int] = msgspec.field(default_factory=dict)
@@ -164,6 +166,19 @@ class WorkerUsage(msgspec.Struct, frozen=True, kw_only=True):
     """The part of `wait_time` that the cluster caused, and not the worker's access pattern."""
     cpu_time: float
     peak_memory_size: int
+    state: str = "running"
+    """`running`, `idle` between two tasks, or `exited`."""
+    run_time: float = 0.0
+    """The time during which the worker had a task."""
+    rate: float = 0.0
+    """`read_size` over `run_time`."""
+
+
+class BackendWait(msgspec.Struct, frozen=True):
+    """Why the compute backend does not run a launched job now. Both fields are empty if it does."""
+
+    reason_code: str = ""
+    reason: str = ""
 
 
 def format_notice(job_id: object, notice: Notice) -> str:
@@ -208,6 +223,11 @@ class JobStatus(Record, frozen=True):
     """The request id of the latest retry."""
     finished_tasks: bytes = b""
     """A bitmap, over all attempts. Use `list_unfinished_tasks`, since a record of release 0.1 has none."""
+    backend_wait: BackendWait | None = None
+    started_attempt: int = -1
+    """The latest attempt whose workers a batch system has started."""
+    usages: tuple[WorkerUsage, ...] = ()
+    """For each worker, that of the latest attempt which ran it and has ended."""
 
 
 class RecallCharge(Record, frozen=True):

@@ -3,7 +3,7 @@
 import msgspec
 
 from costage.model.errors import JobNotFoundError
-from costage.model.jobs import JobKind, JobSpec, JobState, Notice
+from costage.model.jobs import JobKind, JobSpec, JobState, Notice, WorkerUsage
 from costage.protocol.rpc_base import BrokerRequest, ChangeRequest, ReplyT, Request
 
 
@@ -42,6 +42,10 @@ class JobView(msgspec.Struct, frozen=True, kw_only=True):
     recall_size: int = 0
     notices: tuple[Notice, ...] = ()
     failed_worker_indexes: tuple[int, ...] = ()
+    workers: tuple[WorkerUsage, ...] = ()
+    """Empty in listings."""
+    suggested_options: dict[str, str] = msgspec.field(default_factory=dict)
+    """The `rate`, `time` and `memory` to ask for next time, from the usage of `workers`."""
     repetition_note: str = ""
     """Set in the reply to a submission that created no job, because one had its name already."""
 
@@ -124,3 +128,5 @@ class ReadLogs(Request[Logs], frozen=True):
     """The latest `end_offset` of each `log_name`."""
     wait_seconds: float = 0.0
     excluded_indexes: frozenset[int] = frozenset()
+    attempt: int | None = None
+    """None selects the last run of each task."""

@@ -5,7 +5,7 @@ Each fact is idempotent, and its sender repeats it until a reply or the replicat
 
 import msgspec
 
-from costage.model.jobs import JobState, Notice
+from costage.model.jobs import BackendWait, JobState, Notice, WorkerUsage
 from costage.protocol.rpc_base import ChangeRequest
 
 REPORT_INTERVAL = 0.5
@@ -56,6 +56,9 @@ class JobReport(msgspec.Struct, frozen=True):
     held_worker_count: int | None = None
     """The most workers that the job can occupy until a grant after `grant_version` widens it; None means all."""
     grant_version: int = 0
+    usages: tuple[WorkerUsage, ...] = ()
+    backend_wait: BackendWait | None = None
+    """None until a batch system has told the job's state."""
     read_size: int | None = None
     """The bytes that the workers of this attempt have been given so far."""
 
