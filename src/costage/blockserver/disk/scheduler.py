@@ -10,8 +10,9 @@ from weakref import WeakValueDictionary
 from costage.blockserver.disk.meter import RUN_TIME, SEEK_TIME, TRANSFER_RATE, DiskMeter, estimate_service_time
 from costage.blockserver.disk.operations import SCRUB_PRIORITY, DiskAccount, DiskOperation
 from costage.blockserver.disk.runs import RunTable, Scan
-from costage.blockserver.network.scheduler import SHORTAGE_DELAY, TokenBucket
+from costage.blockserver.network.scheduler import SHORTAGE_DELAY
 from costage.protocol.capabilities import Claims, RequestClass
+from costage.transfer.token_bucket import TokenBucket
 
 MAX_RUNNING_COUNT = 16
 _QUEUE_TIME = 1.25 * RUN_TIME

@@ -9,6 +9,7 @@ from typing import Generic, TypeVar
 
 from costage.model.striping.geometry import BLOCK_SIZE, MAX_DATA_COUNT
 from costage.protocol.capabilities import Claims, RequestClass
+from costage.transfer.token_bucket import TokenBucket
 
 RESERVED_FACTOR = 1.1
 """A job's allowance relative to its rate times the server's share of its reads."""
@@ -35,18 +36,6 @@ class Priority(enum.IntEnum):
 
 
 _BASE_PRIORITIES = {RequestClass.RESERVED_WRITE: Priority.FILL, RequestClass.REPAIR: Priority.REPAIR}
-
-
-class TokenBucket:
-    """Tokens are available from `ready_time`. A send may overdraw the bucket, and so postpone that time."""
-
-    def __init__(self, rate: float, burst_time: float) -> None:
-        self.rate = rate
-        self.ready_time = -math.inf
-        self._burst_time = burst_time
-
-    def consume(self, now: float, byte_count: float) -> None:
-        self.ready_time = max(self.ready_time, now - self._burst_time) + byte_count / self.rate
 
 
 class Flow(Generic[Connection]):
