@@ -6,9 +6,11 @@ import itertools
 import os
 import random
 import signal
+import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 
 from tests.history.file_load import COPY_INTERFACES, DIRECTORY_INTERFACES, FileLoad
 from tests.history.interfaces import INTERFACES
@@ -19,7 +21,7 @@ from tests.history.scenario import COLD_DATASET_INTERVAL, OUTPUT_DIRECTORY, Scen
 AUDIT_THREAD_COUNT = 8
 
 
-def generate_load(scenario, site, files, jobs):
+def repeat_steps(scenario, site, files, steps):
     def repeat_step(index, step):
         generator = random.Random(f"{scenario.seed} {site} {index} {max(0, time.time() - scenario.start) // 10}")
         time.sleep(max(0, scenario.start - time.time()))
@@ -29,6 +31,11 @@ def generate_load(scenario, site, files, jobs):
             step(generator)
             time.sleep(generator.uniform(0, 2 * scenario.think_time))
 
+    with ThreadPoolExecutor(len(steps)) as executor:
+        list(executor.map(repeat_step, range(len(steps)), steps))
+
+
+def generate_load(scenario, site, files, jobs):
     steps = [files.write_new_output, files.change_shared_output, files.observe_shared_output]
     steps += [files.read_archive] * 3 + [jobs.run_job] * 2 + [files.create_exclusive_output]
     if set(COPY_INTERFACES) & set(scenario.interfaces):
@@ -38,8 +45,12 @@ def generate_load(scenario, site, files, jobs):
     steps += [files.read_sparse_ranges, files.reuse_missing_name, jobs.run_digest_job]
     names = [name for name in scenario.interfaces if hasattr(INTERFACES[name], "write_with_timeout")]
     steps += [functools.partial(files.write_with_timeout, name) for name in names]
-    with ThreadPoolExecutor(len(steps)) as executor:
-        list(executor.map(repeat_step, range(len(steps)), steps))
+    repeat_steps(scenario, site, files, steps)
+
+
+def reuse_names(scenario, site, files, jobs):
+    """Only an open connection takes a request to a paused agent. In its own process, no other thread uses it first."""
+    repeat_steps(scenario, site, files, [files.reuse_missing_name])
 
 
 def audit_jobs(scenario, site, files, jobs):
@@ -60,15 +71,25 @@ def audit_archive(scenario, site, files, jobs):
         files.read_file(path)
 
 
-PHASES = {"load": generate_load, "audit_jobs": audit_jobs, "audit_files": audit_files, "audit_archive": audit_archive}
+PHASES = {
+    "load": generate_load,
+    "reuse_names": reuse_names,
+    "audit_jobs": audit_jobs,
+    "audit_files": audit_files,
+    "audit_archive": audit_archive,
+}
 
 
 def run_client(phase, history_directory):
     faulthandler.register(signal.SIGTERM, chain=True)  # Shows where a client that had to be stopped was blocked.
     scenario, site = Scenario.load(history_directory), os.environ["COSTAGE_SITE"]
     recorder = Recorder(history_directory, "client", site)
-    with recorder.record_operation("client", phase=phase):
-        interfaces = {name: INTERFACES[name](allow_incomplete=True) for name in scenario.interfaces}
+    names = ["python"] if phase == "reuse_names" else scenario.interfaces
+    with recorder.record_operation("client", phase=phase), ExitStack() as stack:
+        if phase == "load":
+            command = sys.executable, "-m", "tests.history.client", "reuse_names", history_directory
+            stack.enter_context(subprocess.Popen(command))
+        interfaces = {name: INTERFACES[name](allow_incomplete=True) for name in names}
         files = FileLoad(scenario, site, recorder, interfaces)
         jobs = JobLoad(scenario, site, recorder, history_directory)
         PHASES[phase](scenario, site, files, jobs)

@@ -35,7 +35,7 @@ def restart_movers(scenario):
 
 def pause_agents(scenario):
     names = scenario.list_processes("agent")
-    return [Fault("pause", [name], [name], offset=5 + 7 * index, duration=9) for index, name in enumerate(names)]
+    return [Fault("pause", [name], [name], offset=6 + 5 * index, duration=12) for index, name in enumerate(names)]
 
 
 def isolate_site(scenario):

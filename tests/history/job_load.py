@@ -107,6 +107,7 @@ class JobLoad:
         site = generator.choice([site for site, slot_count in self._scenario.slots.items() if slot_count])
         options = self._build_options(site, generator.randint(1, 2), 10)
         options["on_revoke"] = generator.choice(["stop", "requeue"])
+        options["files_per_task"] = generator.choice([None, None, 1, 2])
         names = "has_output_glob", "has_background_writer", "should_fail_once"
         behavior = {"interface": "python"} | {name: generator.random() < 0.5 for name in names}
         if behavior["has_output_glob"]:

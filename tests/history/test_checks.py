@@ -473,7 +473,7 @@ def test_copy_on_a_failed_disk_does_not_count(history, failed_site, expected_rul
 
 
 def test_copy_behind_one_cut_link_is_reachable_through_a_third_site(history):
-    history.add_copy(PATH, "west", 1)
+    history.add_copy(PATH, "west", 12)
     history.add_fault("partition", 10, 70, "agent-east", "server-east-0")
     history.events[-1]["other_side"] = ["agent-west", "server-west-0"]
     history.add_event("read", 11, 70, path=PATH, digests=[compute_expected_digest(PATH)])

@@ -50,10 +50,9 @@ def _has_detour(scenario, fault, faults):
 def _is_copy_reachable(history, read, time):
     clients = [history.get_agent(read.site)] + [f"gateway-{read.site}"] * (read.interface == "https")
     faults = history.list_faults(time, time)
+    faults = [each for each in faults if each.fault != "partition" or not _has_detour(history.scenario, each, faults)]
     unreachable = set()
     for fault, client in itertools.product(faults, clients):
-        if fault.fault == "partition" and _has_detour(history.scenario, fault, faults):
-            continue
         if not fault.other_side or client in fault.other_side:
             unreachable.update(fault.targets)
         elif client in fault.targets:
