@@ -69,6 +69,10 @@ def test_imported_files_are_verified_against_every_checksum_spelling(testbed, tm
     assert result.stdout == "Imported 0 new files; 1 updated, 5 unchanged.\n"
     assert run_costage(testbed, "cat", paths[5]).stdout == "abc"
     assert paths[5] not in run_admin(testbed, "recalls").stdout
+    # A cached copy was verified against the old checksum only.
+    assert import_dump(testbed, f"path,size,checksum\n{paths[0]},3,1\n", "--correct-checksums").returncode == 0
+    cached = run_costage(testbed, "cat", paths[0])
+    assert (cached.returncode, cached.stdout) == (1, "")
 
 
 def test_import_is_atomic_across_segments_and_incremental(testbed):

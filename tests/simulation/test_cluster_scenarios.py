@@ -97,8 +97,8 @@ def test_empty_output_is_rebuilt_at_a_site_that_returns_with_empty_disks(outage_
         assert cluster.copies.list_pieces(replica.site, PieceKey(replica.content_id, replica.generation))
 
 
-@pytest.mark.parametrize("is_restarted", [True, False])
-def test_agent_deletes_surplus_blocks_only_while_its_state_is_current(is_restarted):
+@pytest.mark.parametrize("event", ["restart", "lease end", "broker crash"])
+def test_agent_deletes_surplus_blocks_only_while_its_state_is_current(event):
     cluster = Cluster(0, fault_names=["slow_server"])
     cluster.run()
     replica = next(item for item in cluster.state.files.iterate_replicas() if item.size)
@@ -109,12 +109,18 @@ def test_agent_deletes_surplus_blocks_only_while_its_state_is_current(is_restart
     server = next(server for server in cluster.list_servers(replica.site) if key not in server.disk.pieces)
 
     cluster.etcd.outage_count += 1
-    if is_restarted:
+    if event == "restart":
         agent.crash()
+    elif event == "broker crash":
+        (leader := cluster.find_leader()).crash()
+        cluster.start_process(leader)
+        cluster.kernel.advance_time(MAX_STATE_AGE)
     else:
         # Until its lease ends, the broker confirms that the agent's state is current.
         cluster.kernel.advance_time(LEASE_DURATION + MAX_STATE_AGE)
     server.disk.pieces[key] = cluster.copies.list_pieces(replica.site, key)[0]
+    server.crash()  # Its restart causes an audit at once.
+    cluster.start_process(server)
     cluster.start_process(agent)
     cluster.kernel.advance_time(2 * cluster.config.upload_timeout)
     assert key in server.disk.pieces

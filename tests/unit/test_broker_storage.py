@@ -423,6 +423,19 @@ def test_output_limit_counts_parity():
         cluster.reserve_upload("second", f"{PATH}2", size=6 * 10**8)
 
 
+def test_restripe_in_progress_does_not_release_a_draining_replica(cluster):
+    output = cluster.call(cluster.reserve_upload())
+    request = SetDraining(("east-0", "east-1"), True)
+    cluster.stop_site("archive")
+    for duration in (5, 6):
+        cluster.call(request, SERVICE)
+        cluster.advance_time(duration)
+    assert cluster.call(request, SERVICE) == OUTPUT_HAZARDS
+    cluster.advance_time(6)
+    assert cluster.state.restripes and cluster.get_states(output.file_id)["east"] == "SEALED"
+    assert cluster.call(request, SERVICE) == OUTPUT_HAZARDS
+
+
 def test_unreachable_replica_does_not_release_a_draining_one(cluster):
     output = cluster.call(cluster.reserve_upload())
     request = SetDraining(("east-0", "east-1", "east-2"), True)
