@@ -15,7 +15,7 @@ FILE_SIZE = 2**20
 # The shell notes when the command starts. The worker's own start-up lasts from then until its imports are done.
 LAUNCHER = 'exec "$@" "$(date +%s.%N)"'
 WORKER = """
-import os, sys, time, costage.client.client, costage.client.reading
+import os, sys, time, costage.client.client, costage.client.read.file
 from costage.testbed.tape_content import matches_content
 imported_at = time.time()
 path = open(os.environ["COSTAGE_FILE_LIST"]).readline().strip()

@@ -19,7 +19,6 @@ from benchmarks.goodput import access
 from benchmarks.goodput.access import SPARSE_EXTENT_SIZES, Pattern, Ranges
 from benchmarks.goodput.worker import InputFile
 from costage.testbed.tape_content import matches_content
-from costage.transfer.planner import ReadPlanner, ReadPolicy
 
 PATTERNS: list[Pattern] = ["sequential", "random", "sparse"]
 SPARSE_SPAN_FACTOR = 20
@@ -34,7 +33,6 @@ class Load:
     duration: float
     pattern: Pattern = "sequential"
     request_size: int = 2**20
-    policy: ReadPolicy = field(default_factory=ReadPolicy)
     holds_gil: bool = False
     """Whether the workers process data with Python bytecode, instead of sleeping."""
     thread_count: int = 1
@@ -127,7 +125,6 @@ def list_share(load: Load, worker_index: int) -> list[str]:
 
 
 def _run_process(load: Load, options: dict[str, str], start_time: float, first_index: int) -> list[Trace]:
-    ReadPlanner.policy = load.policy
     shares = [list_share(load, first_index + index) for index in range(load.thread_count)]
     with tempfile.NamedTemporaryFile("w") as file_list, ThreadPoolExecutor(load.thread_count) as pool:
         print(*dict.fromkeys(itertools.chain(*shares)), sep="\n", file=file_list, flush=True)
@@ -140,7 +137,7 @@ def _run_process(load: Load, options: dict[str, str], start_time: float, first_i
 
 def run_workers(load: Load, options: dict[str, str], start_time: float) -> list[Trace]:
     """`options` are the arguments of each worker's `Client`."""
-    importlib.import_module("costage.client.reading")  # An import is start-up time, not a wait for data.
+    importlib.import_module("costage.client.read.file")  # An import is start-up time, not a wait for data.
     first_indexes = range(0, load.worker_count, load.thread_count)
     with multiprocessing.get_context("fork").Pool(len(first_indexes)) as pool:
         results = pool.map(partial(_run_process, load, options, start_time), first_indexes, chunksize=1)

@@ -13,9 +13,9 @@ from costage.model.striping.geometry import BLOCK_SIZE, PAGE_SIZE
 from costage.model.striping.tags import TAG_SIZE, count_pages
 from costage.protocol.block import BlockMissingError, ConnectionFailedError
 from costage.transfer.connection import SILENCE_TIMEOUT
-from costage.transfer.parts import Read
-from costage.transfer.planner import ReadPlanner, ReadPolicy
-from costage.transfer.sources import SourceFile, SourceReplica
+from costage.transfer.read.parts import Fetch, Load, Ping, Read
+from costage.transfer.read.planner import ReadPlanner
+from costage.transfer.read.sources import SourceFile, SourceReplica
 from tests.striping import stripe_content
 
 CONTENT_ID = 12345
@@ -35,6 +35,8 @@ class SimulatedServer:
     """`killed`, `mute`, `erased`, `denying` or `corrupt`"""
     idle_at: float = 0.0
     sent_bytes: int = 0
+    loads: list = field(default_factory=list)
+    """The block numbers of each load."""
     corruption_reports: list = field(default_factory=list)
 
 
@@ -50,19 +52,20 @@ def get_expected_data(block_number, runs):
 
 
 class ReadSimulator:
-    def __init__(self, server_counts, **policy):
+    def __init__(self, server_counts):
         self.now = 0.0
         self.planner = ReadPlanner({site: ROUND_TRIPS[site] for site in ("west", "north")})
-        self.planner.policy = ReadPolicy(**policy)
         self.servers = {}
         self.file = SourceFile(CONTENT_ID, len(CONTENT), b"", [], self.servers)
         for generation, (site, server_count) in enumerate(server_counts.items()):
             layout, pieces = build_replica(site, server_count)
             self.servers |= {name: SimulatedServer(name, site, pieces.get(name, {})) for name in layout.servers}
             self.file.replicas.append(SourceReplica(generation, layout))
+        for server in self.servers.values():
+            self.planner.routes.get_health(server).configured_rate = server.rate
         self.link_rates = {}
         self._link_idle_times = {}
-        self.active_fetches = set()
+        self.active_requests = set()
         self._events = []
         self._sequence = itertools.count()
 
@@ -79,11 +82,10 @@ class ReadSimulator:
 
         return Read(self.file, check_part), delivered
 
-    def read_parts(self, keys, timeout=60.0, store=None):
+    def read_parts(self, keys, timeout=60.0):
         """Return how long a blocking read takes, or infinity if it times out."""
         started_at = self.now
         read, delivered = self.create_read()
-        read.page_store = store
         self.planner.request_parts(self.now, read, [(key, self.now) for key in keys])
         is_complete = self.run_until(lambda: delivered == set(keys), timeout)
         self.planner.close_read(read)
@@ -98,10 +100,10 @@ class ReadSimulator:
             event_at = self._events[0][0] if self._events else math.inf
             self.now = max(self.now, min(event_at, self.planner.next_tick_at, deadline))
             if self.now >= event_at:
-                *_, fetch, handler, arguments = heapq.heappop(self._events)
-                if fetch in self.active_fetches:
-                    self.active_fetches.remove(fetch)
-                    handler(self.now, fetch, *arguments)
+                *_, request, handler, arguments = heapq.heappop(self._events)
+                if request in self.active_requests:
+                    self.active_requests.remove(request)
+                    handler(self.now, request, *arguments)
             elif self.now >= deadline:
                 return False
             else:
@@ -109,37 +111,35 @@ class ReadSimulator:
 
     def _execute_commands(self):
         commands = self.planner.take_commands()
-        for fetch in commands.fetches:
-            if fetch.parts:
-                self.active_fetches.add(fetch)
-                self._serve_fetch(fetch)
-        self.active_fetches -= set(commands.cancellations)
+        for request in commands.requests:
+            self.active_requests.add(request)
+            self._serve_request(request)
+        self.active_requests -= set(commands.cancellations)
         for _, server, _, block_number in commands.corruption_reports:
             server.corruption_reports.append(block_number)
 
-    def _schedule_event(self, delay, fetch, handler, *arguments):
-        heapq.heappush(self._events, (self.now + delay, next(self._sequence), fetch, handler, arguments))
+    def _schedule_event(self, delay, request, handler, *arguments):
+        heapq.heappush(self._events, (self.now + delay, next(self._sequence), request, handler, arguments))
 
-    def _serve_fetch(self, fetch):
-        server = fetch.server
+    def _serve_request(self, request):
+        server = request.server
         delay = ROUND_TRIPS[server.site]
-        if server.fault in ("killed", "mute", "erased", "denying"):
+        if server.fault in ("killed", "mute") or (server.fault in ERROR_TYPES and not isinstance(request, Ping)):
             error_type = ERROR_TYPES.get(server.fault, ConnectionFailedError)
             error = error_type(f"block server {server.name} is {server.fault}")
             delay = SILENCE_TIMEOUT if server.fault == "mute" else delay
-            self._schedule_event(delay, fetch, self.planner.handle_failure, error)
+            self._schedule_event(delay, request, self.planner.handle_failure, error)
             return
-        if fetch.is_substitute and fetch.parts[0].block_number not in server.blocks:
-            self._schedule_event(delay, fetch, self.planner.handle_failure, BlockMissingError("no copy yet"))
-            return
+        if isinstance(request, Load):
+            server.loads.append([source.block_number for source in request.sources])
         data, tags = bytearray(), b""
-        for part in fetch.parts:
+        for part in request.parts if isinstance(request, Fetch) else ():
             block = server.blocks[part.block_number]
             for offset, length in part.runs or [(0, part.length)]:
                 data += block.data[offset : offset + length]
                 page_tags = block.tags[offset // PAGE_SIZE * TAG_SIZE : count_pages(offset + length) * TAG_SIZE]
                 tags += page_tags if part.runs else block.tags
-        if server.fault == "corrupt":
+        if server.fault == "corrupt" and data:
             data[-1] ^= 1
         server.sent_bytes += len(data)
         server.idle_at = max(server.idle_at, self.now) + len(data) / server.rate
@@ -148,4 +148,4 @@ class ReadSimulator:
             sent_at = max(self._link_idle_times.get(server.site, 0.0), sent_at) + len(data) / link_rate
             self._link_idle_times[server.site] = sent_at
         delay += sent_at - self.now
-        self._schedule_event(delay, fetch, self.planner.handle_reply, memoryview(data), tags, 0.0, server.rate)
+        self._schedule_event(delay, request, self.planner.handle_reply, memoryview(data), tags, 0.0, server.rate)

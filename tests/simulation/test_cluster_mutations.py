@@ -21,8 +21,8 @@ from costage.protocol.block_admin import ServerStatus
 from costage.protocol.job_api import ListJobs, SubmitJob
 from costage.protocol.mover_api import MoverReport
 from costage.protocol.service_api import AgentReport
-from costage.transfer.parts import Part
-from costage.transfer.planner import ReadPlanner
+from costage.transfer.read.parts import Part
+from costage.transfer.read.planner import ReadPlanner
 from costage.worker.job_directory import ShareResult
 from tests.simulation.simulator.brokers import Broker
 from tests.simulation.simulator.cluster import Cluster

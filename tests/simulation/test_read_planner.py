@@ -3,10 +3,9 @@ import random
 
 import pytest
 
-from costage.client.ranges import iterate_batches, plan_parts
+from costage.client.read.ranges import iterate_batches, plan_parts
 from costage.model.striping.geometry import BLOCK_SIZE, PAGE_SIZE, count_blocks, get_parity_number
-from costage.transfer.page_store import PageStore
-from costage.transfer.parts import WHOLE_BLOCK
+from costage.transfer.read.parts import WHOLE_BLOCK, Fetch
 from tests.simulation.read_simulator import CONTENT, ReadSimulator
 
 ALL_BLOCKS = [(number, WHOLE_BLOCK) for number in range(count_blocks(len(CONTENT)))]
@@ -68,7 +67,7 @@ def test_read_blocks_until_any_copy_returns(fault):
     read, delivered = simulator.create_read()
     simulator.planner.request_parts(0.0, read, [(PAGES, 0.0)])
     assert not simulator.run_until(lambda: delivered, timeout=100)
-    assert simulator.get_server(3).name in simulator.planner.describe_delay(simulator.now, simulator.file)
+    assert simulator.get_server(3).name in simulator.planner.describe_delay(simulator.file)
     simulator.get_server(3, replica_index=1).fault = None
     assert simulator.run_until(lambda: delivered, timeout=8)
 
@@ -88,15 +87,45 @@ def test_slow_server_is_avoided_without_extra_bytes_and_used_again_after_recover
     assert straggler.sent_bytes >= 9 * BLOCK_SIZE
 
 
-def test_reader_that_keeps_its_pages_reads_around_a_failed_server_without_extra_bytes():
-    simulator, store = ReadSimulator({"east": 12}), PageStore(len(CONTENT))
-    simulator.get_server(3).fault = "killed"
-    length = BLOCK_SIZE // 8
-    for offset in random.Random(0).sample(range(0, 8 * BLOCK_SIZE, length), 64):
-        if store.list_missing_ranges(offset, length):
-            assert simulator.read_parts([(offset // BLOCK_SIZE, ((offset % BLOCK_SIZE, length),))], store=store) < 0.1
-        assert store.read_range(offset, length) == CONTENT[offset : offset + length]
-    assert sum(server.sent_bytes for server in simulator.servers.values()) == 8 * BLOCK_SIZE
+def scan_blocks(simulator, keys, before_reads=lambda: None):
+    """Load the blocks of `keys`, and read them a second later."""
+    read, delivered = simulator.create_read()
+    simulator.planner.set_window(read, range(len(keys)))
+    simulator.planner.load_blocks(simulator.now, read, {number: simulator.now + 1 for number, _ in keys})
+    simulator.run_until(lambda: False, timeout=1)
+    before_reads()
+    simulator.planner.request_parts(simulator.now, read, [(key, simulator.now) for key in keys])
+    assert simulator.run_until(lambda: delivered == set(keys), timeout=0.1)
+    simulator.planner.close_read(read)
+    assert not (read.parts or read.plan.loads or read.plan.routes or read.plan.deadlines)
+
+
+@pytest.mark.parametrize("fault", ["killed", "mute", "erased"])
+@pytest.mark.parametrize("failed_numbers", [(), (3,), (3, 5), (3, get_parity_number(0))])
+def test_scan_loads_and_reads_exactly_k_blocks_of_each_stripe(fault, failed_numbers):
+    simulator = ReadSimulator({"east": 10})
+    for number in failed_numbers:
+        simulator.get_server(number).fault = fault
+    scan_blocks(simulator, ALL_BLOCKS[:16])
+    assert sum(server.sent_bytes for server in simulator.servers.values()) == 16 * BLOCK_SIZE
+    for server in simulator.servers.values():
+        assert server.sent_bytes == BLOCK_SIZE * sum(map(len, server.loads))
+        assert len(server.loads) <= 1 + len(failed_numbers)
+
+
+def test_scan_survives_the_loss_of_a_server_that_has_loaded_its_run():
+    simulator = ReadSimulator({"east": 10})
+    scan_blocks(simulator, ALL_BLOCKS, lambda: setattr(simulator.get_server(3), "fault", "killed"))
+
+
+@pytest.mark.parametrize("runs", [WHOLE_BLOCK, PAGES[1]])
+def test_disk_that_reports_a_low_rate_gets_no_further_load_or_read(runs):
+    simulator, keys = ReadSimulator({"east": 10}), [(number, runs) for number in range(16)]
+    (straggler := simulator.get_server(3)).rate *= 0.4
+    scan_blocks(simulator, keys)
+    straggler.loads, straggler.sent_bytes = [], 0
+    scan_blocks(simulator, keys)
+    assert not straggler.loads and not straggler.sent_bytes
 
 
 def test_uniform_slowdown_does_not_multiply_the_load():
@@ -135,7 +164,7 @@ def test_read_ahead_on_a_saturated_link_wastes_no_bytes_and_obeys_the_in_flight_
     read.in_flight_limit = 2
     simulator.planner.set_window(read, range(len(ALL_BLOCKS)))
     simulator.planner.request_parts(0.0, read, [(key, 0.4 * key[0]) for key in ALL_BLOCKS])
-    assert not simulator.run_until(lambda: len(simulator.active_fetches) > 2, timeout=0.2)
+    assert not simulator.run_until(lambda: sum(isinstance(each, Fetch) for each in simulator.active_requests) > 2, 0.2)
     assert simulator.run_until(lambda: len(delivered) == len(ALL_BLOCKS), timeout=1.1 * len(CONTENT) / 2e6)
 
 
@@ -161,6 +190,8 @@ def test_random_faults_delay_reads_but_leave_no_wrong_byte_and_no_state(seed):
         keys = draw_keys(generator)
         if keys[0][1] == WHOLE_BLOCK:
             planner.set_window(read, range(keys[0][0], keys[0][0] + generator.randint(4, 12)))
+        if seed % 2:
+            planner.load_blocks(simulator.now, read, {number: simulator.now for number, _ in keys})
         planner.request_parts(simulator.now, read, [(key, simulator.now + generator.choice([0, 2])) for key in keys])
         reads.append((read, delivered, set(keys)))
         simulator.run_until(lambda: False, timeout=generator.choice([0.001, 0.02, 0.1, 1.0]))
@@ -172,8 +203,8 @@ def test_random_faults_delay_reads_but_leave_no_wrong_byte_and_no_state(seed):
     for read, *_ in reads:
         planner.close_read(read)
         assert not read.parts
-    assert simulator.run_until(lambda: not simulator.active_fetches and planner.next_tick_at == math.inf, timeout=60)
-    assert not any(estimate.pending_bytes for estimate in planner.routes.estimates.values())
+    assert simulator.run_until(lambda: not simulator.active_requests and planner.next_tick_at == math.inf, timeout=60)
+    assert not any(read.in_flight_count for read, *_ in reads)
 
 
 def test_brief_delay_of_the_other_site_does_not_return_a_reader_to_a_congested_link():
@@ -182,8 +213,8 @@ def test_brief_delay_of_the_other_site_does_not_return_a_reader_to_a_congested_l
     simulator.link_rates["west"] = 10e6
     for _ in range(3):
         simulator.read_parts(keys)
-    simulator.run_until(lambda: not simulator.active_fetches, 1.0)
+    simulator.run_until(lambda: not simulator.active_requests, 1.0)
     sent_bytes = [server.sent_bytes for server in simulator.servers.values() if server.site == "west"]
-    simulator.planner.routes.estimates["north0"].site.delay = 0.2
+    simulator.planner.routes.servers["north0"].site.delay = 0.2
     simulator.read_parts(keys)
     assert [server.sent_bytes for server in simulator.servers.values() if server.site == "west"] == sent_bytes

@@ -1,7 +1,6 @@
 """Input files on real block servers. Only the agent is a mock."""
 
 import asyncio
-import copy
 import gc
 import io
 import itertools
@@ -12,14 +11,12 @@ import types
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 
-import msgspec
 import psutil
 import pytest
 from hypothesis import given, settings, strategies
 from msgspec.structs import replace
 
-from costage.agent.compute.heads import fetch_heads
-from costage.client.reading import open_input
+from costage.client.read.file import open_input
 from costage.model.config import split_address
 from costage.model.errors import ConflictError, CostageTimeoutError, IntegrityError, PathNotFoundError, UnavailableError
 from costage.model.records import ClusterMap, FileLocation, ReplicaLocation, Server
@@ -27,10 +24,8 @@ from costage.model.striping.domains import build_layout
 from costage.model.striping.geometry import BLOCK_SIZE
 from costage.protocol import tls
 from costage.protocol.block import MAX_EXTENT_COUNT, MAX_READ_SIZE, PieceKey
-from costage.protocol.heads import HEAD_DIRECTORY_VARIABLE, get_head_path
-from costage.protocol.user_api import LocatedFile, LocateFiles, Locations
-from costage.testbed import wait_until
-from tests.block_servers import BlockServers, flip_byte, write_piece
+from costage.protocol.user_api import LocatedFile, Locations
+from tests.block_servers import BlockServers, write_piece
 from tests.striping import stripe_content
 
 CONTENT = random.Random(1).randbytes(40 * BLOCK_SIZE + 777)
@@ -183,52 +178,6 @@ def test_random_reads_cause_no_read_ahead(session):
     assert count_sent_bytes(session) - initial_bytes < 1.35 * 200 * 30000
 
 
-def test_readers_of_a_small_file_spread_over_relays_and_survive_the_loss_of_its_server(session, monkeypatch):
-    def read_as_new_clients(path, count):
-        for _ in range(count):
-            monkeypatch.setattr(session, "key", object())
-            with open_input(session, path, timeout=20) as file:
-                assert file.pread(5000, 10) + file.read() == content[5000:5010] + content
-
-    content = CONTENT[:300_000]
-    keys = {path: session.store_file(path, content) for path in ("/data/hot", "/data/hot-and-damaged")}
-    for path in keys:
-        session.files[path] = replace(session.files[path], reader_count=400)
-    origin = LAYOUT.get_server(keys["/data/hot"].content_id, 0)
-    others = set(LAYOUT.servers) - {origin, LAYOUT.get_server(keys["/data/hot"].content_id, -1)}
-    initial_sizes = count_sent_bytes(session, [origin]), count_sent_bytes(session, others)
-    read_as_new_clients("/data/hot", 60)
-    assert count_sent_bytes(session, [origin]) - initial_sizes[0] < 40 * len(content)
-    assert count_sent_bytes(session, others) - initial_sizes[1] > 10 * len(content)
-    key = keys["/data/hot-and-damaged"]
-    session.run_coroutine(session.servers.get_admin(LAYOUT.get_server(key.content_id, 0)).delete_pieces([key]))
-    read_as_new_clients("/data/hot-and-damaged", 5)
-
-
-def test_substitute_serves_the_block_of_a_failed_server_and_replaces_a_corrupt_copy(session, monkeypatch):
-    monkeypatch.setattr(session, "key", object())
-    offset, length = 5 * BLOCK_SIZE, 2**16
-    key = session.store_file("/data/substituted", CONTENT[: 17 * BLOCK_SIZE])
-    origin = LAYOUT.get_server(key.content_id, 5)
-    others = set(LAYOUT.servers) - {origin}
-
-    def is_read_without_parity():
-        initial_size = count_sent_bytes(session, others)
-        assert file.read_ranges([(offset, length)]) == [CONTENT[offset : offset + length]]
-        return count_sent_bytes(session, others) - initial_size < 2 * length
-
-    session.run_coroutine(session.servers.stop_server(origin))
-    try:
-        with open_input(session, "/data/substituted") as file:
-            wait_until(is_read_without_parity, timeout=60)
-            (copy_path,) = session.servers.directory.glob(f"*/substitutes/{key}.5")
-            flip_byte(copy_path, key, 5)
-            assert not is_read_without_parity()
-            wait_until(is_read_without_parity, timeout=60)
-    finally:
-        session.start_servers([origin])
-
-
 def test_timeout_names_the_servers_and_the_read_resumes_when_they_return(session):
     names = LAYOUT.servers[:2]
     for name in names:
@@ -364,27 +313,3 @@ def test_invalid_arguments_are_refused(session):
                 call()
     with pytest.raises(ValueError, match="closed file"):
         file.read(1)
-
-
-@pytest.mark.parametrize("size", [1000, 3 * BLOCK_SIZE + 5])
-@pytest.mark.parametrize("rate", [4e5, 4e6])
-def test_head_from_the_launch_serves_the_first_read_unless_it_is_corrupt(session, tmp_path, monkeypatch, size, rate):
-    path, expected = f"/data/head-{size}-{rate}", CONTENT[:size]
-    key = session.store_file(path, expected)
-    head_path = get_head_path(tmp_path, key.content_id)
-    remote_session = copy.copy(session)
-    remote_session.key, remote_session.site = object(), "west"
-    monkeypatch.setenv(HEAD_DIRECTORY_VARIABLE, str(tmp_path))
-    monkeypatch.setattr("costage.agent.compute.heads._REPLY_TIMEOUT", 60)
-    locations = msgspec.structs.replace(session.call(LocateFiles([path], "west"), 1), start_rates={"east": rate})
-    heads = {}
-    session.run_coroutine(fetch_heads(session.servers.pool, locations, 1, rate, heads.__setitem__))
-    head = heads[key.content_id]
-    for data in (head.data[::-1], head.data[:-1], head.data):
-        head_path.write_bytes(msgspec.msgpack.encode(msgspec.structs.replace(head, data=data)))
-        with open_input(remote_session, path) as file:
-            file.start_call().context.monitor.rate = rate
-            assert b"".join(iter(lambda: file.read(100_000), b"")) == expected
-    session.delete_pieces(key)
-    with open_input(remote_session, path, timeout=10) as file:
-        assert file.read(2**17) == expected[: 2**17]

@@ -5,7 +5,7 @@ from functools import partial
 from types import SimpleNamespace
 from unittest.mock import MagicMock
 
-from costage.client.locations import LOOKUP_BATCH_SIZE, Locator
+from costage.client.read.locations import LOOKUP_BATCH_SIZE, Locator
 from costage.model.records import Capability, ClusterMap, FileLocation
 from costage.protocol.user_api import LocatedFile, Locations
 from costage.testbed import wait_until

@@ -10,9 +10,9 @@ import pytest
 from msgspec.structs import replace
 
 from costage.agent.lookups import LookupService
-from costage.client.locations import Locator, RemoteFile
+from costage.client.read.locations import Locator, RemoteFile
 from costage.model.identity import Identity
-from costage.model.records import Capability, FileInfo, Replica, ReplicaState, Server, ServerState
+from costage.model.records import FileInfo, Replica, ReplicaState, Server, ServerState
 from costage.model.state import ClusterState
 from costage.model.striping.domains import build_layout
 from costage.protocol.capabilities import load_authority
@@ -35,12 +35,7 @@ def state():
 
 
 @pytest.fixture
-def reader():
-    return SimpleNamespace(pool=SimpleNamespace(capability=None))
-
-
-@pytest.fixture
-def locate_file(state, reader, tmp_path):
+def locate_file(state, tmp_path):
     """Return a function that looks the file up at `east`, and returns it with the size of the reply."""
     create_security_directory(tmp_path, [])
     follower = SimpleNamespace(state=state, may_be_old=False, namespace=SimpleNamespace(get_file=lambda path: FILE))
@@ -53,8 +48,7 @@ def locate_file(state, reader, tmp_path):
         replies.append(msgspec.msgpack.encode(asyncio.run(service.locate_files(Identity("alice"), request))))
         return msgspec.msgpack.decode(replies[-1], type=Locations)
 
-    blocked_loop = MagicMock()
-    locator = Locator(SimpleNamespace(site="east", job_id=None, call=call_agent), MagicMock(), blocked_loop, reader)
+    locator = Locator(SimpleNamespace(site="east", job_id=None, call=call_agent), MagicMock(), MagicMock(), MagicMock())
 
     def locate_file():
         locator._locate_files([file := RemoteFile(FILE.path)])
@@ -78,13 +72,8 @@ def test_layout_is_sent_again_only_after_it_changes(state, locate_file):
 
 def test_location_expires_early_while_the_local_replica_is_unreachable(state, locate_file):
     for server_state, expected_site, expected_age in (("unreachable", "west", 5), ("up", "east", 60)):
-        for name in state.layouts[1].servers[:8]:
+        for name in state.layouts[1].get_row(FILE.content_id, 0)[:3]:
             state.apply(replace(state.servers[name], state=ServerState(server_state)))
         started_at, (file, _) = time.monotonic(), locate_file()
         assert list_layouts(file)[0].site == expected_site
         assert started_at <= file.expires_at - expected_age <= time.monotonic()
-
-
-def test_direct_reads_have_a_capability_before_the_io_loop_runs(locate_file, reader):
-    assert locate_file()[0].has_answer.is_set()
-    assert isinstance(reader.pool.capability, Capability)

@@ -13,18 +13,7 @@ def test_only_a_thread_with_large_reads_bypasses_the_page_cache():
     assert list(map(policy.should_bypass_cache, (1, 2, 3))) == [True, False, False]
     for length in (2**20 - 48, 48) * 2:
         policy.record_read(1, True, 0, length, FILE_SIZE)
-    assert policy.should_bypass_cache(1)
+    assert policy.should_bypass_cache(1) and not policy.should_bypass_cache(1, is_reserved=True)
     policy.record_read(1, True, 0, 8192, FILE_SIZE)
     policy.record_read(1, False, 0, REQUEST_SIZE, FILE_SIZE)
     assert not policy.should_bypass_cache(1)
-
-
-def test_basket_reads_bypass_the_page_cache_until_one_is_repeated():
-    policy = CachePolicy(is_always_direct=False)
-    policy.can_map_direct_files = True
-    for offset in range(100):
-        policy.record_basket_read("first", offset, 4096)
-    assert [policy.should_bypass_cache(1, reader) for reader in ("first", "second")] == [True, False]
-    for offset in (1, 200):
-        policy.record_basket_read("first", offset, 4096)
-    assert not policy.should_bypass_cache(1, "first")

@@ -13,9 +13,7 @@ from costage.model.striping.geometry import BLOCK_SIZE, PAGE_SIZE
 from costage.model.striping.tags import (
     TAG_SIZE,
     TAGS_SIZE,
-    PageBuffer,
     TaggedBlock,
-    compute_page_seeds,
     count_pages,
     tag_block,
     verify_block,
@@ -61,20 +59,6 @@ def test_any_change_of_a_data_or_parity_block_fails_verification(length, index):
             {"tags": b""},
         ):
             assert not verify_block(CONTENT_ID, block._replace(**change))
-
-
-@settings(deadline=None, max_examples=50)
-@given(LENGTHS, st.integers(-1, BLOCK_SIZE))
-def test_page_buffer_accepts_only_the_expected_pages(length, index):
-    data, tags = select_pages(create_stripe(length)[0], 0, length)
-    buffer = PageBuffer(BLOCK_SIZE)
-    seeds, _ = compute_page_seeds(CONTENT_ID, [(0, [(0, length)])])
-    buffer.view[:length] = data
-    assert buffer.verify_pages(seeds, length, tags)
-    assert not buffer.verify_pages(*compute_page_seeds(CONTENT_ID, [(1, [(0, length)])]), tags)
-    assert not buffer.verify_pages(seeds, length, flip_bit(tags, index))
-    buffer.view[:length] = flip_bit(data, index)
-    assert not buffer.verify_pages(seeds, length, tags)
 
 
 def test_equal_pages_at_other_positions_fail_verification():

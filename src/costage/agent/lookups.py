@@ -2,8 +2,6 @@
 
 import asyncio
 import contextlib
-import time
-from collections import Counter
 from collections.abc import Callable
 from typing import TypeVar
 
@@ -16,7 +14,6 @@ from costage.agent.wakeups import Wakeups, compute_poll_deadline
 from costage.model.config import ClusterConfig
 from costage.model.errors import UnavailableError, UsageError
 from costage.model.identity import Identity
-from costage.model.jobs import JobState
 from costage.model.paths import OUTPUT_ROOT, is_output_path, normalize_path
 from costage.model.placement import ServerIndex
 from costage.model.records import (
@@ -50,12 +47,6 @@ from costage.store.follower import StateFollower
 PEER_TIMEOUT = 1.5
 """For etcd and the broker; below the time after which a client turns to another agent."""
 
-_READER_COUNT_PERIOD = 30.0
-_START_LINK_FRACTION = 0.94
-"""Leaves room for headers and control traffic, so that the link's queue drains."""
-_MIN_START_RATE_FACTOR = 1.05
-"""Of a worker's reserved rate, since it may read all of its first files over one link."""
-
 _Result = TypeVar("_Result")
 
 
@@ -78,8 +69,6 @@ class LookupService:
         self._reservations = reservations
         self._get_observed_rates = get_observed_rates
         self._servers = ServerIndex(self._state)
-        self._reader_counts: Counter[int] = Counter()
-        self._counts_halved_at = time.monotonic()
         self._wakeups = Wakeups()
         self._layout_digests: dict[int, int] = {}
         self._state.observers.append(self._observe_change)
@@ -150,15 +139,7 @@ class LookupService:
                 pending_ids.pop()
             elif not await self._wakeups.wait_for_keys(pending_ids[-1:], deadline):
                 break
-        if files and self._has_usable_replica(files[0].file_id):
-            self._count_reader(files[0].file_id)
         return self._build_locations(identity, files, request.site, estimates, request.known_layout_digests)
-
-    def _count_reader(self, file_id: int) -> None:
-        if period_count := int((time.monotonic() - self._counts_halved_at) / _READER_COUNT_PERIOD):
-            self._reader_counts = +Counter({key: count >> period_count for key, count in self._reader_counts.items()})
-            self._counts_halved_at = time.monotonic()
-        self._reader_counts[file_id] += 1
 
     def locate_job_inputs(self, identity: Identity, paths: list[str], site: str) -> Locations:
         """The broker checked at the submission that the job's owner may read `paths`."""
@@ -184,7 +165,6 @@ class LookupService:
             ),
             self._authority.issue_capability(self._reservations.build_read_claims(identity)),
             self._get_observed_rates(),
-            start_rates=self._divide_links(identity),
             layout_digests=digests,
         )
 
@@ -192,25 +172,6 @@ class LookupService:
         if layout_id not in self._layout_digests:
             self._layout_digests[layout_id] = xxh3_64_intdigest(msgspec.msgpack.encode(self._state.layouts[layout_id]))
         return self._layout_digests[layout_id]
-
-    def _divide_links(self, identity: Identity) -> dict[str, float]:
-        """Return one worker's share of what the other running jobs leave of each link that its job has booked."""
-        job, plans = self._reservations.find_job(identity), self._state.job_plans
-        if job is None or (plan := plans.get(job.job_id)) is None:
-            return {}
-        rates = {}
-        for source in plan.source_rates:
-            if link := self._config.get_link(plan.site, source):
-                booked_rate = sum(
-                    other.source_rates.get(source, 0.0)
-                    for other in plans.values()
-                    if other.site == plan.site
-                    and other is not plan
-                    and self._state.job_statuses[other.job_id].state is JobState.RUNNING
-                )
-                free_rate = _START_LINK_FRACTION * link.rate - booked_rate
-                rates[source] = max(free_rate / job.worker_count, _MIN_START_RATE_FACTOR * plan.rate)
-        return rates
 
     async def _resolve_files(self, identity: Identity, raw_paths: list[str]) -> list[FileInfo]:
         if len(raw_paths) > MAX_LOCATE_PATH_COUNT:
@@ -275,7 +236,6 @@ class LookupService:
             FileLocation(file.content_id, file.size, grant, locations),
             is_complete=not output or output.is_complete,
             is_reserved=is_reserved,
-            reader_count=self._reader_counts[file.file_id],
             is_provisional=usable[:1] != replicas[:1],
         )
         if usable:

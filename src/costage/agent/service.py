@@ -72,7 +72,6 @@ class AgentService:
             process,
             follower,
             TokenIssuer(security_directory),
-            self._pool,
             handle_step,
             lambda *arguments: lookups.locate_job_inputs(*arguments),
         )

@@ -16,9 +16,9 @@ from costage.protocol.block_admin import CopyFile, CopyResult, CopyServer
 from costage.protocol.capabilities import CapabilityAuthority, RequestClass
 from costage.transfer.admin import ServerAdmin
 from costage.transfer.pool import ConnectionPool
-from costage.transfer.reader import BlockReader
+from costage.transfer.read.reader import BlockReader
+from costage.transfer.read.sources import SourceFile
 from costage.transfer.send_pacer import SendPacer
-from costage.transfer.sources import SourceFile
 from costage.transfer.writer import ReplicaWriter, StragglerSet, cancel_tasks
 
 MEMORY_BUDGET = 96 * BLOCK_SIZE
@@ -93,7 +93,7 @@ class Copier:
             key = PieceKey(request.content_id, request.destination.generation)
             servers = {server.name: server for server in request.servers}
             for server in request.servers:
-                reader.planner.routes.get_estimate(server).configured_rate = server.rate
+                reader.planner.routes.get_health(server).configured_rate = server.rate
             missing_blocks, record = await _find_missing_blocks(reader.pool, request, servers)
             if not record and (request.has_source_record or not request.size):
                 record = await _fetch_source_record(reader.pool, request, servers)

@@ -30,7 +30,7 @@ from costage.protocol.rpc_base import GetIdentity
 from costage.protocol.user_api import Entry
 
 if TYPE_CHECKING:
-    from costage.client.reading import InputFile
+    from costage.client.read.file import InputFile
 
 
 def _normalize_argument(path: PathArgument) -> str:
@@ -90,7 +90,7 @@ class Client:
             return self.copy_allowing_incomplete().open(path, mode, timeout=timeout)
         timeout = self.timeout if timeout is None else timeout
         if mode == "rb":
-            from costage.client.reading import open_input
+            from costage.client.read.file import open_input
 
             return open_input(self.session, _normalize_argument(path), timeout=timeout)
         if "b" not in mode:

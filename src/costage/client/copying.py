@@ -26,7 +26,7 @@ from costage.model.paths import is_output_path, normalize_path
 from costage.protocol.user_api import MAX_LOCATE_PATH_COUNT, Entry, LocateFiles, build_incomplete_error
 
 if TYPE_CHECKING:
-    from costage.client.reading import InputFile
+    from costage.client.read.file import InputFile
 
 COPY_BUFFER_SIZE = 4 * 2**20
 _RECALL_TIMEOUT = 10.0
@@ -112,7 +112,7 @@ def request_recalls(client: Client, entries: Iterable[Entry]) -> None:
     paths = [entry.path for entry in entries if entry.is_on_tape and not entry.sites]
     if len(paths) < 2:
         return
-    logging.getLogger("costage.client.locations").addFilter(_wait_notice_filter)
+    logging.getLogger("costage.client.read.locations").addFilter(_wait_notice_filter)
     for start in range(0, len(paths), MAX_LOCATE_PATH_COUNT):
         batch = paths[start : start + MAX_LOCATE_PATH_COUNT]
         try:

@@ -121,6 +121,10 @@ class ReservationMonitor:
             self._heartbeat = self._directory.acquire_counters(MOUNT_NAME)
             self._heartbeat.record_heartbeat(time.monotonic())
 
+    @property
+    def is_stopped(self) -> bool:
+        return self._error is not None
+
     def check_revocation(self) -> None:
         if (error := self._error) is not None:
             if isinstance(error, ReservationRevokedError):

@@ -38,8 +38,8 @@ class UpdateUploader(Uploader):
     ) -> tuple[int | None, bool]:
         """Fill `target` with the latest version. Return its id or `ABSENT_CONTENT_ID`, and whether it is complete."""
         # Deferred: the read path would double the CPU time of a job's supervisor, which only saves.
-        from costage.client.read_context import expects_replacement
-        from costage.client.reading import open_input
+        from costage.client.read.context import expects_replacement
+        from costage.client.read.file import open_input
 
         session = copy.copy(self._session)
         session.allow_incomplete |= allow_incomplete

@@ -83,8 +83,6 @@ class LocatedFile(msgspec.Struct, frozen=True):
     is_complete: bool = True
     is_reserved: bool = False
     """The file is in the dataset of the token's job."""
-    reader_count: int = 0
-    """The recent lookups of the file at this agent."""
     is_provisional: bool = False
     """A better replica than the first is unreachable or incomplete, so the location should be refreshed soon."""
 
@@ -97,10 +95,6 @@ class Locations(msgspec.Struct, frozen=True):
     """Of the reserved class for the token of a running job; otherwise best effort."""
     observed_rates: dict[str, float] = msgspec.field(default_factory=dict)
     """The rates of the slow servers at the agent's site, and 0 for the unreachable ones."""
-    observed_delays: dict[str, float] = msgspec.field(default_factory=dict)
-    """At a launch, the delay of each server that answered a probe late."""
-    start_rates: dict[str, float] = msgspec.field(default_factory=dict)
-    """By remote source site, the rate at which each of the job's workers may read while all of them start."""
     layout_digests: dict[int, int] = msgspec.field(default_factory=dict)
     """By the id of each layout in `cluster_map`."""
 

@@ -1,12 +1,10 @@
 """The client side of one pipelined connection to a block server."""
 
 import asyncio
-import functools
 import itertools
 import socket
 import ssl
 import struct
-import time
 from collections.abc import Callable, Sequence
 from typing import Any, cast
 
@@ -22,17 +20,16 @@ from costage.protocol.block import (
     MAX_MESSAGE_SIZE,
     MAX_READ_SIZE,
     NO_PIECE,
-    RELAY_BODY,
     REPLY_HEADER,
     STATUS_ERRORS,
     STATUS_OK,
-    SUBSTITUTE_PREFIX,
     VERSION,
     WRITE_PREFIX,
     ConnectionFailedError,
     Operation,
     PieceKey,
     configure_wide_area_socket,
+    encode_block_numbers,
     encode_extents,
     encode_request_header,
 )
@@ -40,7 +37,6 @@ from costage.protocol.capabilities import encode_authentication, select_write_gr
 from costage.transfer.buffers import allocate_bytes
 from costage.transfer.detour import PROBE_DELAY, choose_forwarder, is_host_reachable, wait_until_reachable
 from costage.transfer.detour import ServerEndpoint as ServerEndpoint
-from costage.transfer.pacing import RequestPacer
 
 SILENCE_TIMEOUT = 6.0
 """A connection with pending requests fails after this long without a byte. A live server sends keepalives."""
@@ -93,7 +89,6 @@ class BlockConnection(asyncio.BufferedProtocol):
         client_site: str,
         capability: Capability,
         tls_context: ssl.SSLContext | None,
-        pacer: RequestPacer | None = None,
         forwarders: Sequence[ServerEndpoint] = (),
     ) -> None:
         self.server = server
@@ -113,10 +108,6 @@ class BlockConnection(asyncio.BufferedProtocol):
         self._transport: asyncio.Transport | None = None
         self._challenge: bytes | None = None
         self._unsent: list[Buffer] = []
-        self._pacer = pacer or RequestPacer()
-        self._held_reads: list[tuple[float, Callable[[], int]]] = []
-        """For the pacer, once the connection is open."""
-        self._relay_message = b""
         self._pending: dict[int, PendingRequest] = {}
         self._ids = itertools.count(CONNECTION_REQUEST_ID + 1)
         self._header_buffer = memoryview(bytearray(_HEADER_BUFFER_SIZE))
@@ -146,7 +137,7 @@ class BlockConnection(asyncio.BufferedProtocol):
         """Read a whole block of `length` bytes. The reply's metadata is the block's tags."""
         request = self._add_request(length, callback, context)
         header = encode_request_header(Operation.READ_BLOCK, 0, request.request_id, key, block_number, grant, slack)
-        self._submit_read(request, header, slack)
+        self._send_soon(header)
         return request
 
     def read_pages(
@@ -163,19 +154,30 @@ class BlockConnection(asyncio.BufferedProtocol):
         request = self._add_request(length, callback, context)
         body = encode_extents(extents)
         header = encode_request_header(Operation.READ_PAGES, len(body), request.request_id, key, 0, grant, slack)
-        self._submit_read(request, header + body, slack)
+        self._send_soon(header + body)
         return request
 
-    def request_relay(self, key: PieceKey, grant: bytes, block_number: int, length: int, origin: str) -> None:
-        """Make the server answer the next read from its copy of a block that the server `origin` stores."""
-        header = encode_request_header(Operation.RELAY, RELAY_BODY.size, next(self._ids), key, block_number, grant)
-        self._relay_message = header + RELAY_BODY.pack(length, origin.encode())
+    def load_blocks(
+        self,
+        key: PieceKey,
+        grant: bytes,
+        block_numbers: Sequence[int],
+        duration: float,
+        callback: Callable[[PendingRequest], None],
+        context: Any = None,
+        slack: float = 0.0,
+    ) -> PendingRequest:
+        """Make the server read blocks into its memory in one disk operation, and keep them for `duration` seconds."""
+        request = self._add_request(0, callback, context)
+        body, milliseconds = encode_block_numbers(block_numbers), int(1000 * duration)
+        header = encode_request_header(Operation.LOAD, len(body), request.request_id, key, milliseconds, grant, slack)
+        self._send_soon(header + body)
+        return request
 
-    def request_substitute(self, key: PieceKey, grant: bytes, block_number: int, size: int, row: Sequence[str]) -> None:
-        """Make the server answer the next read from its copy of a block, or else rebuild one from `row`."""
-        body = SUBSTITUTE_PREFIX.pack(size) + " ".join(row).encode()
-        header = encode_request_header(Operation.SUBSTITUTE, len(body), next(self._ids), key, block_number, grant)
-        self._relay_message = header + body
+    def send_ping(self, callback: Callable[[PendingRequest], None], context: Any = None) -> PendingRequest:
+        request = self._add_request(0, callback, context)
+        self._send_soon(encode_request_header(Operation.PING, 0, request.request_id))
+        return request
 
     def report_corruption(self, key: PieceKey, grant: bytes, block_number: int) -> None:
         """Make the server verify its copy of a block, and quarantine it if it is corrupt."""
@@ -356,21 +358,6 @@ class BlockConnection(asyncio.BufferedProtocol):
             self._silence_timer = self._loop.call_later(KEEPALIVE_INTERVAL, self._check_silence)
         return request
 
-    def _submit_read(self, request: PendingRequest, message: bytes, slack: float) -> None:
-        message, self._relay_message = self._relay_message + message, b""
-        if not self._pacer.is_active:
-            return self._send_soon(message)
-        paced_read = time.monotonic() + slack, functools.partial(self._send_paced_read, request, message)
-        if self._challenge is None:
-            return self._held_reads.append(paced_read)
-        return self._pacer.add_request(*paced_read)
-
-    def _send_paced_read(self, request: PendingRequest, message: bytes) -> int:
-        if request.request_id not in self._pending:
-            return 0
-        self._send_parts(message)
-        return request.length
-
     def _send_soon(self, message: bytes) -> None:
         """Send the messages of one loop iteration together, so that they wake the server once."""
         if not self._unsent:
@@ -390,8 +377,6 @@ class BlockConnection(asyncio.BufferedProtocol):
         self._challenge = challenge
         unsent, self._unsent = self._unsent, []
         self._send_parts(encode_authentication(self._capability, self.server.name, challenge), *unsent)
-        while self._held_reads:
-            self._pacer.add_request(*self._held_reads.pop())
 
     async def _open_socket(self) -> None:
         attempt = self._loop.create_task(self._connect_server(self.server))

@@ -1,12 +1,10 @@
 """The connections of one process and capability to block servers."""
 
 import ssl
-from collections import defaultdict
 from collections.abc import Sequence
 
 from costage.model.records import Capability
 from costage.transfer.connection import BlockConnection, ServerEndpoint
-from costage.transfer.pacing import RequestPacer
 
 
 class ConnectionPool:
@@ -20,8 +18,6 @@ class ConnectionPool:
     ) -> None:
         self.site = site
         self.capability = capability
-        self.pacers = defaultdict[str, RequestPacer](RequestPacer)
-        """By the site of the servers."""
         self._tls_context = tls_context
         self._forwarders = forwarders
         self._connections: dict[tuple[str, int], BlockConnection] = {}
@@ -36,9 +32,7 @@ class ConnectionPool:
             connection.abort(f"the server moved to {server.address}")
         if connection is None or connection.error is not None or connection.is_superseded:
             tls_context = None if server.site == self.site else self._tls_context
-            connection = BlockConnection(
-                server, self.site, self.capability, tls_context, self.pacers[server.site], self._forwarders
-            )
+            connection = BlockConnection(server, self.site, self.capability, tls_context, self._forwarders)
             self._connections[server.name, stream_index] = connection
         return connection
 

@@ -66,7 +66,6 @@ class JobDirectory:
         self.token_path = path / "token"
         self.locations_path = path / "locations"
         self.config_snapshot_path = path / "config"
-        self.heads_path = path / "heads"
         self.handle_path = path / f"handle{self.suffix}"
         """Identifies the supervisors to the compute backend. Its creation commits the launch."""
         self.run_path = path / "run"

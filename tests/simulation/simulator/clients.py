@@ -16,9 +16,9 @@ from costage.model.striping.geometry import PAGE_SIZE, count_blocks, get_block_e
 from costage.model.striping.tags import TAG_SIZE, count_pages
 from costage.protocol.block import PieceKey
 from costage.protocol.upload_api import MAX_PROVISIONAL_UPLOAD_SIZE, CommitUpload, ReserveUpload, UploadSpec
-from costage.transfer.parts import WHOLE_BLOCK, Read
-from costage.transfer.planner import ReadPlanner
-from costage.transfer.sources import SourceFile, SourceReplica
+from costage.transfer.read.parts import WHOLE_BLOCK, Ping, Read
+from costage.transfer.read.planner import ReadPlanner
+from costage.transfer.read.sources import SourceFile, SourceReplica
 from tests.simulation.simulator.brokers import BrokerClient
 from tests.simulation.simulator.kernel import Future, Process
 from tests.simulation.simulator.servers import list_up_servers, write_replica
@@ -104,12 +104,14 @@ class Client(Process):
 
     def _execute_commands(self):
         commands, network, servers = self._planner.take_commands(), self.cluster.network, self.cluster.servers
-        for fetch in commands.fetches:
-            if fetch.parts:
-                self._fetches.add(fetch)
-                server, key = servers[fetch.server.name], PieceKey(fetch.file.content_id, fetch.generation)
-                numbers = [part.block_number for part in fetch.parts]
-                callback = functools.partial(self._handle_blocks, fetch)
+        for request in commands.requests:
+            self._fetches.add(request)
+            server, callback = servers[request.server.name], functools.partial(self._handle_blocks, request)
+            if isinstance(request, Ping):
+                network.call(self, server, list, callback=callback)
+            else:
+                key = PieceKey(request.read.file.content_id, request.generation)
+                numbers = [part.block_number for part in request.parts]
                 network.call(self, server, server.read_blocks, key, numbers, callback=callback)
         self._fetches.difference_update(commands.cancellations)
         for file, endpoint, generation, _ in commands.corruption_reports:
@@ -132,7 +134,7 @@ class Client(Process):
             self._planner.handle_failure(self.kernel.now, fetch, blocks)
         else:
             data, tags = bytearray(), b""
-            for part, block in zip(fetch.parts, blocks, strict=True):
+            for part, block in zip(fetch.parts, blocks, strict=True) if blocks else ():
                 for offset, length in part.runs or [(0, part.length)]:
                     data += block.data[offset : offset + length]
                     page_tags = block.tags[offset // PAGE_SIZE * TAG_SIZE : count_pages(offset + length) * TAG_SIZE]

@@ -19,8 +19,8 @@ from costage.access.gateway.preconditions import check_preconditions, format_eta
 from costage.access.gateway.ranges import format_content_range, parse_ranges
 from costage.access.gateway.tls_transport import TlsTransport
 from costage.client.client import Client
-from costage.client.ranges import Range
-from costage.client.reading import InputFile
+from costage.client.read.file import InputFile
+from costage.client.read.ranges import Range
 from costage.model.striping.geometry import BLOCK_SIZE
 from costage.model.striping.tags import Buffer
 from costage.protocol.user_api import Entry, LocateFiles
@@ -30,7 +30,6 @@ _BATCH_SIZE = 4 * BLOCK_SIZE
 _SCAN_BATCH_SIZE = 2 * BLOCK_SIZE
 _MAX_INLINE_SIZE = 1 << 16
 """A body up to this size is copied behind the headers, so that one system call sends both."""
-_MIN_SCAN_SIZE = 16 * BLOCK_SIZE
 _RECALL_POLL_TIME = 5.0
 _ENTRY_CACHE_TIME = 60.0
 
@@ -89,8 +88,6 @@ def _open_body(client: Client, entry: Entry, parts: list[_Part]) -> tuple[_Batch
     file = client.open(entry.path)
     if file.content_id != entry.content_id:
         return None
-    if max(length for _, (_, length) in parts) >= _MIN_SCAN_SIZE:
-        file.prepare_scan()
     first_batch = next(batches := read_batches(), [])
     is_whole = sum(map(len, first_batch)) == sum(len(header) + length for header, (_, length) in parts)
     return first_batch, None if is_whole else batches

@@ -2,7 +2,7 @@
 
 import re
 
-from costage.client.ranges import Range
+from costage.client.read.ranges import Range
 from costage.model.errors import UsageError
 
 MAX_RANGE_COUNT = 1024

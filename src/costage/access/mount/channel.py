@@ -11,7 +11,7 @@ import subprocess
 import threading
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from typing import NamedTuple
 
 from costage.access.mount import abi
@@ -46,8 +46,6 @@ class Request(NamedTuple):
     """The caller; 0 if the kernel itself sends the request."""
     body: memoryview
     """Valid until the handler returns."""
-    after_reply: list[Callable[[], None]]
-    """Optional work that overlaps with a sole caller's own. With several callers, another thread would wait for it."""
 
 
 Reply = Sequence[Buffer]
@@ -79,6 +77,14 @@ def open_device(directory: str) -> Iterator[int]:
             yield descriptors[0]
         finally:
             subprocess.run([executable, "-u", "-q", "-z", "--", directory], stderr=subprocess.DEVNULL)
+
+
+def store_pages(descriptor: int, node_id: int, offset: int, data: Buffer) -> None:
+    """Put `data` into the page cache, unless the kernel has forgotten the node or the mount."""
+    body = abi.NOTIFY_STORE_OUT.pack(node_id, offset, len(data))
+    header = abi.OUT_HEADER.pack(abi.OUT_HEADER.size + len(body) + len(data), abi.NOTIFY_STORE, 0)
+    with suppress(OSError):
+        os.writev(descriptor, [header, body, data])
 
 
 class Channel:
@@ -144,12 +150,10 @@ class Channel:
             except OSError:
                 self._is_unmounted = True
                 return self._needs_attention.set()
-            request = Request._make((*abi.IN_HEADER.unpack_from(buffer), buffer[abi.IN_HEADER.size : size], []))
+            request = Request._make((*abi.IN_HEADER.unpack_from(buffer), buffer[abi.IN_HEADER.size : size]))
             has_sole_caller = self._begin_request(request)
             should_poll = has_sole_caller and time.monotonic() < poll_deadline
             self._answer_request(request)
-            for function in request.after_reply if has_sole_caller else ():
-                function()
             with self._lock:
                 del self._active_requests[threading.get_ident()]
                 if self._count_listeners() > (1 if has_sole_caller else _MAX_IDLE_THREAD_COUNT):

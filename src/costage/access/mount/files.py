@@ -3,29 +3,25 @@
 import contextlib
 import errno
 import os
-from functools import cached_property, partial
-from typing import TYPE_CHECKING, NamedTuple
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from typing import NamedTuple
 
 from costage.access.mount import abi
-from costage.access.mount.cache_policy import CachePolicy, ScanDetector
-from costage.access.mount.channel import Reply, Request
+from costage.access.mount.cache_policy import CachePolicy
+from costage.access.mount.channel import Reply, Request, store_pages
 from costage.access.mount.nodes import Node, NodeTable
+from costage.access.mount.page_cache import PageCacheSink
 from costage.access.mount.spool import Spool
 from costage.access.mount.tree import Tree, require_output_path
-from costage.client.read_ahead import get_budget_size
-from costage.client.reading import InputFile, open_input
+from costage.client.read.file import InputFile, open_input
+from costage.client.reservation_monitor import get_monitor
 from costage.client.session import Session
 from costage.client.worker_share import WorkerId, current_worker, get_task_index, get_worker_id
 from costage.model.errors import CostageError, PathNotFoundError
 from costage.model.paths import is_output_path
+from costage.model.striping.tags import Buffer
 from costage.protocol.incidents import record_incident
-
-if TYPE_CHECKING:
-    from costage.access.mount.basket_reader import BasketReader
-
-MIN_PREFETCHED_FILE_SIZE = 1 << 23
-"""A smaller ROOT file has too few baskets to repay the three reads that locate them."""
-_MIN_DIRECT_SCAN_LENGTH = 1 << 19
 
 
 class _Handle(NamedTuple):
@@ -35,7 +31,6 @@ class _Handle(NamedTuple):
     is_writable: bool
     is_direct: bool
     worker_id: WorkerId | int
-    scan_detector: ScanDetector
 
 
 class OpenFiles:
@@ -43,8 +38,10 @@ class OpenFiles:
 
     def __init__(self, session: Session, nodes: NodeTable, tree: Tree, cache_policy: CachePolicy) -> None:
         self.cache_policy = cache_policy
-        self.device_id = 0
-        """The `st_dev` of the mount, which is known once it exists."""
+        self.device_id = self.device_descriptor = 0
+        """The `st_dev` of the mount and its /dev/fuse, which are known once it exists."""
+        self._monitor = get_monitor(session)
+        self._store_executor = ThreadPoolExecutor(thread_name_prefix="costage-pages")
         self._session = session
         self._nodes = nodes
         self._tree = tree
@@ -52,30 +49,26 @@ class OpenFiles:
         self._incomplete_sources: dict[int, int] = {}
         """By thread id: the handle of the file that the thread last opened for reading, if that file is incomplete."""
 
-    @cached_property
-    def _basket_reader(self) -> "BasketReader":
-        # Deferred: importing NumPy would delay the start of every job that has a mount.
-        from costage.access.mount.basket_reader import BasketReader
-
-        return BasketReader(get_budget_size())
-
     def open_file(self, request: Request) -> Reply:
         return self.open_node(request, self._nodes.get_node(request.node_id), *abi.OPEN_IN.unpack_from(request.body))
 
     def open_node(self, request: Request, node: Node, flags: int) -> Reply:
         is_writable = bool(flags & (os.O_ACCMODE | os.O_TRUNC | os.O_CREAT))
         worker_id = get_worker_id()
-        is_direct = self.cache_policy.should_bypass_cache(request.thread_id, (worker_id, node.id))
+        is_direct = self.cache_policy.should_bypass_cache(request.thread_id, is_reserved=bool(self._monitor.rate))
         with node.lock:
             node.handle_count += 1
-        handle = self._handles[request.id] = _Handle(node, None, is_writable, is_direct, worker_id, ScanDetector())
+        handle = self._handles[request.id] = _Handle(node, None, is_writable, is_direct, worker_id)
         try:
             if is_writable:
                 self._prepare_spool(node, flags).writers.record_open(request.thread_id)
                 self._record_copy(request.thread_id, node)
             else:
                 if node.spool is None:
-                    self._handles[request.id] = handle._replace(source=self._open_source(node))
+                    self._handles[request.id] = handle._replace(source=(source := self._open_source(node)))
+                    # A writer may change the pages of an output.
+                    if not is_direct and not is_output_path(node.path):
+                        source.attach_sink(PageCacheSink(self._store_executor, partial(self._store_pages, node)))
                 self._incomplete_sources.pop(request.thread_id, None)
                 if not node.is_complete:
                     self._incomplete_sources[request.thread_id] = request.id
@@ -84,6 +77,11 @@ class OpenFiles:
             raise
         cache_flags = abi.FOPEN_DIRECT_IO * is_direct | abi.FOPEN_KEEP_CACHE * (not is_output_path(node.path))
         return [abi.OPEN_OUT.pack(request.id, cache_flags | abi.FOPEN_NOFLUSH * (not is_writable))]
+
+    def _store_pages(self, node: Node, offset: int, data: Buffer) -> None:
+        # A revoked read blocks with its pages locked, and a store that waits for them cannot be killed.
+        if not self._monitor.is_stopped:
+            store_pages(self.device_descriptor, node.id, offset, data)
 
     def _record_copy(self, thread_id: int, node: Node) -> None:
         """Note that a writer of `node` is reading an incomplete output. `cp` and `cat` give no other sign of a copy."""
@@ -126,22 +124,13 @@ class OpenFiles:
 
     def read_file(self, request: Request) -> Reply:
         handle_id, offset, length = abi.TRANSFER_IN.unpack_from(request.body)
-        node, source, _, is_direct, worker_id, scan_detector = self._handles[handle_id]
+        node, source, _, is_direct, worker_id = self._handles[handle_id]
         if node.spool:
             return [node.spool.read_data(offset, length)]
         assert source is not None
         self.cache_policy.record_read(request.thread_id, is_direct, offset, length, node.entry.size)
         current_worker.set(worker_id)
-        if source.size < MIN_PREFETCHED_FILE_SIZE:
-            return source.pread_chunks(offset, length)
-        if scan_detector.record_read(offset, length):
-            if scan_detector.run_length >= _MIN_DIRECT_SCAN_LENGTH:
-                source.prepare_scan()
-                request.after_reply.append(partial(source.receive_block, offset + length))
-            return source.pread_chunks(offset, length)
-        if self._basket_reader.has_file(source):
-            self.cache_policy.record_basket_read((worker_id, node.id), offset, length)
-        return self._basket_reader.read_chunks(source, offset, length)
+        return source.pread_chunks(offset, length)
 
     def _find_spool(self, request: Request) -> Spool | None:
         """Return the spool of the request's handle, if that is writable."""

@@ -65,6 +65,7 @@ def serve_mount(
     files = OpenFiles(client.session, nodes, tree, CachePolicy(direct_io))
     operations = _Operations(nodes, tree, files)
     with open_device(directory) as descriptor:
+        files.device_descriptor = descriptor
         files.device_id, _ = get_cached_file_identity(directory)
         handlers = Callers(shares, monitor).wrap_handlers(operations.handlers)
         Channel(descriptor, handlers, operations.undo_open).serve_requests()

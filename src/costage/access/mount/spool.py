@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
 from costage.access.mount.writers import CloseAction, Writers
-from costage.client.reading import InputFile
+from costage.client.read.file import InputFile
 from costage.client.session import Session
 from costage.client.updates import UpdateUploader
 from costage.model.errors import PathNotFoundError

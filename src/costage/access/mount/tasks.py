@@ -5,7 +5,7 @@ import threading
 import msgspec
 
 from costage.access.mount.tree import Tree
-from costage.client.reading import announce_files
+from costage.client.read.file import announce_files
 from costage.client.session import Session
 from costage.client.worker_share import assign_task
 from costage.protocol.worker_api import TaskStart

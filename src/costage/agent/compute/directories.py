@@ -16,7 +16,6 @@ from costage.agent.compute.accounts import Account
 from costage.model.config import encode_snapshot
 from costage.model.durable import create_directory, write_file
 from costage.model.errors import UsageError
-from costage.protocol.heads import Head, get_head_path
 from costage.protocol.user_api import Locations
 from costage.worker.job_directory import Assignments, JobDirectory, Launch, ShareResult
 from costage.worker.report import Progress, SupervisorReport, decode_report
@@ -36,8 +35,6 @@ def create_job_directory(
     create_directory(directory.path)
     directory.run_path.mkdir(mode=0o700, exist_ok=True)
     directory.path.chmod(0o711)
-    directory.heads_path.mkdir(exist_ok=True)
-    directory.heads_path.chmod(0o711)
     os.chown(directory.run_path, account.user_id, -1)
     _write_private_file(directory, directory.launch_path, msgspec.json.encode(launch))
     write_locations(directory, locations)
@@ -50,10 +47,6 @@ def write_locations(directory: JobDirectory, locations: Locations) -> None:
 
 def write_assignments(directory: JobDirectory, assignments: Assignments) -> None:
     _write_private_file(directory, directory.assignments_path, msgspec.msgpack.encode(assignments))
-
-
-def write_head(directory: JobDirectory, content_id: int, head: Head) -> None:
-    _write_private_file(directory, get_head_path(directory.heads_path, content_id), msgspec.msgpack.encode(head))
 
 
 def write_config_snapshot(directory: JobDirectory, config_path: Path) -> None:

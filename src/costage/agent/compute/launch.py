@@ -10,7 +10,6 @@ from costage.model.jobs import Job
 from costage.model.paths import get_job_output_directory
 from costage.model.shares import split_shares, split_workers
 from costage.model.tasks import count_tasks, get_task_slice
-from costage.protocol.heads import HEAD_DIRECTORY_VARIABLE
 from costage.store.namespace import Namespace
 from costage.worker.job_directory import JobDirectory, Launch, Share
 
@@ -64,7 +63,6 @@ def build_launch(
         "BEARER_TOKEN_FILE": str(directory.token_path),
         "COSTAGE_LOCATION_FILE": str(directory.locations_path),
         SNAPSHOT_FILE_VARIABLE: str(directory.config_snapshot_path),
-        HEAD_DIRECTORY_VARIABLE: str(directory.heads_path),
         "COSTAGE_JOB_ID": str(job.job_id),
         "COSTAGE_WORKER_COUNT": str(worker_count),
         "COSTAGE_TASK_COUNT": str(count_tasks(job)),

@@ -1,11 +1,8 @@
 """The asyncio shell of the job tracker."""
 
 import asyncio
-import contextlib
 import functools
 import logging
-import math
-import shutil
 import sqlite3
 import time
 from collections.abc import Callable
@@ -17,7 +14,6 @@ from costage.agent.compute import directories, scratch
 from costage.agent.compute.accounts import resolve_account
 from costage.agent.compute.attempt_store import AttemptStore
 from costage.agent.compute.backend import ComputeBackend, Interruption
-from costage.agent.compute.heads import fetch_heads
 from costage.agent.compute.launch import (
     build_allocation,
     build_launch,
@@ -27,7 +23,6 @@ from costage.agent.compute.launch import (
 )
 from costage.agent.compute.local import LocalBackend, LocalOptions
 from costage.agent.compute.pool import JobProgress
-from costage.agent.compute.probes import probe_servers
 from costage.agent.compute.slurm import SlurmBackend, SlurmOptions
 from costage.agent.compute.supervisors import ShareSupervisors, Supervisors, TaskSupervisors
 from costage.agent.compute.tracker import Attempt, JobTracker, RunWorkers, StopWorkers, has_valid_rate
@@ -39,15 +34,12 @@ from costage.model.identity import Identity
 from costage.model.jobs import Job, JobState
 from costage.model.shares import split_workers
 from costage.model.tasks import count_tasks, decode_task_set
-from costage.protocol.capabilities import Claims, RequestClass, load_authority
 from costage.protocol.service_api import JobReport
-from costage.protocol.tls import create_client_context
 from costage.protocol.tokens import DEFAULT_LIFETIME, TokenIssuer
 from costage.protocol.user_api import Locations
 from costage.store.environments import fetch_environment
 from costage.store.etcd import CompactedError
 from costage.store.follower import StateFollower
-from costage.transfer.pool import ConnectionPool
 from costage.worker.job_directory import JobDirectory, Share
 from costage.worker.report import REPORT_INTERVAL
 
@@ -82,7 +74,6 @@ class JobRunner:
         process: ProcessConfig,
         follower: StateFollower,
         issuer: TokenIssuer,
-        pool: ConnectionPool,
         handle_step: Callable[[], None],
         locate_paths: Callable[[Identity, list[str], str], Locations],
     ) -> None:
@@ -92,12 +83,6 @@ class JobRunner:
         self.site = process.site
         self._follower = follower
         self._issuer = issuer
-        self._pool = pool
-        # Heads use the link rate that their job has booked, before the job does.
-        link_rate = max((link.rate for link in config.links), default=0.0)
-        claims = Claims(process.name, math.inf, RequestClass.RESERVED_READ, rate=link_rate, is_service=True)
-        capability = load_authority(config.security_directory).issue_capability(claims)
-        self._head_pool = ConnectionPool(process.site, capability, create_client_context(config.security_directory))
         self._handle_step = handle_step
         self._locate_paths = locate_paths
         self._backend, root = create_backend(config.get_site(process.site))
@@ -145,8 +130,7 @@ class JobRunner:
         return job_id in self._active
 
     async def run_forever(self) -> None:
-        async with contextlib.AsyncExitStack() as stack, self._tasks:
-            stack.callback(self._head_pool.close)
+        async with self._tasks:
             self._tasks.create_task(self._synchronize_tracker())
             self._tasks.create_task(self._poll_usable_cpus())
             self._tasks.create_task(self._watch_scratch_space())
@@ -267,7 +251,6 @@ class JobRunner:
         self._scratch_interruptions.pop(job_id, None)
         self.tracker.handle_exit(job_id, results, interruption, supervisor_error)
         self.has_work.set()
-        await asyncio.to_thread(shutil.rmtree, directory.heads_path, ignore_errors=True)
 
     async def _poll_reports(self, job_id: int, supervisors: Supervisors) -> None:
         while True:
@@ -315,24 +298,15 @@ class JobRunner:
             ready_indexes = decode_task_set(grant.ready_tasks)
             shares = [share for share in shares if share.index in ready_indexes][: job.worker_count]
         locations = self._locate_paths(Identity(job.user, job.scopes, job.job_id), list_first_paths(shares), self.site)
-        probes = self._tasks.create_task(probe_servers(self._pool, locations))
         account = await asyncio.to_thread(resolve_account, self.config.get_user(job.user))
         token = self.issue_job_token(job, attempt.attempt)
         await asyncio.to_thread(directories.create_job_directory, directory, launch, locations, token, account)
-        save_head = functools.partial(directories.write_head, directory)
-        self._tasks.create_task(fetch_heads(self._head_pool, locations, job.worker_count, job.rate, save_head))
         await asyncio.to_thread(directories.write_config_snapshot, directory, self._config_path)
         if attempt.max_width:
             await asyncio.to_thread(directories.commit_handle, directory, "each supervisor has its own handle")
         else:
             await self._backend.start_supervisors(directory, account, build_allocation(job, shares))
         _logger.info("started attempt %d in %s", attempt.attempt, directory.path, extra={"job_id": job.job_id})
-        self._tasks.create_task(self._update_locations(directory, probes))
-
-    async def _update_locations(self, directory: JobDirectory, probes: asyncio.Task[Locations]) -> None:
-        if (locations := await probes).observed_rates:
-            with contextlib.suppress(OSError):
-                await asyncio.to_thread(directories.write_locations, directory, locations)
 
     async def _stop_on_request(self, supervisors: Supervisors, stop_delay: asyncio.Future[float]) -> None:
         await asyncio.sleep(await asyncio.shield(stop_delay))

@@ -13,7 +13,6 @@ from another file or offset fail like a flipped bit, and a reconstruction is ver
 """
 
 import itertools
-import mmap
 import operator
 import struct
 from collections.abc import Callable, Iterable, Sequence
@@ -84,7 +83,7 @@ def verify_block(content_id: int, block: TaggedBlock) -> bool:
     return len(tags) == TAGS_SIZE and tags[-TAG_SIZE:] == compute_block_tag(content_id, number, data, tags[:-TAG_SIZE])
 
 
-def compute_page_seeds(
+def _compute_page_seeds(
     content_id: int, parts: Iterable[tuple[int, Iterable[tuple[int, int]]]]
 ) -> tuple[list[int], int]:
     """Return the seed of each page of `parts`, as `verify_pages` takes them, and their total length."""
@@ -106,21 +105,5 @@ def verify_pages(
 
     Parity pages have no tags of their own.
     """
-    seeds, total_length = compute_page_seeds(content_id, parts)
+    seeds, total_length = _compute_page_seeds(content_id, parts)
     return len(data) == total_length and _compute_page_tags(seeds, data) == page_tags
-
-
-class PageBuffer:
-    """A reusable receive buffer. Its pages are sliced once, because slicing is a third of the cost of verification."""
-
-    def __init__(self, size: int) -> None:
-        # Only the pages that are written take memory.
-        self.memory = mmap.mmap(-1, size, mmap.MAP_PRIVATE)
-        self.view = memoryview(self.memory)
-        self._pages = [self.view[offset : offset + PAGE_SIZE] for offset in range(0, size, PAGE_SIZE)]
-
-    def verify_pages(self, seeds: Sequence[int], length: int, page_tags: Buffer) -> bool:
-        """Return whether the buffer starts with the pages for which `compute_page_seeds` gave `seeds` and `length`."""
-        last_index = len(seeds) - 1
-        pages = [*self._pages[:last_index], self.view[last_index * PAGE_SIZE : length]]
-        return _hash_pages(seeds, pages) == page_tags

@@ -10,11 +10,11 @@ from collections import OrderedDict
 from collections.abc import Hashable, Iterable, Iterator
 from typing import Any
 
-from costage.client.locations import LOOKUP_BATCH_SIZE
-from costage.client.prefetch import Prefetcher
-from costage.client.ranges import MAX_BATCH_SIZE, Range
-from costage.client.read_ahead import ReadAhead, Stream
-from costage.client.read_context import ReadCall, ReadContext
+from costage.client.read.context import ReadCall, ReadContext
+from costage.client.read.locations import LOOKUP_BATCH_SIZE
+from costage.client.read.ranges import MAX_BATCH_SIZE, Fragment, Range, fetch_fragments, iterate_batches
+from costage.client.read.read_ahead import BlockSink, ReadAhead, Stream
+from costage.client.read.scan import Access
 from costage.client.session import Session
 from costage.model.errors import ConflictError, UsageError
 from costage.model.paths import is_output_path, normalize_path
@@ -32,16 +32,16 @@ class _ProcessState:
         self._inherited_state = inherited_state
         self._lock = threading.Lock()
         self._contexts: OrderedDict[Hashable, ReadContext] = OrderedDict()
-        self._prefetcher: Prefetcher | None = None
+        self._read_ahead: ReadAhead | None = None
 
-    def get_context(self, session: Session) -> tuple[ReadContext, Prefetcher]:
+    def get_context(self, session: Session) -> tuple[ReadContext, ReadAhead]:
         with self._lock:
-            self._prefetcher = self._prefetcher or Prefetcher(ReadAhead())
+            self._read_ahead = self._read_ahead or ReadAhead()
             context = self._contexts[session.key] = self._contexts.get(session.key) or ReadContext(session)
             self._contexts.move_to_end(session.key)
             if len(self._contexts) > _MAX_CONTEXT_COUNT:
                 self._contexts.popitem(last=False)
-            return context, self._prefetcher
+            return context, self._read_ahead
 
 
 _process_state = _ProcessState()
@@ -162,33 +162,25 @@ class InputFile(io.BufferedIOBase):
             else self._clip_range(offset, length)
             for offset, length in ranges
         ]
-        return self._buffer.read_ranges(call, clipped_ranges)
+        pieces: list[list[Buffer]] = [[] for _ in clipped_ranges]
+        for fragments in iterate_batches(clipped_ranges, self._file.source.block_size):
+            for (_, _, index), chunk in zip(fragments, self._read_batch(call, fragments), strict=True):
+                pieces[index].append(chunk)
+        return list(map(b"".join, pieces))
 
-    def prepare_scan(self) -> None:
-        """Let the calling thread receive a long sequential read, in parallel with other threads' files."""
-        if self._stream.direct_reader is self._context.direct_reader and (
-            reader := self._context.acquire_stream_reader(self)
-        ):
-            self._stream.direct_reader.release_blocks(self._stream)
-            self._stream.direct_reader = reader
-            if not self._context.monitor.rate:
-                reader.assume_high_rate(time.monotonic())
-
-    def receive_block(self, offset: int) -> None:
-        """Use the caller's idle time to receive and verify the block that a scan reads next. Never raises."""
-        self._stream.receive_block(offset)
+    def attach_sink(self, sink: BlockSink) -> None:
+        self._stream.attach_sink(sink)
 
     def close(self) -> None:
         if self._state is _process_state and not self.closed:
             self._stream.close()
-            self._buffer.close()
         super().close()
 
     def _attach_to_process(self) -> None:
-        context, prefetcher = _process_state.get_context(self._session)
-        read_ahead, paths = prefetcher.read_ahead, [self.name]
-        if not all(map(context.locator.get_cached_file, paths + read_ahead.list_next_paths(self.name, 32))):
-            paths += read_ahead.list_lookup_paths(self.name, LOOKUP_BATCH_SIZE - 1)
+        context, read_ahead = _process_state.get_context(self._session)
+        file_order, paths = read_ahead.file_order, [self.name]
+        if not all(map(context.locator.get_cached_file, paths + file_order.list_next_paths(self.name, 32))):
+            paths += file_order.list_lookup_paths(self.name, LOOKUP_BATCH_SIZE - 1)
         deadline = math.inf if self._timeout is None else time.monotonic() + self._timeout
         file = context.locator.start_lookup(paths, deadline)
         call = ReadCall(context, file, self._timeout)
@@ -205,7 +197,6 @@ class InputFile(io.BufferedIOBase):
         file.announce_wait()
         self._context, self._file, self.content_id = context, file, file.source.content_id
         self._stream = read_ahead.open_stream(context, file)
-        self._buffer = prefetcher.open_buffer(context, file)
         self._state = _process_state
 
     def _check_open(self) -> None:
@@ -241,29 +232,33 @@ class InputFile(io.BufferedIOBase):
             yield pages[offset - pages_offset : end - pages_offset]
 
     def _iterate_blocks(self, call: ReadCall, offset: int, end: int) -> Iterator[Buffer]:
-        length = end - offset
-        if self._buffer.has_range(offset, length) or (
-            not self._stream.record_read(offset, length) and length <= MAX_BATCH_SIZE
-        ):
-            yield from self._buffer.read_ranges(call, [(offset, length)])
-            return
-        while offset < end:
-            chunk: Buffer | None = self._stream.get_chunk(call, offset, end)
-            if chunk is None:
-                length = min(end - offset, MAX_BATCH_SIZE - offset % BLOCK_SIZE)
-                (chunk,) = self._buffer.read_ranges(call, [(offset, length)])
-            else:
+        for fragments in iterate_batches([(offset, end - offset)], self._file.source.block_size):
+            yield from self._read_batch(call, fragments)
+
+    def _read_batch(self, call: ReadCall, fragments: list[Fragment]) -> Iterator[Buffer]:
+        """Yield the bytes of each fragment: from the buffer as far as it has them, and then from the servers."""
+        size, end, range_count = 0, -1, 0
+        for offset, fragment_end, _ in fragments:
+            size += fragment_end - offset
+            range_count += offset > end
+            end = max(end, fragment_end)
+        index = 0
+        if self._stream.record_access(Access(fragments[0][0], end, size, range_count)):
+            while index < len(fragments) and (chunk := self._stream.get_chunk(call, *fragments[index][:2])):
                 self._context.monitor.record_bytes(len(chunk))
-            offset += len(chunk)
-            yield chunk
+                index, size = index + 1, size - len(chunk)
+                yield chunk
+        if index < len(fragments):
+            yield from fetch_fragments(call, self._stream.read.plan, fragments[index:], size)
 
 
 def announce_files(session: Session, paths: list[str]) -> None:
     """Start locating files that one worker will read in this order, and let read-ahead continue into each."""
-    context, prefetcher = _process_state.get_context(session)
+    context, read_ahead = _process_state.get_context(session)
     # An output is located at each open, since it may change until then.
     if paths := [path for path in paths if not is_output_path(path)]:
-        prefetcher.read_ahead.add_sequence(paths)
+        with read_ahead.lock:
+            read_ahead.file_order.add_sequence(paths)
         context.locator.start_lookup(paths[:LOOKUP_BATCH_SIZE], -math.inf)
 
 

@@ -1,9 +1,7 @@
 """What all input files of one session share in one process, and how their reads wait."""
 
-import io
 import math
 import sys
-import threading
 import time
 import weakref
 from collections.abc import Callable
@@ -11,10 +9,9 @@ from contextlib import AbstractContextManager
 from contextvars import ContextVar
 from typing import NoReturn
 
-from costage.client.direct import DirectReader
 from costage.client.io_thread import get_io_loop, run_coroutine
-from costage.client.locations import Locator, RemoteFile
 from costage.client.queries import build_lookup_wait
+from costage.client.read.locations import Locator, RemoteFile
 from costage.client.reservation_monitor import get_monitor
 from costage.client.session import Session
 from costage.client.starvation import Cause
@@ -23,13 +20,12 @@ from costage.client.worker_share import get_worker_thread_count
 from costage.model.errors import CostageError, CostageTimeoutError, VersionConflictError
 from costage.model.records import Capability
 from costage.transfer.pool import ConnectionPool
-from costage.transfer.reader import BlockReader
+from costage.transfer.read.reader import BlockReader
 
 _POLL_INTERVAL = 0.1
 _SEEK_TIME = 0.015
 _MAX_SMALL_READ_LATENCY = 0.1
 """Of healthy but busy servers and clients, beyond the network's round trip."""
-_MAX_STREAM_READER_COUNT = 8
 _ANNOUNCEMENT_DELAY = 1.0
 _SWITCH_INTERVAL = 0.0002
 """The I/O thread waits this long for a busy thread's GIL at each system call. Python's default is 5 ms."""
@@ -48,23 +44,7 @@ class ReadContext:
         self.reader = run_coroutine(_create_reader(session))
         self.monitor = get_monitor(session)
         self.locator = Locator(session, self.monitor, self.loop, self.reader)
-        self.direct_reader = DirectReader(self.reader, self.monitor)
-        weakref.finalize(self, self.direct_reader.close_connections).atexit = False
         weakref.finalize(self, self.loop.call_soon_threadsafe, self.reader.pool.close).atexit = False
-        self._stream_readers: dict[DirectReader, weakref.ref[io.IOBase]] = {}
-        self._stream_lock = threading.Lock()
-
-    def acquire_stream_reader(self, file: io.IOBase) -> DirectReader | None:
-        """Return a direct reader that only `file` uses until it is closed, or None if all are in use."""
-        with self._stream_lock:
-            free_readers = (each for each, user in self._stream_readers.items() if getattr(user(), "closed", True))
-            if (reader := next(free_readers, None)) is None:
-                if len(self._stream_readers) == _MAX_STREAM_READER_COUNT:
-                    return None
-                reader = DirectReader(self.reader, self.monitor)
-                weakref.finalize(self, reader.close_connections).atexit = False
-            self._stream_readers[reader] = weakref.ref(file)
-            return reader
 
 
 async def _create_reader(session: Session) -> BlockReader:
@@ -136,4 +116,4 @@ class ReadCall:
             file.announce_wait()
 
     async def _describe_delay(self) -> str:
-        return self.context.reader.planner.describe_delay(time.monotonic(), self.file.source)
+        return self.context.reader.planner.describe_delay(self.file.source)

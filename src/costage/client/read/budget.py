@@ -1,9 +1,24 @@
-"""Divides one process's read-ahead memory among its streams. Sans-I/O, and not thread-safe."""
+"""Divides one process's read-ahead memory among its streams. Not thread-safe."""
 
+import os
 from typing import Protocol
 
+from costage.client.worker_share import get_worker_thread_count
+from costage.model.errors import UsageError
+from costage.model.units import parse_size
+
+WORKER_BUDGET = 128 << 20
 IDLE_TIME = 5.0
 """A stream that was not read for this long yields all of its memory to others."""
+
+
+def get_budget_size() -> int:
+    if not (text := os.environ.get("COSTAGE_READ_AHEAD")):
+        return WORKER_BUDGET * get_worker_thread_count()
+    try:
+        return parse_size(text)
+    except UsageError as error:
+        raise UsageError(f"COSTAGE_READ_AHEAD: {error}") from None
 
 
 class BudgetHolder(Protocol):

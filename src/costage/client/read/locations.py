@@ -8,7 +8,7 @@ import math
 import os
 import threading
 import time
-from collections import Counter, OrderedDict
+from collections import OrderedDict
 from collections.abc import Hashable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -20,13 +20,12 @@ from costage.client.session import Session
 from costage.client.worker_share import get_worker_thread_count
 from costage.model.errors import CostageError, IntegrityError, PathNotFoundError, UnavailableError, VersionConflictError
 from costage.model.paths import is_output_path
-from costage.model.records import ServerState
-from costage.model.striping.geometry import BLOCK_SIZE, MAX_DATA_COUNT, Layout
+from costage.model.striping.geometry import Layout
 from costage.model.units import format_duration
 from costage.protocol.tape_api import ARCHIVE_LOOKUP_LIFETIME
 from costage.protocol.user_api import LocatedFile, LocateFiles, Locations
-from costage.transfer.reader import BlockReader
-from costage.transfer.sources import SourceFile, SourceReplica
+from costage.transfer.read.reader import BlockReader
+from costage.transfer.read.sources import SourceFile, SourceReplica
 
 LOOKUP_BATCH_SIZE = 256
 _MAX_CACHED_FILE_COUNT = 4096
@@ -37,9 +36,6 @@ _LOOKUP_TIMEOUT = 10.0
 _CONFIRMATION_TIMEOUT = 3.0
 _MIN_REFRESH_DELAY = 0.1
 _MAX_REFRESH_DELAY = 2.0
-_SPARE_CONNECT_DELAY = 0.3
-_MAX_DIRECT_READER_COUNT = 16
-_MAX_RELAYED_SIZE = MAX_DATA_COUNT * BLOCK_SIZE
 _BLOCKED_TIME = 1.0
 """A file counts as blocked for this long after one of its parts had no route."""
 
@@ -105,11 +101,10 @@ class Locator:
         """Each has a thread. Separate queues keep a lookup that waits for etcd or the broker from delaying others."""
         self._layouts: dict[int, tuple[int, Layout]] = {}
         """By id, with the digest. Replaced and never changed, so that a lookup keeps the layouts that it names."""
-        self._has_capability = False
         self._unconfirmed_since = math.inf
         if locations := _read_launch_locations(session):
             self._cache_layouts(locations)
-            self._publish_locations(locations)
+            self._loop.call_soon_threadsafe(self._update_reader, locations)
             for located in locations.files:
                 file = self._get_file(located.path, is_opened=False)
                 file.reservation_version = monitor.version
@@ -222,7 +217,7 @@ class Locator:
             self._cache_layouts(locations)
             for layout_id, (_, layout) in known_layouts.items():
                 locations.cluster_map.layouts.setdefault(layout_id, layout)
-            self._publish_locations(locations)
+            self._loop.call_soon_threadsafe(self._update_reader, locations)
             for file, located in zip(files, locations.files, strict=True):
                 file.reservation_version = version
                 _finish_lookup(file, self._update_file(file, located, locations))
@@ -232,54 +227,27 @@ class Locator:
         retained = self._layouts if len(self._layouts) < _MAX_CACHED_LAYOUT_COUNT else {}
         self._layouts = retained | {key: (digest, layouts[key]) for key, digest in locations.layout_digests.items()}
 
-    def _publish_locations(self, locations: Locations) -> None:
-        with self._lock:
-            # A direct read may start before the I/O loop runs. Only later capabilities have connections to renew.
-            if not self._has_capability:
-                self._reader.pool.capability, self._has_capability = locations.capability, True
-        self._loop.call_soon_threadsafe(self._update_reader, locations)
-
     def _update_reader(self, locations: Locations) -> None:
-        self._reader.pool.set_capability(locations.capability)
-        for site, rate in locations.start_rates.items():
-            self._reader.pool.pacers[site].rate = rate * get_worker_thread_count()
-        routes, servers = self._reader.planner.routes, locations.cluster_map.servers
-        for server in servers.values():
-            is_new = server.name not in routes.estimates
-            estimate = routes.get_estimate(server)
-            estimate.configured_rate = server.rate
-            observed_rate = locations.observed_rates.get(server.name, server.rate if is_new else estimate.rate)
-            estimate.rate = observed_rate or server.rate
-            estimate.delay = locations.observed_delays.get(server.name, estimate.delay)
-            if is_new and not (server.is_reachable and observed_rate):
-                estimate.error = UnavailableError(f"block server {server.name} at {server.address} is unreachable")
-        self._connect_sources(locations)
-
-    def _connect_sources(self, locations: Locations) -> None:
-        """Connect now where the first reads need most servers, since a later handshake queues behind their replies."""
         reader, servers = self._reader, locations.cluster_map.servers
-        files = [file.location for file in locations.files if file.is_reserved and file.location.replicas]
-        for layout_id, file_count in Counter(file.replicas[0].layout_id for file in files).items():
-            layout = locations.cluster_map.layouts[layout_id]
-            is_busy = get_worker_thread_count() * file_count / len(files) >= max(len(layout.servers) / 2, 2)
-            if layout.site != self._session.site:
-                if is_busy or self._monitor.rate * _SPARE_CONNECT_DELAY > BLOCK_SIZE:
-                    reader.connect_layout(layout, servers)
-                else:
-                    self._loop.call_later(_SPARE_CONNECT_DELAY, reader.connect_layout, layout, servers)
-            elif is_busy:
-                for name in servers.keys() & layout.servers:
-                    if reader.planner.routes.estimates[name].error is None:
-                        reader.pool.get_connection(servers[name])
+        reader.pool.set_capability(locations.capability)
+        for server in servers.values():
+            is_new = server.name not in reader.planner.routes.servers
+            health = reader.planner.routes.get_health(server)
+            health.configured_rate = server.rate
+            observed_rate = locations.observed_rates.get(server.name, server.rate if is_new else health.rate)
+            health.rate = observed_rate or server.rate
+            if is_new and not (server.is_reachable and observed_rate):
+                health.error = UnavailableError(f"block server {server.name} at {server.address} is unreachable")
+        # A sparse reader's first reads would wait for one handshake after another.
+        for file in [file.location for file in locations.files[:1] if file.is_reserved and file.location.replicas]:
+            layout = locations.cluster_map.layouts[file.replicas[0].layout_id]
+            for name in servers.keys() & layout.get_row(file.content_id, 0)[: layout.data_count]:
+                reader.pool.get_connection(servers[name])
 
     def _update_file(self, file: RemoteFile, located: LocatedFile, locations: Locations) -> CostageError | None:
         location, servers, layouts = located.location, locations.cluster_map.servers, locations.cluster_map.layouts
         replicas = [SourceReplica(replica.generation, layouts[replica.layout_id]) for replica in location.replicas]
         source = SourceFile(location.content_id, location.size, location.grant, replicas, servers)
-        if located.reader_count > _MAX_DIRECT_READER_COUNT and replicas and 0 < source.size <= _MAX_RELAYED_SIZE:
-            names = [name for name in replicas[0].layout.servers if name not in locations.observed_rates]
-            if names := [name for name in names if name in servers and servers[name].state is ServerState.UP]:
-                source.add_relays(located.reader_count, names)
         if not file.is_located:
             source.request_refresh = functools.partial(self.request_refresh, file)
             file.source, file.is_located = source, True

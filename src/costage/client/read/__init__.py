@@ -1,0 +1,1 @@
+"""Input files: one scan detector, one buffer and one memory budget for every interface."""

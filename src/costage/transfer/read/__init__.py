@@ -1,0 +1,1 @@
+"""Reads of verified blocks and pages from block servers."""

@@ -1,0 +1,63 @@
+"""What one client knows about the state of servers and sites. Sans-I/O.
+
+A disk's speed and backlog are the server's own figures. A ping, which needs no disk, shows everything else: a paused
+server, a slow interface or a congested link.
+"""
+
+import math
+from dataclasses import dataclass
+
+from costage.model.errors import CostageError
+from costage.protocol.block import SLOW_RATE_FRACTION
+
+_INITIAL_RATE = 200e6
+_DELAY_SMOOTHING = 0.2
+_SLOW_COST, _AVOIDED_SERVER_COST, _AVOIDED_SITE_COST, _SILENT_COST = 10.0, 20.0, 40.0, 100.0
+"""They only rank the states, and exceed the costs of detours in `routes`."""
+
+
+@dataclass(slots=True, eq=False)
+class SiteHealth:
+    round_trip: float
+    delay: float = 0.0
+    """The mean lateness and backlog of its servers. No choice among them avoids it, so it causes no failover."""
+    avoided_until: float = -math.inf
+
+    def record_delay(self, delay: float) -> None:
+        self.delay += _DELAY_SMOOTHING * (delay - self.delay)
+
+
+@dataclass(slots=True, eq=False)
+class ServerHealth:
+    site: SiteHealth
+    rate: float = _INITIAL_RATE
+    configured_rate: float = 0.0
+    idle_at: float = -math.inf
+    """When the disk's reported backlog ends."""
+    error: CostageError | None = None
+    """While it is set, the server receives only pings."""
+    is_silent: bool = False
+    """Whether a ping is unanswered although other servers of the site have answered theirs."""
+    avoided_until: float = -math.inf
+    pinged_at: float = -math.inf
+    ping_ended_at: float = -math.inf
+    """Infinite while the ping is pending."""
+
+    @property
+    def is_slow(self) -> bool:
+        return self.rate < SLOW_RATE_FRACTION * self.configured_rate
+
+    def get_cost(self, now: float, is_loaded: bool = False) -> float:
+        """Return 0 for a healthy server. A slow disk does not matter for a block that `is_loaded` in memory."""
+        if self.error is not None:
+            return math.inf
+        return (
+            _SILENT_COST * self.is_silent
+            + _AVOIDED_SITE_COST * (now < self.site.avoided_until)
+            + _AVOIDED_SERVER_COST * (now < self.avoided_until)
+            + _SLOW_COST * (self.is_slow and not is_loaded)
+        )
+
+    def get_ping_delay(self, now: float) -> float:
+        """Return what the latest ping has taken beyond the round trip."""
+        return min(now, self.ping_ended_at) - self.pinged_at - self.site.round_trip

@@ -1,0 +1,164 @@
+"""Runs the read planner on an event loop and a connection pool."""
+
+import asyncio
+import bisect
+import math
+import time
+from collections.abc import AsyncGenerator, Iterable, Mapping, Sequence
+
+from costage.model.errors import UnavailableError
+from costage.model.striping.geometry import MAX_DATA_COUNT
+from costage.model.striping.tags import TaggedBlock
+from costage.protocol.block import PieceKey
+from costage.transfer.connection import PendingRequest
+from costage.transfer.pool import ConnectionPool
+from costage.transfer.read.parts import WHOLE_BLOCK, Load, Part, PartKey, Ping, Read, Request
+from costage.transfer.read.planner import ReadPlanner
+from costage.transfer.read.sources import SourceFile
+
+_MAX_TIMER_LAG = 0.01
+_LOAD_SLACK_FRACTION = 0.7
+"""The rest of the time until a block is needed remains for its transfer, or for a failover."""
+_COPY_BLOCK_TIME = 0.01
+
+
+class BlockReader:
+    """Keep one for each pool, since it learns the state of the servers. Create and use it on the pool's event loop.
+
+    `round_trips` has the round trip to each other site. Times are those of `time.monotonic`.
+    """
+
+    def __init__(self, pool: ConnectionPool, round_trips: Mapping[str, float] | None = None) -> None:
+        self.pool = pool
+        self.planner = ReadPlanner(round_trips or {})
+        self._loop = asyncio.get_running_loop()
+        self._requests: dict[Request, PendingRequest] = {}
+        self._timer: asyncio.TimerHandle | None = None
+        self._timer_at = math.inf
+        self._is_tick_postponed = False
+
+    def request_parts(
+        self,
+        read: Read,
+        window: range,
+        requests: Iterable[tuple[PartKey, float]],
+        loads: Iterable[Mapping[int, float]] = (),
+    ) -> None:
+        """Release the blocks of `read` outside `window`, start `loads`, and obtain each part by its time."""
+        now = time.monotonic()
+        self.planner.set_window(read, window)
+        for deadlines in loads:
+            self.planner.load_blocks(now, read, deadlines)
+        self.planner.request_parts(now, read, requests)
+        self._execute_commands()
+
+    def close_read(self, read: Read) -> None:
+        self.planner.close_read(read)
+        self._execute_commands()
+
+    def relocate_file(self, file: SourceFile, update: SourceFile) -> None:
+        self.planner.relocate_file(time.monotonic(), file, update)
+        self._execute_commands()
+
+    async def iterate_blocks(
+        self,
+        file: SourceFile,
+        block_numbers: Sequence[int],
+        *,
+        window: int = 16,
+        slack: float = 0.0,
+        timeout: float = 30.0,
+    ) -> AsyncGenerator[TaggedBlock, None]:
+        """Yield the data blocks with the ascending `block_numbers`, verified and with their original tags.
+
+        At most `window` blocks are requested ahead, each due after `slack` seconds, and servers load the run after
+        them. Raises UnavailableError if a block takes longer than `timeout`.
+        """
+        outcomes: asyncio.Queue[Part] = asyncio.Queue()
+        read = Read(file, outcomes.put_nowait)
+        read.plan.is_dense = not block_numbers or block_numbers[-1] - block_numbers[0] < len(block_numbers)
+        blocks: dict[int, TaggedBlock] = {}
+        requested_count = loaded_count = last_load_index = 0
+        try:
+            for index, number in enumerate(block_numbers):
+                new_numbers = block_numbers[requested_count : index + window]
+                requested_count += len(new_numbers)
+                needed_at, loads = time.monotonic() + slack, []
+                while last_load_index < requested_count and loaded_count < len(block_numbers) > 1:
+                    last_load_index = loaded_count
+                    loaded_count = bisect.bisect_left(block_numbers, file.get_run_end(block_numbers[loaded_count]))
+                    indexes = range(last_load_index, loaded_count)
+                    loads.append({block_numbers[i]: needed_at + (i - index) * _COPY_BLOCK_TIME for i in indexes})
+                # The other blocks of the stripe stay available as operands.
+                retained = range(number - MAX_DATA_COUNT + 1, block_numbers[requested_count - 1] + MAX_DATA_COUNT)
+                self.request_parts(read, retained, [((each, WHOLE_BLOCK), needed_at) for each in new_numbers], loads)
+                async with asyncio.timeout(timeout):
+                    while number not in blocks:
+                        part = await outcomes.get()
+                        blocks[part.block_number] = TaggedBlock(part.block_number, part.data, part.tags)
+                yield blocks.pop(number)
+        except TimeoutError:
+            causes = self.planner.describe_delay(file)
+            raise UnavailableError(f"no block of content {file.content_id:016x} in {timeout:g} s: {causes}") from None
+        finally:
+            self.close_read(read)
+
+    def _execute_commands(self) -> None:
+        commands = self.planner.take_commands()
+        for request in commands.requests:
+            self._requests[request] = self._send_request(request)
+        for request in commands.cancellations:
+            if pending := self._requests.pop(request, None):
+                pending.cancel()
+        for file, server, generation, block_number in commands.corruption_reports:
+            key = PieceKey(file.content_id, generation)
+            self.pool.get_connection(server).report_corruption(key, file.grant, block_number)
+        if self.planner.next_tick_at < self._timer_at:
+            self._start_timer(self.planner.next_tick_at)
+
+    def _send_request(self, request: Request) -> PendingRequest:
+        connection, callback = self.pool.get_connection(request.server), self._handle_reply
+        if isinstance(request, Ping):
+            return connection.send_ping(callback, request)
+        file = request.read.file
+        key = PieceKey(file.content_id, request.generation)
+        slack = request.needed_at - request.sent_at + request.read.deadline_shift
+        if isinstance(request, Load):
+            numbers = [source.block_number for source in request.sources]
+            duration = max(request.last_needed_at - request.needed_at, 0.0)
+            slack = min(slack, _LOAD_SLACK_FRACTION * slack)
+            return connection.load_blocks(key, file.grant, numbers, duration, callback, request, slack)
+        if not request.extent_count:
+            number = request.parts[0].block_number
+            return connection.read_block(key, file.grant, number, request.length, callback, request, slack)
+        extents = [extent for part in request.parts for extent in part.list_extents()]
+        return connection.read_pages(key, file.grant, extents, request.length, callback, request, slack)
+
+    def _handle_reply(self, pending: PendingRequest) -> None:
+        request, connection, now = pending.context, pending.connection, time.monotonic()
+        del self._requests[request]
+        if pending.error is None:
+            self.planner.handle_reply(
+                now, request, pending.data, pending.metadata, connection.queue_delay, connection.service_rate
+            )
+        else:
+            self.planner.handle_failure(now, request, pending.error)
+        self._execute_commands()
+
+    def _start_timer(self, expires_at: float) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+        self._timer_at = expires_at
+        # The loop's timers have a resolution of 1 ms, and must not fire early.
+        self._timer = self._loop.call_later(expires_at - time.monotonic() + 0.001, self._handle_timer)
+
+    def _handle_timer(self) -> None:
+        now = time.monotonic()
+        # After a pause of this thread, the replies that seem late may be waiting in its sockets.
+        self._is_tick_postponed = now - self._timer_at > _MAX_TIMER_LAG and not self._is_tick_postponed
+        if self._is_tick_postponed:
+            self._start_timer(now + _MAX_TIMER_LAG)
+            return
+        self._timer_at = math.inf
+        self.planner.handle_tick(now)
+        self._execute_commands()

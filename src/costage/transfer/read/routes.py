@@ -1,0 +1,113 @@
+"""The choice among the ways to obtain a data block: directly or by decoding, from one site or several. Sans-I/O."""
+
+import math
+from collections.abc import Iterator, Mapping
+
+from costage.transfer.connection import ServerEndpoint
+from costage.transfer.read.health import ServerHealth, SiteHealth
+from costage.transfer.read.parts import Read, Route, Source
+from costage.transfer.read.sources import ReplicaDescription, SourceFile
+
+_PARITY_COST = 0.25
+"""For each parity block. It is also the difference in backlog, in seconds, that moves a load to another disk."""
+_UNPLANNED_SITE_COST = 4.0
+"""Only the link to the first replica is reserved."""
+_LINK_OPERANDS_COST = 5.0
+"""For operands that cross a link although the reader does not need them."""
+_MAX_BACKLOG_COST = 3.0
+
+
+def find_source(file: SourceFile, replica: ReplicaDescription, number: int) -> Source:
+    layout = replica.layout
+    name = layout.get_server(file.content_id, number)
+    return Source(name, replica.generation, number, layout.get_block_length(file.size, number))
+
+
+class RouteFinder:
+    def __init__(self, round_trips: Mapping[str, float]) -> None:
+        """`round_trips` has the round trip to each site; an absent site has none."""
+        self._sites = {site: SiteHealth(round_trip) for site, round_trip in round_trips.items()}
+        self.servers: dict[str, ServerHealth] = {}
+        self.avoided_servers: dict[str, ServerEndpoint] = {}
+        """The unhealthy servers that a choice has met. The planner takes them out, and pings them."""
+
+    def get_health(self, server: ServerEndpoint) -> ServerHealth:
+        if (health := self.servers.get(server.name)) is None:
+            site = self._sites.setdefault(server.site, SiteHealth(0.0))
+            health = self.servers[server.name] = ServerHealth(site)
+        return health
+
+    def get_round_trip(self, replica: ReplicaDescription) -> float:
+        site = self._sites.get(replica.layout.site)
+        return site.round_trip if site else 0.0
+
+    def choose_route(
+        self, now: float, read: Read, number: int, current: Route | None, *, balances_disks: bool = False
+    ) -> tuple[Route | None, bool]:
+        """Return the cheapest route, and whether all of its servers are healthy. A healthy `current` route is kept."""
+        if not read.file.replicas:
+            return None, False
+        route = current or Route((find_source(read.file, read.file.replicas[0], number),), 0.0)
+        cost = max([self._get_cost(now, read, source, balances_disks) for source in route.sources])
+        if cost > _PARITY_COST:
+            for other_cost, other in self._iterate_routes(now, read, number, balances_disks):
+                if other_cost + other.detour_cost < cost + route.detour_cost:
+                    cost, route = other_cost, other
+        return route if cost < math.inf else None, cost <= _MAX_BACKLOG_COST
+
+    def describe_sources(self, file: SourceFile, number: int) -> list[str]:
+        """Return why sources of the block's stripe cannot be read."""
+        causes = []
+        for replica in file.replicas:
+            stripe_numbers = replica.layout.list_stripe_blocks(file.size, replica.layout.get_stripe_index(number))
+            for other_number in [number, *stripe_numbers]:
+                name = replica.layout.get_server(file.content_id, other_number)
+                if name not in file.servers:
+                    causes.append(f"block server {name} is unreachable")
+                elif error := self.get_health(file.servers[name]).error:
+                    causes.append(str(error))
+                elif failure := file.block_failures.get((name, other_number)):
+                    causes.append(str(failure.error))
+        return causes
+
+    def _get_cost(self, now: float, read: Read, source: Source, balances_disks: bool) -> float:
+        file = read.file
+        failure = file.block_failures.get((source.server_name, source.block_number))
+        if (server := file.servers.get(source.server_name)) is None or (failure and now < failure.retry_at):
+            return math.inf
+        health, load = self.get_health(server), read.plan.loads.get(source)
+        if cost := health.get_cost(now, load is not None and load.is_complete):
+            self.avoided_servers[server.name] = server
+        return cost + min(max(health.idle_at - now, 0.0), _MAX_BACKLOG_COST) if balances_disks else cost
+
+    def _iterate_routes(
+        self, now: float, read: Read, number: int, balances_disks: bool
+    ) -> Iterator[tuple[float, Route]]:
+        """Yield each route with the cost of its worst source."""
+        file = read.file
+
+        def rate_source(replica: ReplicaDescription, number: int) -> tuple[float, Source]:
+            source = find_source(file, replica, number)
+            return self._get_cost(now, read, source, balances_disks), source
+
+        for replica_index, replica in enumerate(file.replicas):
+            layout, detour_cost = replica.layout, _UNPLANNED_SITE_COST * bool(replica_index)
+            cost, source = rate_source(replica, number)
+            yield cost, Route((source,), detour_cost)
+            if self.get_round_trip(replica) and not read.window:
+                detour_cost += _LINK_OPERANDS_COST
+            stripe_index, siblings = layout.get_stripe_index(number), []
+            for other_number in layout.get_data_blocks(file.size, stripe_index):
+                if other_number != number:
+                    if (sibling := rate_source(replica, other_number))[0] == math.inf:
+                        # Data blocks are equal in all replicas, so two damaged replicas can complete each other.
+                        sibling = min(rate_source(other, other_number) for other in file.replicas)
+                    siblings.append(sibling)
+            parities = [rate_source(replica, each) for each in layout.list_parity_blocks(stripe_index)]
+            for parity in parities:
+                costs, sources = zip(*siblings, parity, strict=True)
+                yield max(costs), Route(sources, detour_cost + _PARITY_COST)
+            if siblings and len(parities) > 1:
+                siblings.remove(absent := max(siblings))
+                costs, sources = zip(*siblings, *parities, strict=True)
+                yield max(costs), Route(sources, detour_cost + 2 * _PARITY_COST, absent[1].block_number)

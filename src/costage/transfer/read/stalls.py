@@ -1,0 +1,114 @@
+"""Finds out why a request is late, and marks the server or the site that causes it. Sans-I/O."""
+
+import math
+import statistics
+from collections.abc import Callable
+
+from costage.model.errors import CostageError
+from costage.transfer.connection import ServerEndpoint
+from costage.transfer.read.parts import Fetch, Load, Ping, Request
+from costage.transfer.read.routes import RouteFinder
+
+_REVIEW_INTERVAL = 0.012
+_PING_TOLERANCE = 0.025
+_LINK_PING_TOLERANCE = 0.3
+"""A lost packet delays one connection for about this long."""
+_WITNESS_COUNT = 3
+_WITNESS_FACTOR = 4
+"""A server is silent if its ping takes this many times as long as those of other servers in its row."""
+_LOCAL_SITE_TOLERANCE = 2.0
+"""A general delay inside a site is often this machine's lack of CPU time, which TLS to another site would worsen."""
+_FAILOVER_DELAY, _FAILOVER_FACTOR = 0.5, 3
+"""A server that answers pings is avoided once a request is overdue by this delay plus a multiple of the site's."""
+_AVOIDANCE_FACTOR, _MAX_AVOIDANCE_TIME = 10, 3.0
+"""An avoided path is idle, and so looks healthy at once. It is avoided for a multiple of the delay that it caused."""
+_LINK_AVOIDANCE_TIME = 20.0
+_PROBE_INTERVAL = 0.25
+
+
+class StallDetector:
+    def __init__(self, routes: RouteFinder, send_ping: Callable[[Ping], None]) -> None:
+        self._routes = routes
+        self._send_ping = send_ping
+
+    def compute_first_review_time(self, now: float, request: Load | Fetch) -> float:
+        earliest_time = request.sent_at + request.health.site.round_trip + _REVIEW_INTERVAL
+        return max(earliest_time, now + (request.needed_at - now) / 4)
+
+    def review_request(self, now: float, request: Load | Fetch) -> bool:
+        """Examine a pending request, and return whether that has changed the cost of its server."""
+        health, site, slack = request.health, request.health.site, request.needed_at - now
+        old_cost, interval = health.get_cost(now), max(_REVIEW_INTERVAL, (now - request.sent_at) / 4, slack / 4)
+        block_time = request.read.file.block_size / health.rate
+        failover_delay = site.round_trip + _FAILOVER_DELAY + _FAILOVER_FACTOR * (site.delay + block_time)
+        # A server that is short of memory postpones a load until the reader has caught up with the previous one.
+        if -slack > failover_delay and isinstance(request, Fetch):
+            health.avoided_until = max(health.avoided_until, now + _FAILOVER_DELAY + interval)
+        if health.ping_ended_at > request.sent_at:
+            # The ping follows the reply that the server is sending.
+            tolerance = 2 * block_time + (_LINK_PING_TOLERANCE if site.round_trip else _PING_TOLERANCE)
+            if (delay := health.get_ping_delay(now)) > max(tolerance, slack / 2):
+                self._attribute_delay(now, request, delay)
+        self._ping_server(now, request.server, now - 2 * interval)
+        request.review_at = now + min(interval, _PROBE_INTERVAL)
+        return health.get_cost(now) != old_cost
+
+    def record_reply(self, now: float, request: Request, backlog: float, service_rate: float) -> bool:
+        """Return whether the reply has changed the cost of its server."""
+        health, old_cost = request.health, request.health.get_cost(now)
+        health.idle_at, health.rate = now + backlog, service_rate or health.rate
+        if health.is_silent:
+            health.avoided_until = now + min(_AVOIDANCE_FACTOR * health.get_ping_delay(now), _MAX_AVOIDANCE_TIME)
+        health.error, health.is_silent = None, False
+        if isinstance(request, Ping):
+            health.ping_ended_at = now
+        elif not health.is_slow:
+            health.site.record_delay(max(now - request.needed_at - health.site.round_trip, backlog))
+        return health.get_cost(now) != old_cost
+
+    def record_failure(self, now: float, request: Request, error: CostageError) -> None:
+        request.health.error, request.health.is_silent = error, False
+        if isinstance(request, Ping):
+            request.health.pinged_at = request.health.ping_ended_at = now
+
+    def ping_avoided_servers(self, now: float) -> None:
+        while self._routes.avoided_servers:
+            self._ping_server(now, self._routes.avoided_servers.popitem()[1], now - _PROBE_INTERVAL)
+
+    def _ping_server(self, now: float, server: ServerEndpoint, stale_time: float) -> None:
+        """Send a ping, unless one is pending or has ended after `stale_time`."""
+        if (health := self._routes.get_health(server)).ping_ended_at <= stale_time:
+            health.pinged_at, health.ping_ended_at = now, math.inf
+            self._send_ping(Ping(server, health))
+
+    def _attribute_delay(self, now: float, request: Load | Fetch, delay: float) -> None:
+        """Compare the `delay` of a server's ping with those of other servers, which are pinged for that."""
+        health, site = request.health, request.health.site
+        witnesses = _list_other_servers(request)
+        witnesses = [each for each in witnesses if self._routes.get_health(each).error is None][:_WITNESS_COUNT]
+        for witness in witnesses:
+            self._ping_server(now, witness, health.pinged_at)
+        others = [self._routes.get_health(witness) for witness in witnesses]
+        delays = [other.get_ping_delay(math.inf) for other in others] or [0.0]
+        if _WITNESS_FACTOR * statistics.median_low(delays) < delay:
+            health.is_silent = health.ping_ended_at == math.inf
+            health.avoided_until = now + min(_AVOIDANCE_FACTOR * delay, _MAX_AVOIDANCE_TIME)
+        elif now >= site.avoided_until:
+            site_delay = statistics.median_low(other.get_ping_delay(now) for other in others)
+            if site.round_trip and site_delay > _LINK_PING_TOLERANCE / 2:
+                site.avoided_until = now + _LINK_AVOIDANCE_TIME
+            elif site_delay > _LOCAL_SITE_TOLERANCE:
+                site.avoided_until = now + _MAX_AVOIDANCE_TIME
+
+
+def _list_other_servers(request: Load | Fetch) -> list[ServerEndpoint]:
+    """Return the rest of the row that has the first block of `request`."""
+    file = request.read.file
+    number = (request.parts if isinstance(request, Fetch) else request.sources)[0].block_number
+    return [
+        file.servers[name]
+        for replica in file.replicas
+        if replica.generation == request.generation
+        for name in replica.layout.get_row(file.content_id, replica.layout.get_stripe_index(number))
+        if name != request.server.name and name in file.servers
+    ]
