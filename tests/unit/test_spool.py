@@ -7,7 +7,7 @@ import pytest
 from costage.model.records import FileInfo
 from costage.model.striping.geometry import BLOCK_SIZE, count_blocks
 from costage.model.striping.tags import TAGS_SIZE
-from costage.mover.spool import Spool, SpoolDamagedError
+from costage.mover.spool import SPARE_FRACTION, Spool, SpoolDamagedError
 from costage.tape.drive import CHUNK_SIZE, DriveFailedError, FileUnavailableError, open_drive
 from costage.testbed.tape import ArchiveFile, TapeLibrary, build_tape_config
 from costage.testbed.tape_content import generate_content
@@ -116,3 +116,16 @@ def test_file_that_does_not_fit_on_the_disk_is_not_read(tmp_path, library, files
     monkeypatch.undo()
     spool.check_writable()
     assert summarize_tape_log(library.read_log()).read_size == 0
+
+
+def test_spare_files_are_bounded_and_yield_to_a_file_that_needs_their_space(tmp_path, files, drive, monkeypatch):
+    spool, usage = Spool(tmp_path / "spool", int(max(SIZES) / SPARE_FRACTION) + 1), shutil.disk_usage(tmp_path)
+    for file in files:
+        spool.recall_file(file, drive, lambda: None)
+    for file in files:
+        spool.delete_file(file.content_id)
+    spool.trim_spares()
+    (spare_path,) = tmp_path.glob("spool/*")
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: usage._replace(free=0) if spare_path.exists() else usage)
+    spool.recall_file(files[0], drive, lambda: None)
+    assert spool.list_sizes() == {0: files[0].size}

@@ -11,6 +11,7 @@ from collections.abc import Callable
 from costage.model.units import format_duration
 from costage.mover import messages
 from costage.mover.ledger import Ledger
+from costage.mover.sender import Sender
 from costage.mover.spool import BlockSource, Spool, convert_to_tape_file
 from costage.tape.drive import CartridgeBusyError, DriveFailedError, FileUnavailableError, TapeDrive, TapeReadError
 
@@ -23,6 +24,7 @@ class DriveRunner:
         drive: TapeDrive,
         spool: Spool,
         ledger: Ledger,
+        sender: Sender,
         stall_timeout: float,
         complete_read: Callable[[messages.ReadSucceeded], messages.ReadFile | None],
         fetch_blocks: BlockSource | None,
@@ -33,6 +35,7 @@ class DriveRunner:
         self._drive = drive
         self._spool = spool
         self._ledger = ledger
+        self._sender = sender
         self._stall_timeout = stall_timeout
         self._stall_count = 0
         """Stalls since the last byte. Each doubles the timeout, so that a slow tape system still gets to deliver."""
@@ -135,7 +138,8 @@ class DriveRunner:
                 self._drive.mount_cartridge(file.cartridge or "")
             # After a checksum mismatch, the blocks of another spool may be the corrupt ones.
             fetch_blocks = self._fetch_blocks if command.cause and not command.entry.failed_read_count else None
-            self._spool.recall_file(file, self._drive, self._record_progress, fetch_blocks)
+            with self._sender.follow_read(file) as handle_block:
+                self._spool.recall_file(file, self._drive, self._record_progress, fetch_blocks, handle_block)
         except (FileUnavailableError, CartridgeBusyError) as error:
             _logger.warning("the tape read of %s is deferred: %s", file.path, error)
             self._drive.check_health()

@@ -7,7 +7,7 @@ import logging
 import sys
 import threading
 import time
-from collections import defaultdict, deque
+from collections import deque
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 
@@ -15,15 +15,15 @@ from msgspec.structs import replace
 
 from costage.model.config import ClusterConfig, MoverConfig, load_config
 from costage.model.errors import CostageError, UsageError
-from costage.model.records import FileInfo, ReplicaLocation, ServerState
+from costage.model.records import FileInfo, ReplicaLocation
 from costage.mover import messages
 from costage.mover.drive_runner import DriveRunner
 from costage.mover.ledger import Ledger
 from costage.mover.scheduler import DriveScheduler
 from costage.mover.send_rates import SendRates
+from costage.mover.sender import Sender
 from costage.mover.spool import BlockSource, Spool, SpoolDamagedError
 from costage.mover.spool_sharing import SpoolSharing
-from costage.protocol.block import PieceKey
 from costage.protocol.capabilities import load_authority
 from costage.protocol.mover_api import MoverOrders, MoverReport
 from costage.protocol.rpc_async import AsyncRpcClient, BrokerClient
@@ -32,7 +32,6 @@ from costage.protocol.tls import create_client_context
 from costage.protocol.tokens import TokenIssuer
 from costage.tape.drive import open_drive
 from costage.transfer.pool import ConnectionPool
-from costage.transfer.writer import ReplicaWriter, StragglerSet
 
 TICK_INTERVAL = 0.1
 BUSY_REPORT_INTERVAL = 0.25
@@ -46,8 +45,7 @@ LEDGER_SYNC_INTERVAL = 0.1
 MAINTENANCE_INTERVAL = 10.0
 GIL_SWITCH_INTERVAL = 0.0001
 """The drive's thread may wait this long for the event loop after each of its system calls."""
-SEND_SLOTS_PER_SITE = 2
-"""The files whose blocks are being sent. More would delay each other, and then wait for their fsyncs together."""
+SPARE_TRIM_INTERVAL = 1.0
 
 _logger = logging.getLogger(__name__)
 
@@ -64,7 +62,6 @@ class Mover:
     ) -> None:
         self._config = config
         self._spool_sync_interval = mover.spool_sync_interval
-        self._pool = pool
         self._send_report = send_report
         self._send_rates = send_rates
         drive = open_drive(config.tape, mover.drive)
@@ -79,8 +76,9 @@ class Mover:
             config, mover, self._ledger.get_epoch(), entries, spool_sizes, drive.queue_depth, drive.retry_delay
         )
         stall_timeout = config.server_lost_timeout + 3 * (config.tape.mount_time + config.tape.seek_time)
+        self._sender = Sender(pool, self.spool, send_rates)
         self._drive_runner = DriveRunner(
-            drive, self.spool, self._ledger, stall_timeout, self._complete_read, fetch_blocks
+            drive, self.spool, self._ledger, self._sender, stall_timeout, self._complete_read, fetch_blocks
         )
         self._scheduler_lock = threading.Lock()
         self._commands: deque[messages.Command] = deque()
@@ -88,8 +86,6 @@ class Mover:
         self._clock_offset = time.time() - time.monotonic()
         self._tasks = asyncio.TaskGroup()
         self._sends: dict[int, asyncio.Task[None]] = {}
-        self._send_slots = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(SEND_SLOTS_PER_SITE))
-        self._stragglers = StragglerSet()
         self._report_due = asyncio.Event()
 
     async def run(self) -> None:
@@ -102,20 +98,21 @@ class Mover:
                 self._tasks.create_task(self._handle_drive_events())
                 self._tasks.create_task(self._maintain_ledger())
                 self._tasks.create_task(
-                    _sync_periodically(self._ledger.flush, LEDGER_SYNC_INTERVAL, lambda: self._ledger.is_dirty)
+                    _run_periodically(self._ledger.flush, LEDGER_SYNC_INTERVAL, lambda: self._ledger.is_dirty)
                 )
                 self._tasks.create_task(
-                    _sync_periodically(
+                    _run_periodically(
                         self.spool.sync_changed_files, self._spool_sync_interval, self.spool.has_changed_files
                     )
                 )
+                self._tasks.create_task(_run_periodically(self.spool.trim_spares, SPARE_TRIM_INTERVAL))
                 while True:
                     self._drive_runner.detect_stall()
                     self._advance_scheduler(self._scheduler.handle_tick)
                     await asyncio.sleep(TICK_INTERVAL)
         finally:
             self._drive_runner.stop_thread()
-            await self._stragglers.drain(0)
+            await self._sender.aclose()
 
     def _get_time(self) -> float:
         """Return the Unix time, without the steps of the system clock since the process started."""
@@ -135,6 +132,8 @@ class Mover:
                 _logger.warning("cannot exchange a report with the broker: %s", error)
                 await asyncio.sleep(BUSY_REPORT_INTERVAL)
                 continue
+            if reply.epoch >= self._scheduler.epoch:
+                self._sender.handle_orders(reply)
             self._advance_scheduler(self._scheduler.handle_orders, report, reply)
             with self._scheduler_lock:
                 is_streaming = self._scheduler.estimate_mounted_read_time() > 3 * STREAMING_REPORT_INTERVAL
@@ -202,30 +201,14 @@ class Mover:
     async def _send_file(self, file: FileInfo, destination: ReplicaLocation) -> None:
         event: messages.Event = messages.SendSucceeded(file)
         try:
-            with self._send_rates.track_send(destination.site, file.size):
-                await self._write_replica(file, destination)
+            await self._sender.send_file(file, destination)
         except (CostageError, OSError) as error:
             _logger.warning("cannot send %s to %s: %s", file.path, destination.site, error)
             event = messages.SendFailed(file, isinstance(error, SpoolDamagedError))
         del self._sends[file.content_id]
         self._advance_scheduler(self._scheduler.handle_event, event)
-
-    async def _write_replica(self, file: FileInfo, destination: ReplicaLocation) -> None:
-        cluster_map = self._scheduler.cluster_map
-        readers = [self.spool.open_file(file)]
-        pacer = self._send_rates.pacers[destination.site]
-        pacer.server_rates = {name: server.rate for name, server in cluster_map.servers.items()}
-        writer = ReplicaWriter(
-            self._pool,
-            cluster_map.layouts[destination.layout_id],
-            {name: server for name, server in cluster_map.servers.items() if server.state is ServerState.UP},
-            PieceKey(file.content_id, destination.generation),
-            file.size,
-            lambda number: readers[0].read_block(number),
-            send_slots=self._send_slots[destination.site],
-            pacer=pacer,
-        )
-        await writer.seal(self._stragglers, on_finished=readers.clear)
+        if file.size >= BUSY_REPORT_INTERVAL * self._config.tape.drive_rate:
+            self._report_due.set()  # A task may be waiting for this file alone.
 
     async def _handle_drive_events(self) -> None:
         previous_event = None
@@ -237,16 +220,16 @@ class Mover:
             self._advance_scheduler(self._scheduler.handle_event, event)
 
 
-async def _sync_periodically(
-    sync: Callable[[], None], interval: float, is_needed: Callable[[], bool] = lambda: True
+async def _run_periodically(
+    operation: Callable[[], None], interval: float, is_needed: Callable[[], bool] = lambda: True
 ) -> None:
     while True:
         await asyncio.sleep(interval)
         try:
             if is_needed():
-                await asyncio.to_thread(sync)
+                await asyncio.to_thread(operation)
         except OSError as error:
-            _logger.warning("cannot fsync in data_directory: %s", error)
+            _logger.warning("cannot write to data_directory: %s", error)
 
 
 async def run_service(config_path: Path, name: str) -> None:

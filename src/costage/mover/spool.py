@@ -17,7 +17,7 @@ import time
 import weakref
 from collections.abc import Callable, Iterable
 from pathlib import Path
-from typing import BinaryIO
+from typing import BinaryIO, NamedTuple
 
 from costage.model.checksums import Hasher, get_algorithm
 from costage.model.durable import sync_directory
@@ -27,11 +27,14 @@ from costage.model.striping.geometry import BLOCK_SIZE, count_blocks, get_block_
 from costage.model.striping.tags import TAGS_SIZE, TaggedBlock, tag_block, verify_block
 from costage.model.units import format_size
 from costage.tape.drive import DriveFailedError, FileUnavailableError, TapeDrive, TapeFile, TapeReadError
+from costage.transfer.buffers import allocate_bytes
 
 MAX_DISK_FRACTION = 0.9
 SPARE_FRACTION = 0.05
 MAX_SPARE_COUNT = 256
 """Delivered data files are kept to be overwritten, which allocates no page cache (journal/staging-rate.md)."""
+MAX_TRUNCATION_SIZE = 256 * BLOCK_SIZE
+"""Freeing page cache takes about 0.2 s/GB, during which the drive's buffer fills."""
 SHORTAGE_TIMEOUT = 60.0
 """After a file did not fit on the disk, the spool is out of service until it would fit, but at most this long."""
 
@@ -50,8 +53,9 @@ class SpoolDamagedError(IntegrityError):
 class _Digester:
     """Computes the archive checksum and the tags in one pass over chunks of any size."""
 
-    def __init__(self, file: FileInfo, tags_file: BinaryIO) -> None:
+    def __init__(self, file: FileInfo, tags_file: BinaryIO, handle_block: Callable[[TaggedBlock], None]) -> None:
         self.size = 0
+        self._handle_block = handle_block
         self._file = file
         self._tags_file = tags_file
         self._hasher = Hasher(get_algorithm(file.checksum))
@@ -74,10 +78,12 @@ class _Digester:
                 self._partial_block += part
                 if len(self._partial_block) == self._block_size:
                     self._write_tags(self._partial_block)
-        self._tags_file.flush()
 
-    def _write_tags(self, block: bytearray | memoryview) -> None:
-        self._tags_file.write(tag_block(self._file.content_id, self._block_number, block).tags)
+    def _write_tags(self, data: bytearray | memoryview) -> None:
+        block = tag_block(self._file.content_id, self._block_number, data)
+        self._tags_file.write(block.tags)
+        self._tags_file.flush()
+        self._handle_block(block)
         self._block_number += 1
         self._partial_block = bytearray()
 
@@ -91,7 +97,7 @@ class _Digester:
 
 
 class SpoolReader:
-    """Reads a verified spool file, also after its deletion. Garbage collection closes it, after the last read."""
+    """Reads a spool file, also after its deletion. Garbage collection closes it, after the last read."""
 
     def __init__(self, file: FileInfo, data_path: Path, tags_path: Path) -> None:
         self._file = file
@@ -112,15 +118,22 @@ class SpoolReader:
     def _load_block(self, number: int, flags: int) -> TaggedBlock:
         data_descriptor, tags_descriptor = self._descriptors
         offset, length = get_block_extent(self._file.size, number)
-        data, tags = bytearray(length), bytearray(TAGS_SIZE)
+        (data, view), tags = allocate_bytes(length), bytearray(TAGS_SIZE)
         try:
-            os.preadv(data_descriptor, [data], offset, flags)
+            read_size = os.preadv(data_descriptor, [view], offset, flags)
             os.preadv(tags_descriptor, [tags], number * TAGS_SIZE, flags)
         except OSError as error:
             raise SpoolDamagedError(f"cannot read the spool file of {self._file.path}: {error}") from None
-        if not verify_block(self._file.content_id, block := TaggedBlock(number, data, bytes(tags))):
+        block = TaggedBlock(number, data, bytes(tags))
+        if read_size < length or not verify_block(self._file.content_id, block):
             raise SpoolDamagedError(f"block {number} of the spool file of {self._file.path} does not match its tag")
         return block
+
+
+class _Spare(NamedTuple):
+    path: Path
+    size: int
+    content_id: int
 
 
 class Spool:
@@ -131,11 +144,15 @@ class Spool:
         for path in directory.glob("*.spare"):
             path.unlink()
         self._spare_lock = threading.Lock()
-        self._spare_sizes: dict[Path, int] = {}
+        self._trim_lock = threading.Lock()
+        self._spares: list[_Spare] = []
+        """The oldest first."""
+        self._spare_numbers = itertools.count()
         self._readers: weakref.WeakKeyDictionary[SpoolReader, int] = weakref.WeakKeyDictionary()
         """With the content id of each."""
         self._shortage_size, self._shortage_end = 0, 0.0
         self._unsynced_ids: set[int] = set()
+        self._is_directory_synced = True
 
     def _get_paths(self, content_id: int) -> tuple[Path, Path]:
         return self._directory / f"{content_id:016x}.data", self._directory / f"{content_id:016x}.tags"
@@ -159,12 +176,16 @@ class Spool:
         for path in itertools.chain.from_iterable(map(self._get_paths, content_ids)):
             with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
                 os.fsync(file.fileno())
-        sync_directory(self._directory)
+        if not self._is_directory_synced:
+            self._is_directory_synced = True
+            sync_directory(self._directory)
 
     def has_changed_files(self) -> bool:
         return bool(self._unsynced_ids)
 
     def _check_free_space(self, size: int) -> None:
+        if size > shutil.disk_usage(self._directory).free:
+            self.trim_spares(0)
         if size > (free_size := shutil.disk_usage(self._directory).free):
             if time.monotonic() >= self._shortage_end:
                 self._shortage_size, self._shortage_end = size, time.monotonic() + SHORTAGE_TIMEOUT
@@ -183,10 +204,12 @@ class Spool:
         drive: TapeDrive,
         report_progress: Callable[[], None],
         fetch_blocks: BlockSource | None = None,
+        handle_block: Callable[[TaggedBlock], None] = lambda _: None,
     ) -> None:
         """Complete the spool file, and raise `TapeReadError` unless it matches the archive's checksum.
 
-        `drive` reads only what neither this spool nor `fetch_blocks` has.
+        `drive` reads only what neither this spool nor `fetch_blocks` has. `handle_block` receives every block in
+        order, once the spool has it, and before the checksum is known.
         """
         data_path, tags_path = self._get_paths(file.content_id)
         is_resumed = data_path.exists() and tags_path.exists()
@@ -200,7 +223,8 @@ class Spool:
                 self._create_data_file(data_path, file.size)
             data_file = stack.enter_context(data_path.open("r+b"))
             data_file.truncate(file.size)
-            return data_file, _Digester(file, tags_file)
+            self._is_directory_synced = False
+            return data_file, _Digester(file, tags_file, handle_block)
 
         def write_chunk(chunk: bytes) -> None:
             nonlocal offset
@@ -242,24 +266,41 @@ class Spool:
 
     def _create_data_file(self, path: Path, size: int) -> None:
         with self._spare_lock:
-            spare_path = min(self._spare_sizes, key=lambda each: abs(self._spare_sizes[each] - size), default=None)
-            if spare_path is None:
-                path.touch()
+            spares = [spare for spare in self._list_unused_spares() if spare.size <= size + MAX_TRUNCATION_SIZE]
+            if spare := min(spares, key=lambda each: abs(each.size - size), default=None):
+                self._spares.remove(spare)
+                spare.path.rename(path)
             else:
-                del self._spare_sizes[spare_path]
-                spare_path.rename(path)
+                path.touch()
 
     def open_file(self, file: FileInfo) -> SpoolReader:
-        reader = SpoolReader(file, *self._get_paths(file.content_id))
-        self._readers[reader] = file.content_id
+        with self._spare_lock:
+            reader = SpoolReader(file, *self._get_paths(file.content_id))
+            self._readers[reader] = file.content_id
         return reader
 
     def delete_file(self, content_id: int) -> None:
+        """Make the data file a spare, which takes no time. `trim_spares` frees the space."""
         data_path, tags_path = self._get_paths(content_id)
         with self._spare_lock, contextlib.suppress(OSError):
-            size, spare_path = data_path.stat().st_size, data_path.with_suffix(".spare")
-            has_room = sum(self._spare_sizes.values()) + size <= SPARE_FRACTION * self.capacity
-            if has_room and len(self._spare_sizes) < MAX_SPARE_COUNT and content_id not in self._readers.values():
-                self._spare_sizes[data_path.rename(spare_path)] = size
+            size, spare_path = data_path.stat().st_size, self._directory / f"{next(self._spare_numbers)}.spare"
+            self._spares.append(_Spare(data_path.rename(spare_path), size, content_id))
         data_path.unlink(missing_ok=True)
         tags_path.unlink(missing_ok=True)
+
+    def trim_spares(self, max_count: int = MAX_SPARE_COUNT) -> None:
+        with self._trim_lock:
+            while spare := self._take_excess_spare(max_count):
+                spare.path.unlink(missing_ok=True)
+
+    def _take_excess_spare(self, max_count: int) -> _Spare | None:
+        with self._spare_lock:
+            spares = self._list_unused_spares()
+            if len(spares) <= max_count and sum(spare.size for spare in spares) <= SPARE_FRACTION * self.capacity:
+                return None
+            self._spares.remove(spares[0])
+            return spares[0]
+
+    def _list_unused_spares(self) -> list[_Spare]:
+        open_ids = set(self._readers.values())
+        return [spare for spare in self._spares if spare.content_id not in open_ids]

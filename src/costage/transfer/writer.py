@@ -1,14 +1,15 @@
 """Writes one replica for a recall, a fill, a repair or an output.
 
-A first pass loads each stripe once and sends its blocks. A server that falls behind the others is skipped while
-parity covers it, so the replica is sealed at the pace of the others; a second pass then sends the skipped blocks.
+One task loads each stripe once, and one task for each piece sends that piece's blocks in stripe order, which keeps
+its runs contiguous on the disk. A server that falls behind while parity covers it loads its blocks again by itself,
+so the replica is sealed at the pace of the others.
 """
 
 import asyncio
 import contextlib
 import logging
-from collections import Counter, deque
-from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
 from typing import Any, Self
 from weakref import WeakKeyDictionary
 
@@ -22,24 +23,59 @@ from costage.transfer.pool import ConnectionPool
 from costage.transfer.send_pacer import SendPacer
 
 PREFETCH_BLOCK_COUNT = 16
-"""A writer requests this many blocks from its source ahead of the stripe that it is sending."""
-WRITER_WINDOW = 32
-"""The most unacknowledged blocks of a writer: 400 MB/s at a round trip of 80 ms."""
+"""A writer keeps this many data blocks loaded, in at least two stripes."""
+WRITER_WINDOW = 50
+"""The most unacknowledged MiB of a writer on one row: a drive's 400 MB/s with parity, at a round trip of 100 ms."""
 CONNECTION_WINDOW = 8
 """The most unacknowledged MiB of all writers on one connection, which bounds the memory that a mute server holds."""
 
 _logger = logging.getLogger(__name__)
-_connection_windows: WeakKeyDictionary[BlockConnection, set[asyncio.Future[bytes]]] = WeakKeyDictionary()
-_second_pass_locks: WeakKeyDictionary[BlockConnection, asyncio.Lock] = WeakKeyDictionary()
+
+
+class _Window:
+    """Limits unacknowledged bytes. Callers are served in order."""
+
+    def __init__(self, max_size: float) -> None:
+        self._max_size = max_size
+        self._size = 0
+        self._lock = asyncio.Lock()
+        self._released = asyncio.Event()
+
+    @property
+    def has_backlog(self) -> bool:
+        return self._size > self._max_size / 2
+
+    async def acquire_bytes(self, size: int) -> None:
+        async with self._lock:
+            while self._size >= self._max_size:
+                self._released.clear()
+                await self._released.wait()
+            self._size += size
+
+    def release_bytes(self, size: int) -> None:
+        self._size -= size
+        self._released.set()
+
+
+_connection_windows: WeakKeyDictionary[BlockConnection, _Window] = WeakKeyDictionary()
+
+
+class _Piece:
+    task: asyncio.Task[None]
+
+    def __init__(self, write: PieceWrite, window_size: float) -> None:
+        self.write = write
+        connection_window = _connection_windows.setdefault(write.connection, _Window(CONNECTION_WINDOW * BLOCK_SIZE))
+        self.windows = _Window(window_size), connection_window
 
 
 class ReplicaWriter:
     """Use it as an asynchronous context manager, or call `seal`. It does not retry; repeating a write is idempotent.
 
-    `read_block` returns a data block by number. It is called concurrently, and again for a straggler's blocks.
+    `read_block` returns a data block by number. It is called in ascending order, and again for a straggler's blocks.
     A server that `servers` lacks counts as unreachable. With `block_numbers`, only those data and parity blocks are
-    written, and all others count as stored. `record` is stored with each piece. The writer holds `send_slots` during
-    its first pass, but not while it waits for the fsyncs.
+    written, and all others count as stored. `record` is stored with each piece. The writer holds `send_slots` while it
+    sends, but not while it waits for stragglers and fsyncs. No block becomes readable before `may_commit` is set.
     """
 
     def __init__(
@@ -55,6 +91,7 @@ class ReplicaWriter:
         block_numbers: Iterable[int] | None = None,
         send_slots: asyncio.Semaphore | None = None,
         pacer: SendPacer | None = None,
+        may_commit: asyncio.Event | None = None,
     ) -> None:
         self.key = key
         self.errors: dict[str, CostageError] = {}
@@ -68,23 +105,24 @@ class ReplicaWriter:
         self._record = record
         self._send_slots = send_slots
         self._pacer = pacer
+        self._may_commit = may_commit
+        self._stripes: dict[int, list[int]] = {}
+        """By ascending stripe index, the block numbers to write."""
         if block_numbers is None:
-            self._stripes = [layout.list_stripe_blocks(size, index) for index in range(layout.count_stripes(size))]
-        else:
-            stripes: dict[int, list[int]] = {}
-            for number in sorted(set(block_numbers), key=layout.get_stripe_index):
-                stripes.setdefault(layout.get_stripe_index(number), []).append(number)
-            self._stripes = list(stripes.values())
-        groups = [frozenset(map(self._get_server, stripe)) for stripe in self._stripes]
-        self._server_groups = set(groups)
-        self._block_counts = Counter(server for group in groups for server in group)
-        self._connection_limit = CONNECTION_WINDOW * BLOCK_SIZE // get_block_size(size)
+            for index in range(layout.count_stripes(size)):
+                self._stripes[index] = layout.list_stripe_blocks(size, index)
+        for number in sorted(set(block_numbers or ()), key=layout.get_stripe_index):
+            self._stripes.setdefault(layout.get_stripe_index(number), []).append(number)
+        self._server_groups = {frozenset(map(self._get_server, stripe)) for stripe in self._stripes.values()}
         if not size:
             self._server_groups.add(frozenset(layout.get_row(key.content_id, 0)))
-        self._writes: dict[str, PieceWrite] = {}
-        """The pieces that have neither been committed nor failed."""
-        self._skipped_blocks: dict[str, list[int]] = {}
-        self._window: set[asyncio.Future[bytes]] = set()
+        self._pieces: dict[str, _Piece] = {}
+        """Those that have neither been committed nor failed."""
+        self._unsent_blocks: dict[int, dict[str, TaggedBlock]] = {}
+        """The loaded stripes, by stripe index and server."""
+        self._next_stripe_index = 0
+        self._load_events = defaultdict[int, asyncio.Event](asyncio.Event)
+        self._has_progressed = asyncio.Event()
         self._is_sealed = False
         self._sealed_or_ended = asyncio.Event()
 
@@ -124,9 +162,6 @@ class ReplicaWriter:
     def _get_server(self, block_number: int) -> str:
         return self._layout.get_server(self.key.content_id, block_number)
 
-    def _get_connection_window(self, server: str) -> set[asyncio.Future[bytes]]:
-        return _connection_windows.setdefault(self._writes[server].connection, set())
-
     def _is_readable_without(self, servers: set[str]) -> bool:
         if not self._size:
             return all(group - servers for group in self._server_groups)  # The pieces of an empty file are identical.
@@ -140,134 +175,134 @@ class ReplicaWriter:
             )
 
     def _update_seal(self) -> None:
-        if not self._is_sealed and self._is_readable_without({*self.errors, *self._writes}):
+        if not self._is_sealed and self._is_readable_without({*self.errors, *self._pieces}):
             self._is_sealed = True
             self._sealed_or_ended.set()
 
     def _handle_task_end(self, task: asyncio.Task[None]) -> None:
-        while self._writes:
-            self._writes.popitem()[1].abort()
+        while self._pieces:
+            self._pieces.popitem()[1].write.abort()
+        self._unsent_blocks.clear()
         self._sealed_or_ended.set()
         if not task.cancelled() and (error := task.exception()) is not None and self._is_sealed:
             _logger.warning("sealed replica %s lacks a piece: %s", self.key, error)
 
     async def _write_replica(self) -> None:
-        for name in sorted(frozenset().union(*self._server_groups)):
-            if name in self._servers:
-                self._writes[name] = self._pool.get_connection(self._servers[name]).start_write(self.key, self._grant)
-            else:
+        piece_numbers: dict[str, list[int]] = {name: [] for name in sorted(frozenset().union(*self._server_groups))}
+        for stripe in self._stripes.values():
+            for number in stripe:
+                piece_numbers[self._get_server(number)].append(number)
+        for name in piece_numbers:
+            if name not in self._servers:
                 self.errors[name] = UnavailableError(f"block server {name} is unreachable")
-        self._update_seal()
-        async with self._send_slots or contextlib.nullcontext():
-            await self._send_stripes(self._stripes, may_skip=True)
         self._raise_if_unsealable()
-        pieces = [asyncio.create_task(self._finish_piece(name)) for name in self._writes]
+        window_size = WRITER_WINDOW * BLOCK_SIZE / max(map(len, self._server_groups), default=1)
+        tasks = [asyncio.create_task(self._load_stripes())]
         try:
-            for piece in asyncio.as_completed(pieces):
-                await piece
+            for name in sorted(piece_numbers.keys() - self.errors.keys()):
+                write = self._pool.get_connection(self._servers[name]).start_write(self.key, self._grant)
+                piece = self._pieces[name] = _Piece(write, window_size)
+                piece.task = asyncio.create_task(self._write_piece(name, piece, piece_numbers[name]))
+                tasks.append(piece.task)
+            self._update_seal()
+            pending = set(tasks)
+            while pending:
+                done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+                for task in done:
+                    if not task.cancelled():
+                        task.result()
                 self._raise_if_unsealable()
         finally:
-            await cancel_tasks(pieces)
+            await cancel_tasks(tasks)
 
-    async def _finish_piece(self, server: str) -> None:
-        if server in self._skipped_blocks and server in self._writes:
-            # Many writers may be waiting for one straggler; only one of them holds blocks in memory.
-            async with _second_pass_locks.setdefault(self._writes[server].connection, asyncio.Lock()):
-                await self._send_stripes([[number] for number in self._skipped_blocks[server]], may_skip=False)
-        if server in self._writes:
-            try:
-                await self._writes[server].commit(self._record)
-            except CostageError as error:
+    async def _load_stripes(self) -> None:
+        max_stripe_count = max(PREFETCH_BLOCK_COUNT // self._layout.data_count, 2)
+        async with self._send_slots or contextlib.nullcontext():
+            for index, stripe in self._stripes.items():
+                numbers = [number for number in stripe if self._get_server(number) in self._pieces]
+                await self._release_stripes(max_stripe_count - 1)
+                blocks = await self._load_blocks(index, numbers)
+                self._unsent_blocks[index] = {self._get_server(block.number): block for block in blocks}
+                del blocks
+                self._next_stripe_index = index + 1
+                if event := self._load_events.pop(index, None):
+                    event.set()
+                await asyncio.sleep(0)
+            await self._release_stripes(0)
+
+    async def _load_blocks(self, stripe_index: int, numbers: Collection[int]) -> list[TaggedBlock]:
+        if min(numbers, default=0) >= 0:
+            return [await self._read_block(number) for number in sorted(numbers)]
+        blocks = [await self._read_block(number) for number in self._layout.get_data_blocks(self._size, stripe_index)]
+        blocks += compute_parities(self.key.content_id, stripe_index, blocks, self._layout.parity_count)
+        return [block for block in blocks if block.number in numbers]
+
+    async def _release_stripes(self, retained_count: int) -> None:
+        while len(self._unsent_blocks) > retained_count:
+            if self._may_release(index := next(iter(self._unsent_blocks))):
+                del self._unsent_blocks[index]
+            else:
+                self._has_progressed.clear()
+                await self._has_progressed.wait()
+
+    def _may_release(self, stripe_index: int) -> bool:
+        """Return whether only stragglers still need the stripe. A backlog of more servers is that of the link."""
+        if not (lagging := self._unsent_blocks[stripe_index].keys() & self._pieces.keys()):
+            return True
+        names = set(map(self._get_server, self._stripes[stripe_index]))
+        lagging |= names & self.errors.keys()
+        for name in names & self._pieces.keys():
+            if any(window.has_backlog for window in self._pieces[name].windows):
+                lagging.add(name)
+        return len(lagging) <= self._layout.parity_count and lagging != names
+
+    async def _write_piece(self, server: str, piece: _Piece, numbers: list[int]) -> None:
+        is_whole_piece = len(numbers) == 1 and not self._record and self._may_commit is None
+        for number in numbers:
+            await self._send_block(server, piece, number, is_whole_piece)
+        if self._may_commit is not None:
+            await self._may_commit.wait()
+        try:
+            await piece.write.commit(self._record)
+        except CostageError as error:
+            self._fail_piece(server, error)
+        self._pieces.pop(server, None)
+        self._update_seal()
+
+    async def _send_block(self, server: str, piece: _Piece, number: int, is_whole_piece: bool) -> None:
+        index, size = self._layout.get_stripe_index(number), get_block_size(self._size)
+        if index >= self._next_stripe_index:
+            await self._load_events[index].wait()
+        with contextlib.ExitStack() as stack:
+            # The windows precede a straggler's load, so they also bound the memory of all writers that wait for it.
+            for window in piece.windows:
+                await window.acquire_bytes(size)
+                stack.callback(window.release_bytes, size)
+            if self._pacer:
+                await self._pacer.acquire_bytes(
+                    piece.write.connection, self._layout.get_block_length(self._size, number)
+                )
+            if (block := self._unsent_blocks.get(index, {}).pop(server, None)) is None:
+                (block,) = await self._load_blocks(index, [number])
+            # Never cancelled: the block stays in the transport's buffer, so it must stay in the connection's window.
+            reply = piece.write.write_block(block, is_whole_piece=is_whole_piece)
+            releases = stack.pop_all()
+
+        def handle_reply(_: object) -> None:
+            releases.close()
+            self._has_progressed.set()
+            if isinstance(error := reply.exception(), CostageError):
                 self._fail_piece(server, error)
-            self._writes.pop(server, None)
-            self._update_seal()
+
+        reply.add_done_callback(handle_reply)
+        self._has_progressed.set()
 
     def _fail_piece(self, server: str, error: CostageError) -> None:
-        if server in self._writes:
-            self._writes.pop(server).abort()
+        if piece := self._pieces.pop(server, None):
             self.errors[server] = error
-
-    async def _send_stripes(self, stripes: list[list[int]], may_skip: bool) -> None:
-        """Send the block numbers in `stripes`, which has one list for each stripe."""
-        self._raise_if_unsealable()
-        loads: deque[tuple[list[int], list[asyncio.Future[TaggedBlock]]]] = deque()
-
-        async def send_first_stripe() -> None:
-            numbers, reads = loads[0]
-            blocks: list[TaggedBlock] = []
-            sent_count = 0
-            for read in reads:
-                if not read.done():
-                    # A fill writes the blocks that it has while the others cross the link.
-                    await self._send_blocks(blocks[sent_count:], numbers, may_skip)
-                    sent_count = len(blocks)
-                blocks.append(await read)
-            if min(numbers) < 0:
-                stripe_index = self._layout.get_stripe_index(numbers[0])
-                blocks += compute_parities(self.key.content_id, stripe_index, blocks, self._layout.parity_count)
-            loads.popleft()
-            await self._send_blocks(blocks[sent_count:], numbers, may_skip)
-
-        try:
-            for stripe in stripes:
-                if not (numbers := [number for number in stripe if self._get_server(number) in self._writes]):
-                    continue
-                all_data = self._layout.get_data_blocks(self._size, self._layout.get_stripe_index(numbers[0]))
-                sources = all_data if min(numbers) < 0 else numbers
-                loads.append((numbers, [asyncio.ensure_future(self._read_block(number)) for number in sources]))
-                while sum(len(reads) for _, reads in loads) >= PREFETCH_BLOCK_COUNT:
-                    await send_first_stripe()
-            while loads:
-                await send_first_stripe()
-        finally:
-            await cancel_tasks([read for _, reads in loads for read in reads])
-
-    async def _send_blocks(self, blocks: list[TaggedBlock], numbers: list[int], may_skip: bool) -> None:
-        unsent = {self._get_server(block.number): block for block in blocks if block.number in numbers}
-        while True:
-            self._raise_if_unsealable()
-            unsent_count = len(unsent)
-            for server in list(unsent):
-                if server not in self._writes:
-                    del unsent[server]
-                elif len(self._get_connection_window(server)) < self._connection_limit:
-                    if len(self._window) < WRITER_WINDOW:
-                        await self._send_block(server, unsent.pop(server))
-                elif may_skip and self._is_skippable(server):
-                    self._skipped_blocks.setdefault(server, []).append(unsent.pop(server).number)
-            if not unsent:
-                return
-            # An acknowledgement on any connection can show that a full one belongs to a straggler.
-            if len(unsent) == unsent_count:
-                awaited = self._window.union(*map(self._get_connection_window, self._writes))
-                await asyncio.wait(awaited, return_when=asyncio.FIRST_COMPLETED)
-
-    def _is_skippable(self, server: str) -> bool:
-        """Return whether the replica can be sealed without `server` and without all others that have a backlog."""
-        backlogged = {
-            name for name in self._writes if len(self._get_connection_window(name)) > self._connection_limit // 2
-        }
-        return self._is_readable_without({server, *backlogged, *self._skipped_blocks, *self.errors})
-
-    async def _send_block(self, server: str, block: TaggedBlock) -> None:
-        if self._pacer:
-            await self._pacer.acquire_bytes(self._writes[server].connection, len(block.data))
-            if server not in self._writes:
-                return
-        connection_window = self._get_connection_window(server)
-
-        def handle_reply(future: asyncio.Future[bytes]) -> None:
-            self._window.discard(future)
-            connection_window.discard(future)
-            if isinstance(error := future.exception(), CostageError):
-                self._fail_piece(server, error)
-
-        # Never cancelled: the block stays in the transport's buffer, so it must stay in the connection's window.
-        is_whole_piece = self._block_counts[server] == 1 and not self._record
-        future = self._writes[server].write_block(block, is_whole_piece=is_whole_piece)
-        future.add_done_callback(handle_reply)
-        self._window.add(future)
-        connection_window.add(future)
+            piece.write.abort()
+            piece.task.cancel()
+            self._has_progressed.set()
 
 
 async def cancel_tasks(tasks: Sequence[asyncio.Future[Any]]) -> None:
