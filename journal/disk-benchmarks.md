@@ -36,15 +36,19 @@ The slowest worker's wait in each case, in percent, as the range of the three ru
 | Sparse, mount | 98 | 97 | 99 | 96 | 96 | 99 |
 
 In `straggler`, XRootD's run, the staging of 50 GB and the release's run together exceeded the 170 s that we had allowed,
-all three times. @LOCAL@
+all three times. With `--disk-count 10 --file-size 250MB`, on 8 cores that other work kept over 90% busy, the release took 22.0,
+20.9 and 20.8 s and XRootD 14.1, 14.4 and 15.0 s: rough ratios of 1.55, 1.45 and 1.39, where the roofline of 5 s gives 0.35.
 
 ## What the figures say
 
 - **Admission is furthest off.** The release admits 35 local workers, 175 MB/s a disk, whatever they read, and its disks deliver 67
   at best. With a host down, even perfect disks would give only 160 MB/s for each of the ten.
 - **Sequential reads move 2.2 disk bytes a byte,** and 4 under 35 workers, where XRootD moves 1.01. A striped file makes each
-  disk serve nearly every reader, each with its own read-ahead in the kernel. @MEMORY@
-- **Sparse reads on the mount** move 11 to 18 disk bytes a byte, where reading through everything would take 2.9.
+  disk serve nearly every reader, each with its own read-ahead in the kernel. That is evicted before it is used:
+  with 150, 375 and 1,000 MB of memory a disk, the ratio was 2.6, 2.0 and 1.1 (one run each, 300 MB files). **So the release's
+  figures above depend on the memory bound,** which was 190 to 500 MB a disk. A host with more would do better; an earlier,
+  separate measurement gave 111 to 127 MB/s a disk.
+- **Sparse reads on the mount** move 11 to 13 disk bytes a byte, where reading through everything would take 2.9.
 - **A worker on the mount reads and works in turn,** so the mount's own speed is a floor: at 1.8 GB/s it waits 2.7%. The
   target of 2% needs 2.5 GB/s for one reader.
 - **A fill leaves the disks 7% busy,** and staging ends 14 to 18 s after the last tape read.

@@ -41,7 +41,8 @@ with whether the hypervisor has backed the image's pages yet; the measurements o
 We first kept the loop device's `read_ahead_kb` of 128. The release then read 48 MB/s a disk, 0.5 MB for each seek, although
 it asks for 8 MiB with `POSIX_FADV_WILLNEED`. The kernel cuts each such call to the larger of `read_ahead_kb` and
 `max_sectors_kb`. Current kernels give a rotational disk twice its largest command, 8 MiB (`blk_apply_bdi_limits`). With that
-value the same three disks gave 104 MB/s, so it is the default. Older kernels use 128, so the block server must not depend on it.
+value, and ample memory, the same three disks gave 104 MB/s against 77, so it is the default.
+Older kernels use 128, so the block server must not depend on it.
 
 ## Hosts
 
@@ -50,7 +51,8 @@ configuration's default, so the same testbed starts 8d81a88, which refuses a `ho
 server slows its whole host.
 
 **To measure 8d81a88,** copy over its source `src/costage/testbed/` of commit 9d5246a, then `hard_disk.py` and
-`hard_disk_model.py` of commit 4895d6f, and `benchmarks/`. The other files of later commits import names that 8d81a88 lacks.
+`hard_disk_model.py` of commit 4895d6f, and `benchmarks/` of commit ba329bf. The testbed of later commits uses names that
+8d81a88 lacks.
 
 ## Failure and clean-up
 

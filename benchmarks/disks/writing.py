@@ -107,10 +107,11 @@ def _get_site_sizes(testbed: Testbed) -> tuple[int, int]:
 
 
 def measure_rebuild(options: Options) -> str:
-    """A disk is lost for good, while one worker for each file reads."""
+    """The fullest disk is lost for good, while one worker for each file reads."""
     dataset = build_dataset("data", options.file_count, options.file_size)
     with cluster.start_cache(options, dataset, server_lost_timeout=_SERVER_LOST_TIMEOUT) as testbed:
-        first_server, *_, lost_server = testbed.list_processes("blockserver", CACHE_SITE)
+        servers = testbed.list_processes("blockserver", CACHE_SITE)
+        *_, second_server, lost_server = sorted(servers, key=lambda each: _get_stored_size(Path(each.data_directory)))
         with run_background_readers(testbed, dataset) as readers:
             lost_size = _get_stored_size(Path(lost_server.data_directory))
             start_time = time.monotonic() + _SERVER_LOST_TIMEOUT
@@ -129,7 +130,7 @@ def measure_rebuild(options: Options) -> str:
             rebuilt_size, duration = min(get_rebuilt_size(), lost_size), time.monotonic() - start_time
         print(f"{readers.format_waits()}; {readers.usage}")
         if rebuilt_size >= _REBUILT_FRACTION * lost_size:
-            testbed.faults.kill_process(first_server.name)  # Reads now depend on the rebuilt blocks.
+            testbed.faults.kill_process(second_server.name)  # Reads now depend on the rebuilt blocks.
         verify_dataset(testbed, CACHE_SITE, dataset)
     return (
         f"rebuilt {rebuilt_size / lost_size:.0%} of {lost_size / 1e6:.0f} MB with a wait of "
