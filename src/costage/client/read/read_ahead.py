@@ -73,7 +73,8 @@ class Stream:
         self.is_open = False
         self.is_detached = False
         """Whether it no longer follows the scan of an earlier file."""
-        self.used_at = self._expires_at = 0.0
+        self.used_at = 0.0
+        self._offer_count = 0
         self.sink: BlockSink | None = None
         self.read = Read(file.source, self._handle_part)
         """Only the I/O thread changes its parts, which are the buffer."""
@@ -147,20 +148,23 @@ class Stream:
     def close(self) -> None:
         """It takes no lock, because the garbage collector can call it in a thread that holds one."""
         self.is_open, self.used_at = False, -math.inf
-        if scan := self._detector.scan:
-            self.await_open(_REOPEN_TIME * (scan.position < self._file.source.size))
+        scan = self._detector.scan
+        self.await_open(_REOPEN_TIME * (scan is None or scan.position < self._file.source.size))
 
     def await_open(self, timeout: float) -> None:
         """Offer this stream to the next open of its file, and release it if it is idle after `timeout`."""
-        self._read_ahead.unopened_streams[self._file], self._expires_at = self, time.monotonic() + timeout
-        self._context.loop.call_soon_threadsafe(self._context.loop.call_later, timeout, self._release_if_idle)
+        streams, loop = self._read_ahead.unopened_streams, self._context.loop
+        self._offer_count += 1
+        if self._detector.scan or self._file not in streams:
+            streams[self._file] = self
+        loop.call_soon_threadsafe(loop.call_later, timeout, self._release_if_idle, self._offer_count)
 
-    def _release_if_idle(self) -> None:
+    def _release_if_idle(self, offer_count: int) -> None:
         with self._read_ahead.lock:
-            if self.is_open:
+            if self.is_open or offer_count != self._offer_count:
                 return
-            if time.monotonic() < max(self._expires_at, self.used_at + IDLE_TIME):
-                self._context.loop.call_later(_REOPEN_TIME, self._release_if_idle)
+            if time.monotonic() < self.used_at + IDLE_TIME:
+                self._context.loop.call_later(IDLE_TIME, self._release_if_idle, offer_count)
                 return
             if self._read_ahead.unopened_streams.get(self._file) is self:
                 del self._read_ahead.unopened_streams[self._file]

@@ -1,0 +1,83 @@
+"""Which reads count as a forward scan, and what the mount puts into the page cache for it."""
+
+import itertools
+import random
+from types import SimpleNamespace
+
+import pytest
+
+from benchmarks.goodput.access import iterate_scan_requests
+from costage.access.mount.page_cache import PageCacheSink
+from costage.client.read.scan import Access, ScanDetector
+from costage.model.striping.geometry import BLOCK_SIZE
+
+FILE_SIZE = 2 * 10**9
+RATE = 50e6
+
+
+def record_reads(detector, ranges):
+    """Return for each range whether a scan exists after it."""
+    results = []
+    for offset, length in ranges:
+        detector.record_access(0.0, Access(offset, offset + length, length), is_buffered=False)
+        results.append(detector.scan is not None)
+    return results
+
+
+def list_sparse_ranges(coverage, size=FILE_SIZE // 8):
+    return list(itertools.chain(*iterate_scan_requests("seed", size, coverage)))
+
+
+@pytest.mark.parametrize(("start", "expected_index"), [(0, 0), (FILE_SIZE // 2, 1)])
+def test_sequential_reader_gets_read_ahead_from_its_first_request_or_inside_a_file_its_second(start, expected_index):
+    ranges = [(start + index * BLOCK_SIZE, BLOCK_SIZE) for index in range(4)]
+    assert record_reads(ScanDetector(FILE_SIZE), ranges).index(True) == expected_index
+
+
+@pytest.mark.parametrize("coverage", [0.1, 0.35, 0.5])
+def test_sparse_reader_is_a_scan_from_its_fourth_read_at_the_rate_of_its_span(coverage):
+    detector = ScanDetector(FILE_SIZE)
+    assert all(record_reads(detector, list_sparse_ranges(coverage))[3:])
+    assert detector.scan.needs_span
+    assert detector.scan.coverage == pytest.approx(coverage, rel=0.02)
+
+
+def test_sparse_vector_reader_needs_no_span():
+    detector = ScanDetector(FILE_SIZE)
+    assert detector.record_access(0.0, Access(5000, 30 * 10**6, 10**7, range_count=170), is_buffered=False)
+    assert not detector.scan.needs_span
+
+
+def test_scan_survives_reads_of_an_index_and_ends_with_random_reads():
+    detector, ranges = ScanDetector(FILE_SIZE), list_sparse_ranges(0.35)
+    record_reads(detector, ranges[:10])
+    scan = detector.scan
+    record_reads(detector, itertools.chain(*((each, (FILE_SIZE - 5000, 100)) for each in ranges[10:])))
+    assert detector.scan is scan and scan.position == sum(ranges[-1])
+    offsets = random.Random(0).sample(range(0, FILE_SIZE, 10**6), 1000)
+    assert not any(record_reads(detector, [(offset, 10**6) for offset in offsets if offset])[20:])
+
+
+def test_reads_that_are_several_seeks_apart_are_no_scan():
+    assert not any(record_reads(ScanDetector(FILE_SIZE), [(index * 10**7, 30_000) for index in range(100)]))
+
+
+@pytest.mark.parametrize("coverage", [0.1, 0.35, 1.0])
+def test_holes_in_the_page_cache_keep_the_scan_near_its_reader_with_few_requests(coverage):
+    detector, hole_sizes, block = ScanDetector(FILE_SIZE), {}, bytes(BLOCK_SIZE)
+    executor = SimpleNamespace(submit=lambda function, *arguments: function(*arguments))
+    sink = PageCacheSink(executor, lambda offset, data: hole_sizes.update([divmod(offset, BLOCK_SIZE)]))
+    ranges, request_count, stored_count = list_sparse_ranges(coverage, FILE_SIZE // 2), 0, 0
+    for offset, length in ranges:
+        blocks = range(offset // BLOCK_SIZE, (offset + length - 1) // BLOCK_SIZE + 1)
+        if all(max(offset - number * BLOCK_SIZE, 0) >= hole_sizes.get(number, BLOCK_SIZE) for number in blocks):
+            continue
+        request_count += 1
+        unseen_span = sink.take_stored_size(detector.scan.position, offset) if detector.scan else 0
+        detector.record_access(0.0, Access(offset, offset + length, length), blocks[0] < stored_count, unseen_span)
+        assert not stored_count or stored_count - blocks[0] >= 30
+        while detector.scan and stored_count < blocks[0] + 96:
+            sink.store_block(detector.scan, stored_count * BLOCK_SIZE, block)
+            stored_count += 1
+    assert request_count < len(ranges) / 8
+    assert detector.scan.coverage == pytest.approx(coverage, rel=0.4)
