@@ -49,7 +49,9 @@ def build_segment(catalog: Catalog, files: Sequence[ArchiveFile]) -> tuple[Segme
         elif (existing := existing_files.get(file.path)) is None:
             new_files.append(file)
         elif (existing.size, existing.checksum) != (file.size, file.checksum):
-            new_files.append(file)
+            # A row without a cartridge, as in the correction of a checksum, says nothing about the position.
+            source = existing if file.cartridge is None else file
+            new_files.append(replace(file, cartridge=source.cartridge, position=source.position))
             removed_ids.append(existing.file_id)
             result.replacements.append(
                 f"{file.path}: {file.size} bytes and {file.checksum},"
