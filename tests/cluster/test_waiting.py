@@ -8,6 +8,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import fsspec
+import numpy as np
 import psutil
 import pytest
 
@@ -36,6 +37,13 @@ headers = {"Authorization": "Bearer " + pathlib.Path(os.environ["BEARER_TOKEN_FI
 request = urllib.request.Request("https://" + session.config.gateways[0].address + "/data/huge", headers=headers)
 with contextlib.suppress(urllib.error.HTTPError):
     urllib.request.urlopen(request, context=session.get_ssl_context())
+"""
+TIMED_READER = f"""
+import time, costage
+with costage.open("{PATHS[0]}") as file:
+    start = time.time()
+    file.read()
+    print(start, time.time(), flush=True)
 """
 CAT_LOOP = f"while true; do {COSTAGE} cat {PATHS[0]} >/dev/null || exit; done"
 
@@ -193,6 +201,29 @@ class TestSlowServers:
         status = slowed_jobs[name]
         assert (status.state, status.reason_code) == ("revoked", "starved")
         assert "block servers" in status.reason
+
+
+def test_workers_near_the_threshold_are_revoked_if_their_own_timing_shows_starvation(testbed, tmp_path):
+    """At 10%, the time that a process needs to start decides whether its worker waits for half of a window."""
+    script = f"for _ in $(seq 10); do {sys.executable} -c '{TIMED_READER}' >>{tmp_path}/$COSTAGE_JOB_ID || exit; done"
+    names = [process.name for process in testbed.list_processes("blockserver", "east")]
+    for name in names:
+        testbed.faults.slow_server(name, 0.1)
+    try:
+        job_ids = submit_jobs(testbed, dict.fromkeys(range(3), script), rate="50MB/s").values()
+        statuses = [
+            testbed.run_function("east", lambda key: costage.Client().get_job(key).wait(120), each) for each in job_ids
+        ]
+    finally:
+        for name in names:
+            testbed.faults.restore_server(name)
+    for status in statuses:
+        starts, ends = np.loadtxt(tmp_path / str(status.id), ndmin=2).T
+        # A revoked worker must have stopped reading within 2 s of a starved window.
+        last_time = ends[-1] - 2 * (status.state == "revoked")
+        for end in np.arange(starts[0] + 10, last_time, 0.1):
+            waits = np.maximum(np.minimum(ends, end) - np.maximum(starts, end - 10), 0)
+            assert waits.sum() < 5.5, status  # All ten reads together are less than half the rate for 10 s.
 
 
 def test_lookups_wait_without_agents_and_a_job_gets_its_notice(testbed, tmp_path):
