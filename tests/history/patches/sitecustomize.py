@@ -110,7 +110,7 @@ PATCHES = {
     "durability": ("costage.client.upload", skip_second_site),
     "reservations": ("costage.client.wait_recorder", ignore_waits),
     "one-recall": ("costage.mover.spool", discard_spool_at_restart),
-    "availability": ("costage.client.reading", impose_read_timeout),
+    "availability": ("costage.client.read.file", impose_read_timeout),
     "late-requests": ("costage.broker.request_guard", execute_late_removals),
     "abandoned-writers": ("costage.access.gateway.callers", set_result("_Caller.check_presence", None)),
     "failed-disks": ("costage.broker.storage.servers", ignore_disk_errors),
