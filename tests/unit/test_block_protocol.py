@@ -98,7 +98,7 @@ async def get_refusal(cluster, message, capability=None):
     ("message", "expected_text"),
     [
         (b"GET / HTTP/1.1\r\n" * 5, "starts with b'GET '"),
-        (HELLO.pack(MAGIC, VERSION + 1, b"east"), "version 2"),
+        (HELLO.pack(MAGIC, VERSION + 1, b"east"), f"version {VERSION + 1}"),
         (HELLO.pack(MAGIC, VERSION, b"north"), "'north' must use TLS"),
         (HELLO.pack(MAGIC, VERSION, b"west"), "must use TLS"),
         (VALID_HELLO + encode_request(Operation.READ_BLOCK), "READ_BLOCK before AUTHENTICATE"),

@@ -178,3 +178,38 @@ def test_abandoned_scan_releases_its_slots():
     model.advance_time(3)
     assert model.runs.free_count == 64
     assert model.runs.find_slot(scan.piece, 15) is not None
+
+
+def test_cancelled_read_takes_no_disk_time():
+    model = Model()
+    reads = [model.add_read(model.get_account(1), slack) for slack in range(4)]
+    for index in (2, 0):
+        model.scheduler.remove_operation(reads[index])
+    assert model.scheduler.estimate_backlog(0, 0) == pytest.approx(2 * reads[0].expected_time)
+    model.advance_time(1)
+    assert model.finished == [reads[1], reads[3]]
+
+
+def test_read_that_interrupts_a_write_is_not_charged_for_it():
+    model = Model()
+    scheduler, write_account = model.scheduler, model.get_account(None, RequestClass.RESERVED_WRITE)
+    for now in range(100):
+        scheduler.add_operation(now, DiskOperation(write_account, now, RUN_TIME, print, [], is_direct=True))
+        write = scheduler.start_operation(now)
+        model.add_read(model.get_account(1))
+        read = scheduler.start_operation(now)
+        for operation, duration in ((read, RUN_TIME), (write, RUN_TIME + read.expected_time)):
+            scheduler.finish_operation(now + duration, operation, duration, 0)
+    assert scheduler.meter.speed == pytest.approx(1)
+    assert (scheduler.job_times[1], scheduler.writing_time) == pytest.approx((100 * read.expected_time, 100 * RUN_TIME))
+
+
+def test_scan_that_reads_the_blocks_of_another_needs_no_run_of_its_own():
+    model = Model()
+    piece, results = model.create_piece(), []
+    first, second = (Scan(model.get_account(1), piece) for _ in range(2))
+    for deadline, scan in enumerate((first, second)):
+        model.runs.add_load(0, scan, range(16), deadline, 1.0, Load(results.append))
+    model.scheduler.start_operation(0).callbacks[0](None)
+    model.runs.record_read(0, second, 15, is_whole=True)
+    assert (results, model.scheduler.start_operation(0)) == ([None, None], None)

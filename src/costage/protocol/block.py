@@ -23,7 +23,7 @@ from costage.model.striping.geometry import BLOCK_SIZE, PAGE_SIZE
 from costage.model.striping.tags import TAGS_SIZE, Buffer, Extent
 
 MAGIC = b"CSTG"
-VERSION = 1
+VERSION = 2
 CHALLENGE_SIZE = 16
 
 HELLO = struct.Struct("<4sH64s")
@@ -43,7 +43,7 @@ KEEPALIVE_INTERVAL = 1.0
 """A server that owes a reply sends a keepalive at this interval."""
 
 SLOW_RATE_FRACTION = 0.5
-"""A server below this fraction of its configured rate also answers each read with a keepalive, which has its load."""
+"""A server is slow below this fraction of its configured rate. It then also answers each read with a keepalive."""
 
 MAX_EXTENT_COUNT = 1024
 MAX_READ_SIZE = 4 * BLOCK_SIZE
@@ -66,9 +66,7 @@ class Operation(enum.IntEnum):
     COMMIT_WRITE = 7
     ABORT_WRITE = 8
     MANAGE = 9
-    RELAY = 10
     WRITE_PIECE = 11
-    SUBSTITUTE = 12
     FORWARD = 13
     LOAD = 14
     PING = 15
@@ -76,11 +74,6 @@ class Operation(enum.IntEnum):
 
 WRITE_PREFIX = struct.Struct("<Q")
 """Starts the body of each write operation: the write id, which the client chooses and the connection scopes."""
-
-RELAY_BODY = struct.Struct("<I64s")
-"""The block's length, and the name of the server that stores it."""
-SUBSTITUTE_PREFIX = struct.Struct("<Q")
-"""The file's size. The names of the servers of the block's stripe follow, separated by spaces."""
 
 _BLOCK_BODY_LENGTHS = range(WRITE_PREFIX.size + TAGS_SIZE + 1, WRITE_PREFIX.size + TAGS_SIZE + BLOCK_SIZE + 1)
 BODY_LENGTHS: dict[int, range] = {
@@ -93,8 +86,6 @@ BODY_LENGTHS: dict[int, range] = {
     Operation.WRITE_PIECE: _BLOCK_BODY_LENGTHS,
     Operation.COMMIT_WRITE: range(WRITE_PREFIX.size, WRITE_PREFIX.size + MAX_RECORD_SIZE + 1),
     Operation.ABORT_WRITE: range(WRITE_PREFIX.size, WRITE_PREFIX.size + 1),
-    Operation.RELAY: range(RELAY_BODY.size, RELAY_BODY.size + 1),
-    Operation.SUBSTITUTE: range(SUBSTITUTE_PREFIX.size, 1024),
     Operation.LOAD: range(BLOCK_NUMBER.size, BLOCK_NUMBER.size * MAX_LOAD_BLOCK_COUNT + 1, BLOCK_NUMBER.size),
     Operation.PING: range(1),
     Operation.FORWARD: range(1, 65),
@@ -115,6 +106,25 @@ class PieceKey(NamedTuple):
 
 
 NO_PIECE = PieceKey(0, 0)
+
+
+class RequestHeader(NamedTuple):
+    operation: int
+    slack_milliseconds: int
+    body_length: int
+    request_id: int
+    content_id: int
+    generation: int
+    block_number: int
+    grant: bytes
+
+    @property
+    def key(self) -> PieceKey:
+        return PieceKey(self.content_id, self.generation)
+
+    @property
+    def slack(self) -> float:
+        return max(self.slack_milliseconds / 1000, MIN_SLACK)
 
 
 class ConnectionFailedError(UnavailableError):
@@ -175,6 +185,10 @@ def configure_wide_area_socket(connection: socket.socket) -> None:
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
 
 
+def encode_hello(site: str) -> bytes:
+    return HELLO.pack(MAGIC, VERSION, site.encode())
+
+
 def decode_hello(hello: Buffer) -> str:
     """Return the client's site."""
     magic, version, site = HELLO.unpack(hello)
@@ -196,6 +210,26 @@ def encode_request_header(
 ) -> bytes:
     milliseconds = int(min(max(slack, MIN_SLACK), MAX_SLACK) * 1000)
     return REQUEST_HEADER.pack(operation, milliseconds, body_length, request_id, *key, block_number, grant)
+
+
+def decode_request_header(data: Buffer, offset: int = 0) -> RequestHeader:
+    header = RequestHeader._make(REQUEST_HEADER.unpack_from(data, offset))
+    lengths = BODY_LENGTHS.get(header.operation)
+    if lengths is None:
+        raise ProtocolError(f"unknown operation {header.operation}")
+    if header.body_length not in lengths:
+        raise ProtocolError(
+            f"{Operation(header.operation).name} body of {header.body_length} bytes is not in {lengths}"
+        )
+    return header
+
+
+def decode_reply_header(data: Buffer, offset: int) -> tuple[int, int, int, int, float, float]:
+    """Return the fields of `REPLY_HEADER`."""
+    status, metadata_length, _, data_length, _, _ = fields = REPLY_HEADER.unpack_from(data, offset)
+    if status > len(STATUS_ERRORS) or metadata_length > MAX_MESSAGE_SIZE or data_length > MAX_READ_SIZE:
+        raise ProtocolError(f"malformed reply with {status=}, {metadata_length=} and {data_length=}")
+    return fields
 
 
 def encode_block_numbers(numbers: Sequence[int]) -> bytes:

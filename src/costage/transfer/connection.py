@@ -9,28 +9,26 @@ from collections.abc import Callable, Sequence
 from typing import Any, cast
 
 from costage.model.config import split_address
-from costage.model.errors import CostageError, IntegrityError
+from costage.model.errors import CostageError, IntegrityError, ProtocolError
 from costage.model.records import Capability
 from costage.model.striping.tags import TAGS_SIZE, Buffer, Extent, TaggedBlock
 from costage.protocol.block import (
     CONNECTION_REQUEST_ID,
-    HELLO,
     KEEPALIVE_INTERVAL,
-    MAGIC,
-    MAX_MESSAGE_SIZE,
     MAX_READ_SIZE,
     NO_PIECE,
     REPLY_HEADER,
     STATUS_ERRORS,
     STATUS_OK,
-    VERSION,
     WRITE_PREFIX,
     ConnectionFailedError,
     Operation,
     PieceKey,
     configure_wide_area_socket,
+    decode_reply_header,
     encode_block_numbers,
     encode_extents,
+    encode_hello,
     encode_request_header,
 )
 from costage.protocol.capabilities import encode_authentication, select_write_grant
@@ -249,7 +247,7 @@ class BlockConnection(asyncio.BufferedProtocol):
         # This enlarges the receive buffer at once, and unlike SO_RCVBUF leaves its automatic tuning on.
         self._set_low_water_mark(MAX_READ_SIZE // 2)
         self._set_low_water_mark(1)
-        self._transport.write(HELLO.pack(MAGIC, VERSION, self._client_site.encode()))
+        self._transport.write(encode_hello(self._client_site))
         if self._tls_context is not None:
             configure_wide_area_socket(transport.get_extra_info("socket"))
             if self._forwarder is not None:
@@ -296,12 +294,12 @@ class BlockConnection(asyncio.BufferedProtocol):
         buffer, start, end = self._header_buffer, 0, self._header_length
         required_size = _HEADER_BUFFER_SIZE
         while end - start >= REPLY_HEADER.size and self.error is None:
-            status, metadata_length, request_id, data_length, self.queue_delay, self.service_rate = (
-                REPLY_HEADER.unpack_from(buffer, start)
-            )
-            if status > len(STATUS_ERRORS) or metadata_length > MAX_MESSAGE_SIZE or data_length > MAX_READ_SIZE:
-                self.abort(f"malformed reply with {status=}, {metadata_length=} and {data_length=}")
+            try:
+                header = decode_reply_header(buffer, start)
+            except ProtocolError as error:
+                self.abort(str(error))
                 break
+            status, metadata_length, request_id, data_length, self.queue_delay, self.service_rate = header
             data_start = start + REPLY_HEADER.size + metadata_length
             if data_start > end:
                 required_size = max(required_size, data_start - start)

@@ -107,12 +107,12 @@ class Disk:
 
     def cache_segments(
         self, account: DiskAccount, deadline: float, piece: PieceFile, segments: list[Segment], callback: Callback
-    ) -> None:
+    ) -> DiskOperation:
         """Read bytes that no load includes into the page cache."""
         expected_time = estimate_service_time(segments)
-        self.submit_operation(
-            DiskOperation(account, deadline, expected_time, self._read_segments, [callback], piece, segments)
-        )
+        operation = DiskOperation(account, deadline, expected_time, self._read_segments, [callback], piece, segments)
+        self.submit_operation(operation)
+        return operation
 
     def schedule_dispatch(self) -> None:
         """Start operations after the other requests of this event loop iteration, which may be merged with them."""
@@ -155,7 +155,8 @@ class Disk:
 
     def _finish_call(self, future: asyncio.Future[Any], account: DiskAccount | None, outcome: Outcome) -> None:
         if account:
-            self.scheduler.charge_account(time.monotonic(), account, outcome.duration * bool(outcome.device_size))
+            duration = outcome.duration * bool(outcome.device_size)
+            self.scheduler.charge_account(account, self.scheduler.meter.record_end(time.monotonic(), duration))
         if future.cancelled():
             return
         if outcome.error is None:

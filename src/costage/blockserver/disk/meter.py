@@ -37,7 +37,7 @@ class DiskMeter:
         self.speed = 1.0
         """The reference disk's service time over the measured one, as the median of the latest samples."""
         self._samples = deque([self.speed] * _SAMPLE_COUNT, _SAMPLE_COUNT)
-        self._sample_count = self._running_count = 0
+        self._sample_count = self.running_count = 0
         self._expected_time = self._measured_time = 0.0
         self._unassigned_time = self._event_time = 0.0
 
@@ -51,19 +51,21 @@ class DiskMeter:
         return None if self.is_flash or self._sample_count <= _SAMPLE_COUNT // 2 else self.speed * RUN_RATE
 
     def record_start(self, now: float) -> None:
-        self._unassigned_time = self._unassigned_time + now - self._event_time if self._running_count else 0.0
+        self._unassigned_time = self._unassigned_time + now - self._event_time if self.running_count else 0.0
         self._event_time = now
-        self._running_count += 1
+        self.running_count += 1
 
-    def record_end(self, now: float, duration: float) -> float:
+    def record_end(self, now: float, duration: float, expected_time: float = 0, overtaken_time: float = 0) -> float:
         """Return the service time of an operation that waited `duration` for the disk.
 
         A disk serves one operation at a time, so this excludes the time of the operations that ended meanwhile.
+        Beyond its own `expected_time`, it also leaves up to `overtaken_time` to unfinished ones that it interrupted.
         """
         self._unassigned_time += now - self._event_time
         self._event_time = now
-        self._running_count -= 1
-        service_time = min(duration, self._unassigned_time)
+        self.running_count -= 1
+        own_time = max(self._unassigned_time - overtaken_time / self.speed, expected_time / self.speed)
+        service_time = min(duration, own_time, self._unassigned_time)
         self._unassigned_time -= service_time
         self.busy_time += service_time
         return service_time

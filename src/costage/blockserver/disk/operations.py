@@ -43,6 +43,7 @@ class DiskOperation:
     segments: list[Segment] = field(default_factory=list)
     is_direct: bool = False
     """Whether it is known to reach the disk, which a read through the page cache is not."""
+    is_queued: bool = False
     submit_time: float = math.inf
     start_time: float = math.inf
     priority: int = 0

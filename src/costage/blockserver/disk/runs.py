@@ -133,6 +133,11 @@ class RunTable:
 
     def record_read(self, now: float, scan: Scan, number: int, *, is_whole: bool) -> None:
         """Release the blocks that `scan` has passed by reading block `number`, or pages of it."""
+        # The scan is ahead of its loads if those of another scan have served it.
+        while number in scan.pending and not scan.waiters:
+            scan.pending.pop(passed_number := next(iter(scan.pending)))[1].finish(None)
+            if (scan.piece.serial_number, passed_number) in self._blocks and scan in self._scans:
+                self._hold_block(scan, passed_number)
         if number in scan.held:
             self._release_blocks(scan, list(scan.held).index(number) + is_whole)
             scan.expiry_time = now + 2 * scan.block_interval * len(scan.held) + HOLD_TIMEOUT

@@ -22,6 +22,7 @@ _AGING_PERIOD = 16
 _MAX_WAIT, _MAX_SCRUB_WAIT = 2.0, 30.0
 _ALLOWANCE_BURST_TIME = 1.0
 _STALL_TIME = 0.5
+_COMMIT_TIME = 4 * SEEK_TIME
 _MAX_MERGE_CANDIDATES = 64
 
 
@@ -63,10 +64,23 @@ class DiskScheduler:
             del self.job_times[job_id]
 
     def add_operation(self, now: float, operation: DiskOperation) -> None:
-        operation.submit_time = now
+        operation.submit_time, operation.is_queued = now, True
         self._queued_times[operation.account.base_priority] += operation.expected_time
         entry = operation.deadline, next(self._sequence_numbers), operation
         heapq.heappush(self._queues.setdefault(operation.account, []), entry)
+
+    def count_operations(self, account: DiskAccount) -> int:
+        return len(self._queues.get(account, ()))
+
+    def remove_operation(self, operation: DiskOperation) -> None:
+        """Do nothing if it has started. Its heap entry remains until it is the first."""
+        if operation.is_queued:
+            operation.is_queued, queue = False, self._queues[operation.account]
+            self._queued_times[operation.account.base_priority] -= operation.expected_time
+            while queue and not queue[0][2].is_queued:
+                heapq.heappop(queue)
+            if not queue:
+                del self._queues[operation.account]
 
     def start_operation(self, now: float) -> DiskOperation | None:
         """Return the operation to run now, if any. Call it again until there is none."""
@@ -75,7 +89,7 @@ class DiskScheduler:
         priority = work.account.get_priority(now)
         if not self._has_room(priority) or (priority == SCRUB_PRIORITY and self._running and not _is_aged(now, work)):
             return None
-        operation = self._runs.start_run(now, work) if isinstance(work, Scan) else self._pop_operation(work.account)
+        operation = self._runs.start_run(now, work) if isinstance(work, Scan) else self._take_operation(work)
         operation.account.last_turn = self._turn = self._turn + 1
         operation.start_time, operation.priority = now, priority
         if operation.account.allowance and priority == RequestClass.RESERVED_READ:
@@ -88,7 +102,9 @@ class DiskScheduler:
         """`operation` took `duration` in its thread, which transferred `device_size` bytes to or from the device."""
         self._running.remove(operation)
         has_used_disk = operation.is_direct or device_size > 0
-        service_time = self.charge_account(now, operation.account, duration * has_used_disk)
+        overtaken_time = self._estimate_overtaken_time(operation)
+        service_time = self.meter.record_end(now, duration * has_used_disk, operation.expected_time, overtaken_time)
+        self.charge_account(operation.account, service_time)
         if has_used_disk:
             self._progress_time = now
         if has_used_disk and operation.piece:
@@ -101,14 +117,11 @@ class DiskScheduler:
                 self.meter.record_read(expected_time, service_time)
             self._last_serial_number = operation.piece.serial_number
 
-    def charge_account(self, now: float, account: DiskAccount, duration: float) -> float:
-        """End an operation whose start `meter` has recorded, and return its service time."""
-        service_time = self.meter.record_end(now, duration)
+    def charge_account(self, account: DiskAccount, service_time: float) -> None:
         if account.job_id is not None:
             self.job_times[account.job_id] += service_time
         elif account.base_priority == RequestClass.RESERVED_WRITE:
             self.writing_time += service_time
-        return service_time
 
     def get_speed(self, now: float) -> float:
         """Return the meter's speed, or less while the running reads are overdue."""
@@ -124,6 +137,12 @@ class DiskScheduler:
         queued_time += self._runs.estimate_pending_time(now, priority)
         return (queued_time + sum(each.expected_time for each in self._running)) / max(self.get_speed(now), 0.01)
 
+    def _estimate_overtaken_time(self, operation: DiskOperation) -> float:
+        """The kernel interrupts runs and commits for a read. Reads of similar size take turns, which evens out."""
+        longer = [each for each in self._running if not each.piece or each.expected_time > 2 * operation.expected_time]
+        has_calls = self.meter.running_count > len(self._running) + 1
+        return sum(each.expected_time for each in longer) + _COMMIT_TIME * has_calls
+
     def _has_room(self, priority: int) -> bool:
         running_time = sum(each.expected_time for each in self._running if each.priority <= priority)
         return len(self._running) < MAX_RUNNING_COUNT and running_time < _QUEUE_TIME * self.meter.speed
@@ -135,18 +154,12 @@ class DiskScheduler:
             return min(aged, key=lambda work: work.account.last_turn)
         return min(candidates, key=lambda work: _compute_rank(now, work), default=None)
 
-    def _pop_operation(self, account: DiskAccount) -> DiskOperation:
-        queue = self._queues[account]
-        operation = heapq.heappop(queue)[2]
-        self._queued_times[account.base_priority] -= operation.expected_time
-        if operation.piece and queue and not self.meter.is_flash:
-            others = [other for _, _, other in queue[:_MAX_MERGE_CANDIDATES] if other.piece is operation.piece]
-            if merged := _merge_reads(operation, others):
-                self._queued_times[account.base_priority] -= sum(other.expected_time for other in merged)
-                queue[:] = [entry for entry in queue if entry[2] not in merged]
-                heapq.heapify(queue)
-        if not queue:
-            del self._queues[account]
+    def _take_operation(self, operation: DiskOperation) -> DiskOperation:
+        self.remove_operation(operation)
+        if operation.piece and (queue := self._queues.get(operation.account)) and not self.meter.is_flash:
+            others = (other for _, _, other in queue[:_MAX_MERGE_CANDIDATES] if other.piece is operation.piece)
+            for other in _merge_reads(operation, [other for other in others if other.is_queued]):
+                self.remove_operation(other)
         return operation
 
 
@@ -162,9 +175,9 @@ def _compute_rank(now: float, work: DiskOperation | Scan) -> tuple[float, float,
     return priority, account.admission_order if deadline < now - SHORTAGE_DELAY else math.inf, deadline
 
 
-def _merge_reads(operation: DiskOperation, others: list[DiskOperation]) -> set[DiskOperation]:
+def _merge_reads(operation: DiskOperation, others: list[DiskOperation]) -> list[DiskOperation]:
     """Extend `operation`, up to a run, by those of `others` that follow it without a seek, and return them."""
-    merged = set()
+    merged = []
     start_offset, end_offset = min(operation.segments)[0], sum(max(operation.segments))
     for other in sorted(others, key=lambda other: min(other.segments)):
         offset, other_end = min(other.segments)[0], sum(max(other.segments))
@@ -173,6 +186,6 @@ def _merge_reads(operation: DiskOperation, others: list[DiskOperation]) -> set[D
             operation.segments += other.segments
             operation.callbacks += other.callbacks
             end_offset = max(end_offset, other_end)
-            merged.add(other)
+            merged.append(other)
     operation.expected_time = estimate_service_time(operation.segments)
     return merged

@@ -28,6 +28,7 @@ PASS_INTERVAL = 10.0
 _PIECE_INTERVAL = 0.1
 # Waking a thread costs more than verifying a small piece, so one wake-up does the work of this many seconds.
 _BATCH_DURATION = 1.0
+_MEASUREMENT_INTERVAL = 1.0
 # A read that arrives during a run waits for it.
 _BLOCKS_PER_RUN = RUN_BLOCK_COUNT // 2
 
@@ -52,7 +53,7 @@ async def scrub_pieces(disk: Disk, rate: float, after_key: PieceKey | None = Non
         duration, run = step
         if run:
             await _scrub_run(disk, *run, slots)
-        await asyncio.sleep(duration)
+        await asyncio.sleep(min(duration, _MEASUREMENT_INTERVAL) if _is_slow(disk) else duration)
 
 
 def _is_slow(disk: Disk) -> bool:

@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable
 
 from costage.blockserver.disk.driver import Disk
-from costage.blockserver.disk.operations import Callback
+from costage.blockserver.disk.operations import Callback, DiskOperation
 from costage.blockserver.disk.runs import Load, Scan
 from costage.blockserver.network.reply import BlockSegment, ReadReply
 from costage.model.errors import ProtocolError
@@ -15,6 +15,7 @@ from costage.protocol.capabilities import Claims
 MAX_LOAD_COUNT = 256
 MAX_SCAN_COUNT = 256
 MAX_SCAN_BLOCK_COUNT = 1024
+MAX_OPERATION_COUNT = 1 << 14
 
 
 class Loader:
@@ -26,6 +27,7 @@ class Loader:
         self._disk = disk
         self._send_result = send_result
         self._scans: dict[PieceKey, Scan] = {}
+        self._operations: dict[ReadReply, DiskOperation] = {}
 
     def set_claims(self, claims: Claims) -> None:
         self.account = self._disk.scheduler.get_account(claims)
@@ -58,15 +60,23 @@ class Loader:
             reply.is_cached = True
             callback(error)
 
-        if reply.piece is None:
+        if error := self._find_queue_error():
+            callback(error)
+        elif reply.piece is None:
             disk.open_piece(self.account, reply.deadline, reply.key, callback)
         elif any(wait_for_block(reply.piece, each[0], reply.deadline, callback) for each in segments):
             disk.schedule_dispatch()
         else:
-            disk.cache_segments(self.account, reply.deadline, reply.piece, [each[1:] for each in segments], finish_read)
+            ranges = [each[1:] for each in segments]
+            self._operations[reply] = disk.cache_segments(
+                self.account, reply.deadline, reply.piece, ranges, finish_read
+            )
 
-    def record_reply(self, reply: ReadReply) -> None:
-        if scan := self._scans.get(reply.key):
+    def remove_read(self, reply: ReadReply) -> None:
+        """`reply` was sent, cancelled or has failed."""
+        if operation := self._operations.pop(reply, None):
+            self._disk.scheduler.remove_operation(operation)
+        if reply.is_finished and (scan := self._scans.get(reply.key)):
             held_count = len(scan.held)
             self._disk.runs.record_read(time.monotonic(), scan, reply.last_block_number, is_whole=not reply.extents)
             if scan.pending and len(scan.held) < held_count:
@@ -89,7 +99,7 @@ class Loader:
         disk, piece = self._disk, self._disk.store.get_open_piece(key)
         if load.callback is None:
             return None
-        if error:
+        if error := error or self._find_queue_error():
             return load.finish(error)
         if piece is None:
             retry = functools.partial(self._queue_load, key, numbers, deadline, duration, load)
@@ -106,6 +116,10 @@ class Loader:
             disk.runs.remove_scan(self._scans.pop(next(iter(self._scans))))
         disk.runs.add_load(time.monotonic(), scan, numbers, deadline, duration, load)
         return disk.schedule_dispatch()
+
+    def _find_queue_error(self) -> ServerBusyError | None:
+        is_full = self._disk.scheduler.count_operations(self.account) >= MAX_OPERATION_COUNT
+        return ServerBusyError(f"{MAX_OPERATION_COUNT} disk operations are already queued") if is_full else None
 
     def _finish_load(self, request_id: int, error: Exception | None) -> None:
         self._send_result(request_id, self.loads.pop(request_id)[0], error)

@@ -112,7 +112,6 @@ class Outbox:
             count = reply.send_data(self._disk, self.channel, limit, *load)
             if reply.is_finished:
                 self._remove_read(reply)
-                self.loader.record_reply(reply)
         except WOULD_BLOCK:
             self._wait_writable()
         except NotInMemoryError as error:
@@ -204,6 +203,7 @@ class Outbox:
         if reply in self._queue:
             self._queue.remove(reply)
         self._account_read(reply, -1)
+        self.loader.remove_read(reply)
 
     def _account_read(self, reply: ReadReply, sign: int) -> None:
         length, extent_count = sign * reply.length, sign * reply.extent_count

@@ -10,7 +10,6 @@ import time
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from datetime import UTC, datetime
-from typing import NamedTuple
 
 from costage.blockserver.disk.driver import Disk
 from costage.blockserver.disk.store import PendingWrite
@@ -23,23 +22,21 @@ from costage.model.errors import AccessDeniedError, AuthenticationError, Costage
 from costage.model.striping.geometry import BLOCK_SIZE, MAX_PARITY_COUNT, get_parity_index, get_parity_number
 from costage.model.striping.tags import TAGS_SIZE, TaggedBlock
 from costage.protocol.block import (
-    BODY_LENGTHS,
     CHALLENGE_SIZE,
     CONNECTION_REQUEST_ID,
     HELLO,
     KEEPALIVE_INTERVAL,
     MAX_SLACK,
-    MIN_SLACK,
     REQUEST_HEADER,
     WRITE_PREFIX,
-    BlockMissingError,
     Operation,
-    PieceKey,
+    RequestHeader,
     ServerBusyError,
     configure_wide_area_socket,
     decode_block_numbers,
     decode_extents,
     decode_hello,
+    decode_request_header,
 )
 from costage.protocol.capabilities import PROOF_SIZE, CapabilityAuthority
 
@@ -69,24 +66,6 @@ class ServerContext:
     handle_management: Callable[[memoryview], Awaitable[bytes]]
 
 
-class _Request(NamedTuple):
-    operation: int
-    slack_milliseconds: int
-    body_length: int
-    request_id: int
-    content_id: int
-    generation: int
-    block_number: int
-    grant: bytes
-
-    @property
-    def key(self) -> PieceKey:
-        return PieceKey(self.content_id, self.generation)
-
-    def compute_deadline(self) -> float:
-        return time.monotonic() + max(self.slack_milliseconds / 1000, MIN_SLACK)
-
-
 class Session:
     def __init__(self, server: ServerContext, client_socket: socket.socket) -> None:
         self._server = server
@@ -98,7 +77,6 @@ class Session:
         self._writes: dict[int, PendingWrite] = {}
         self._tasks: set[asyncio.Task[None]] = set()
         self._cancellable_tasks: dict[int, asyncio.Task[None]] = {}
-        self._is_relayed = False
         self._is_in_request = False
         # While a block is arriving: the channel's byte count at the last tick, and the time since it changed.
         self._block_progress: tuple[int, float] | None = None
@@ -110,7 +88,7 @@ class Session:
                 await self._perform_handshake()
             while True:
                 await self._channel.feed_consumer(self._consume_reads)
-                request = _parse_header(await self._channel.receive(REQUEST_HEADER.size))
+                request = decode_request_header(await self._channel.receive(REQUEST_HEADER.size))
                 if request.operation == Operation.FORWARD:
                     return await self._forward_connection(await self._channel.receive(request.body_length))
                 self._is_in_request = True
@@ -155,7 +133,7 @@ class Session:
         if not self._channel.is_encrypted:
             self._challenge = secrets.token_bytes(CHALLENGE_SIZE)
             self._outbox.send_message(CONNECTION_REQUEST_ID, self._challenge)
-        request = _parse_header(await self._channel.receive(REQUEST_HEADER.size))
+        request = decode_request_header(await self._channel.receive(REQUEST_HEADER.size))
         if request.operation != Operation.AUTHENTICATE:
             raise AuthenticationError(f"operation {Operation(request.operation).name} before AUTHENTICATE")
         self._authenticate_client(await self._channel.receive(request.body_length))
@@ -178,7 +156,7 @@ class Session:
             expiry = datetime.fromtimestamp(claims.expires_at, UTC).isoformat(timespec="seconds")
             raise AuthenticationError(f"the capability of user {claims.user!r} expired at {expiry}")
 
-    def _authorize_read(self, request: _Request) -> None:
+    def _authorize_read(self, request: RequestHeader) -> None:
         self._check_expiry()
         if (request.content_id, request.grant) not in self._valid_grants:
             self._server.authority.check_grant(self._outbox.claims, request.content_id, request.grant)
@@ -190,7 +168,7 @@ class Session:
         """Queue the complete read requests at the start of `data`, and return their length."""
         start = 0
         while (body_start := start + REQUEST_HEADER.size) <= len(data) and data[start] in _READ_OPERATIONS:
-            request = _parse_header(data, start)
+            request = decode_request_header(data, start)
             end = body_start + request.body_length
             if end > len(data):
                 break
@@ -198,28 +176,27 @@ class Session:
             start = end
         return start
 
-    def _queue_read(self, request: _Request, body: memoryview, *, is_last: bool = False) -> None:
-        is_relayed, self._is_relayed = self._is_relayed, False
+    def _queue_read(self, request: RequestHeader, body: memoryview, *, is_last: bool = False) -> None:
         try:
             self._authorize_read(request)
-            if is_relayed:
-                raise BlockMissingError("this server relays no blocks")
             if request.operation == Operation.LOAD:
                 self._queue_load(request, decode_block_numbers(body))
                 return
             extents, length = decode_extents(body) if body else (None, BLOCK_SIZE)
             reply = ReadReply(request.request_id, request.key, request.block_number, extents, length)
-            self._outbox.add_read(reply, request.compute_deadline(), is_last=is_last)
+            self._outbox.add_read(reply, time.monotonic() + request.slack, is_last=is_last)
         except CostageError as error:
             self._outbox.send_error(request.request_id, error)
 
-    def _queue_load(self, request: _Request, numbers: list[int]) -> None:
+    def _queue_load(self, request: RequestHeader, numbers: list[int]) -> None:
         duration = min(max(request.block_number / 1000, 0), MAX_SLACK)
-        self._outbox.loader.add_load(request.request_id, request.key, numbers, request.compute_deadline(), duration)
+        self._outbox.loader.add_load(
+            request.request_id, request.key, numbers, time.monotonic() + request.slack, duration
+        )
         if self._server.dispatcher.is_slow():
             self._outbox.announce_load()
 
-    async def _receive_request(self, request: _Request) -> None:
+    async def _receive_request(self, request: RequestHeader) -> None:
         """Consume the request's body, and handle it. An exception ends the connection."""
         if request.operation in (Operation.WRITE_BLOCK, Operation.WRITE_PIECE):
             await self._receive_block(request)
@@ -240,13 +217,11 @@ class Session:
             if len(self._tasks) >= MAX_TASKS:
                 await asyncio.wait(self._tasks, return_when=asyncio.FIRST_COMPLETED)
 
-    def _handle_request(self, request: _Request, body: memoryview) -> None:
+    def _handle_request(self, request: RequestHeader, body: memoryview) -> None:
         request_id = request.request_id
         match request.operation:
             case Operation.READ_BLOCK | Operation.READ_PAGES | Operation.LOAD:
                 self._queue_read(request, body)
-            case Operation.RELAY | Operation.SUBSTITUTE:
-                self._is_relayed = True
             case Operation.PING:
                 self._outbox.send_message(request_id)
             case Operation.CANCEL:
@@ -269,7 +244,7 @@ class Session:
                 self._cancellable_tasks[request_id] = task
                 task.add_done_callback(lambda _: self._cancellable_tasks.pop(request_id, None))
 
-    async def _receive_block(self, request: _Request) -> None:
+    async def _receive_block(self, request: RequestHeader) -> None:
         # The next request is read only after this block is written, which orders a commit after its blocks and
         # passes the disk's backpressure on to the client.
         self._block_progress = -1, 0
@@ -314,7 +289,7 @@ class Session:
         self._disk.writeback.discard_write(write)
         return self._disk.run(self._disk.store.discard_write, write)
 
-    def _get_write(self, request: _Request, write_id: int) -> PendingWrite:
+    def _get_write(self, request: RequestHeader, write_id: int) -> PendingWrite:
         """Authorize a block or a commit, and return its write."""
         self._check_expiry()
         write = self._writes.get(write_id) or PendingWrite(request.key)
@@ -330,7 +305,7 @@ class Session:
             raise ServerBusyError(f"the connection already has {MAX_OPEN_WRITES} open writes")
         return self._writes.setdefault(write_id, write)
 
-    def _check_block(self, request: _Request) -> None:
+    def _check_block(self, request: RequestHeader) -> None:
         self._disk.store.check_block(self._disk.store.open_piece(request.key), request.block_number)
 
     def _start_task(self, request_id: int, operation: Callable[[], Awaitable[bytes | None]]) -> asyncio.Task[None]:
@@ -347,15 +322,3 @@ class Session:
         except Exception as error:
             logger.exception("request %d failed", request_id)
             self._outbox.send_error(request_id, CostageError(f"internal error: {error!r}"))
-
-
-def _parse_header(data: memoryview, offset: int = 0) -> _Request:
-    request = _Request._make(REQUEST_HEADER.unpack_from(data, offset))
-    lengths = BODY_LENGTHS.get(request.operation)
-    if lengths is None:
-        raise ProtocolError(f"unknown operation {request.operation}")
-    if request.body_length not in lengths:
-        raise ProtocolError(
-            f"{Operation(request.operation).name} body of {request.body_length} bytes is not in {lengths}"
-        )
-    return request

@@ -7,9 +7,15 @@ from collections.abc import Iterable
 
 from costage.blockserver.network.channel import WOULD_BLOCK, Channel
 from costage.model.config import split_address
-from costage.model.errors import UnavailableError
+from costage.model.errors import ProtocolError, UnavailableError
 from costage.model.striping.geometry import BLOCK_SIZE
-from costage.protocol.block import HELLO, MAGIC, REQUEST_HEADER, VERSION, Operation, configure_wide_area_socket
+from costage.protocol.block import (
+    REQUEST_HEADER,
+    Operation,
+    configure_wide_area_socket,
+    decode_request_header,
+    encode_hello,
+)
 from costage.transfer.detour import ServerEndpoint
 
 _CONNECT_TIMEOUT = 3.0
@@ -35,7 +41,7 @@ class Forwarder:
             raise UnavailableError(f"cannot connect, directly or through site {self._site}: {error!r}") from None
         configure_wide_area_socket(writer.get_extra_info("socket"))
         # The target then charges the bytes to the link that they cross.
-        writer.write(HELLO.pack(MAGIC, VERSION, self._site.encode()))
+        writer.write(encode_hello(self._site))
         tasks = (
             asyncio.create_task(_copy_requests(channel, writer)),
             asyncio.create_task(_copy_replies(reader, channel)),
@@ -50,11 +56,11 @@ class Forwarder:
 
 
 async def _copy_requests(channel: Channel, writer: asyncio.StreamWriter) -> None:
-    with contextlib.suppress(EOFError, OSError):
+    with contextlib.suppress(EOFError, OSError, ProtocolError):
         # A second FORWARD ends the connection, so no client can build a loop.
         while (header := await channel.receive(REQUEST_HEADER.size))[0] != Operation.FORWARD:
             writer.write(header)
-            for remaining_length in range(REQUEST_HEADER.unpack(header)[2], 0, -BLOCK_SIZE):
+            for remaining_length in range(decode_request_header(header).body_length, 0, -BLOCK_SIZE):
                 await writer.drain()
                 writer.write(await channel.receive(min(remaining_length, BLOCK_SIZE)))
             await writer.drain()
