@@ -9,6 +9,9 @@ from costage.agent.storage.reconciler import StorageReconciler
 from costage.agent.storage.replica_index import ReplicaIndex
 from costage.broker.context import BrokerContext
 from costage.broker.core import BrokerCore
+from costage.broker.recovery import labels
+from costage.broker.recovery.search import PieceSearch
+from costage.broker.request_guard import RequestGuard
 from costage.broker.storage.durability import OutputRepairer
 from costage.broker.storage.space import SpaceLedger
 from costage.broker.storage.uploads import UploadManager
@@ -21,9 +24,13 @@ from costage.protocol.block_admin import ServerStatus
 from costage.protocol.job_api import ListJobs, SubmitJob
 from costage.protocol.mover_api import MoverReport
 from costage.protocol.service_api import AgentReport
+from costage.protocol.upload_api import CommitUpload
+from costage.protocol.user_api import RemoveOutput, RenameOutput
+from costage.store import voting
 from costage.transfer.read.parts import Part
 from costage.transfer.read.planner import ReadPlanner
 from costage.worker.job_directory import ShareResult
+from tests.simulation.simulator import network
 from tests.simulation.simulator.brokers import Broker
 from tests.simulation.simulator.cluster import Cluster
 from tests.simulation.simulator.invariants import InvariantError
@@ -134,6 +141,25 @@ async def skip_commit(*arguments):
     pass
 
 
+def execute_late_removals(original, guard, handler, now, identity, request):
+    if isinstance(request, RemoveOutput | RenameOutput):
+        return handler(now, identity, request)
+    return original(guard, handler, now, identity, request)
+
+
+def confirm_own_disk(original, config, own, *rest):
+    return original(config, replace(own, is_confirmed=True), *rest)
+
+
+def list_server_once(original, search, server):
+    search._listed_servers.add(server.name)
+    return original(search, server)
+
+
+def hide_write_errors(original, reconciler, now, call_id, reply):
+    original(reconciler, now, call_id, replace(reply, write_error=None) if isinstance(reply, ServerStatus) else reply)
+
+
 MUTATIONS = {
     # Promise 1
     "wrong data": ("corruption", set_result(Part, "verify_reply", True)),
@@ -152,6 +178,12 @@ MUTATIONS = {
     "unsafe deletion": ("drain", change_replies(SetDraining, lambda hazards: [])),
     "deleted live piece": ("crash", set_result(ReplicaIndex, "find_replica", None)),
     "unrepaired output": ("site_destruction", set_result(OutputRepairer, "handle_tick", None)),
+    "late change": ("late_requests", wrap_method(RequestGuard, "_apply_once", execute_late_removals)),
+    "late change, by an abandoned writer": ("abandoned_writer", set_result(CommitUpload, "list_subjects", [])),
+    "lost commit": ("site_rollback", wrap_method(voting, "explain_unsafe_vote", confirm_own_disk)),
+    "unrestored output": ("slow_server", wrap_method(PieceSearch, "_list_server", list_server_once)),
+    "unrestored name": ("slow_server", set_result(labels, "_needs_label", False)),
+    "wrong server state": ("disk_failure", wrap_method(StorageReconciler, "handle_reply", hide_write_errors)),
     # Promise 3
     "overbooked slots": ("slow_server", change_config(BrokerCore, add_slots)),
     "overbooked link": ("slow_server", change_records(JobPlan, multiply_rates)),
@@ -174,6 +206,7 @@ MUTATIONS = {
     ),
     "leaked booking": ("slow_server", wrap_method(BrokerContext, "remove_record", keep_plans)),
     "false success": ("crash", wrap_method(JobTracker, "handle_exit", report_success)),
+    "wrong result": ("partition", set_constant("costage.broker.tasks.select_superseded_outputs", lambda *_: [])),
     "unfinished job": ("slow_server", change_requests(AgentReport, jobs=())),
     # Promise 4
     "repeated recall": (
@@ -190,6 +223,7 @@ MUTATIONS = {
     # Promise 5
     "failed read": ("slow_server", set_constant("costage.mover.scheduler.MAX_READ_COUNT", 1)),
     "stalled read": ("slow_server", set_result(ReadPlanner, "relocate_file", None)),
+    "stalled read, behind a cut link": ("cut_link", set_result(network, "choose_forwarder", None)),
     # Space
     "open upload": ("message_errors", set_result(UploadManager, "handle_tick", None)),
     "leaked replica": ("slow_server", change_requests(AgentReport, deleted=())),
@@ -210,9 +244,9 @@ def find_violation(seed, fault_name):
     return None
 
 
-@pytest.mark.parametrize("invariant", MUTATIONS)
-def test_mutation_violates_invariant(invariant, monkeypatch):
-    fault_name, *mutations = MUTATIONS[invariant]
+@pytest.mark.parametrize("name", MUTATIONS)
+def test_mutation_violates_invariant(name, monkeypatch):
+    invariant, (fault_name, *mutations) = name.partition(",")[0], MUTATIONS[name]
     monkeypatch.setattr("tests.simulation.simulator.cluster.CONVERGENCE_TIMEOUT", 50.0)
     for seed in range(MAX_SEED_COUNT):
         with monkeypatch.context() as patches:

@@ -3,6 +3,7 @@
 import contextlib
 import copy
 import hashlib
+from collections import defaultdict
 
 import msgspec
 
@@ -12,6 +13,7 @@ from costage.model.identity import Identity
 from costage.model.state import Delta
 from costage.protocol.conditions import RevisionCache
 from costage.protocol.rpc_base import ChangeRequest, GetRevision
+from costage.protocol.store_api import Position
 from costage.store.log_writer import LEASE_DURATION, TAKEOVER_TIMEOUT
 from costage.store.namespace import Namespace
 from tests.simulation.simulator.kernel import Future, Process, Task
@@ -33,18 +35,26 @@ class Etcd:
         self.epoch = 0
         self.heartbeat_time = -TAKEOVER_TIMEOUT
         self.outage_count = 0
+        self.member_positions = defaultdict(Position)
+        """By site, the latest delta on the member's disk."""
+        self.non_voting_site = None
+
+    def _list_members(self, client_site):
+        cluster, absent_sites = self._cluster, (self._cluster.destroyed_site, self.non_voting_site)
+        return [
+            site
+            for site in cluster.broker_sites
+            if site not in absent_sites and cluster.network.are_connected(client_site, site)
+        ]
 
     def is_available(self, process):
-        cluster, sites = self._cluster, self._cluster.broker_sites
-        member_count = sum(
-            site != cluster.destroyed_site and cluster.network.are_connected(process.site, site) for site in sites
-        )
-        return 2 * member_count > len(sites) and not (self.outage_count or process.is_mute)
+        has_quorum = 2 * len(self._list_members(process.site)) > len(self._cluster.broker_sites)
+        return has_quorum and not (self.outage_count or process.is_mute)
 
-    def claim_leadership(self):
+    def claim_leadership(self, site):
         if self._cluster.kernel.now - self.heartbeat_time < TAKEOVER_TIMEOUT:
             return None
-        self.epoch += 1
+        self.epoch, self._leader_site = self.epoch + 1, site
         self.renew_lease(self.epoch)
         return self.epoch
 
@@ -62,6 +72,8 @@ class Etcd:
         data = msgspec.msgpack.encode(delta)
         self.digest.update(data)
         self.deltas.append(msgspec.msgpack.decode(data, type=Delta))
+        for site in self._list_members(self._leader_site):
+            self.member_positions[site] = Position(delta.epoch, delta.sequence)
         self._cluster.handle_commit(self.deltas[-1])
         return True
 
@@ -82,7 +94,7 @@ class Broker(Process):
 
     def _attempt_election(self):
         etcd = self.cluster.etcd
-        if self._epoch is None and etcd.is_available(self) and (epoch := etcd.claim_leadership()):
+        if self._epoch is None and etcd.is_available(self) and (epoch := etcd.claim_leadership(self.site)):
             self.kernel.trace(self.name, "leads epoch", epoch)
             self._epoch, self._state = epoch, self.cluster.load_state(len(etcd.deltas))
             self._term_offset = max(self.get_time(), self._state.time) - self.kernel.now

@@ -143,17 +143,19 @@ class Client(Process):
             self._planner.handle_reply(self.kernel.now, fetch, memoryview(data), tags, 0.0, rate)
         self._execute_commands()
 
-    async def save_output(self, identity, path, size):
+    async def save_output(self, identity, path, size, is_staged=False):
         is_provisional = size <= MAX_PROVISIONAL_UPLOAD_SIZE
         while True:
-            spec = UploadSpec(f"{self.random.getrandbits(64):x}", path, size, True, self.site)
+            spec = UploadSpec(f"{self.random.getrandbits(64):x}", path, size, True, self.site, is_staged=is_staged)
             with contextlib.suppress(UploadExpiredError, UnavailableError):
                 write_replicas = self._write_provisional_replicas if is_provisional else self._write_reserved_replicas
                 checksum = f"adler32:{self.random.getrandbits(32):08x}"
                 commit = CommitUpload(spec, checksum, True, await write_replicas(identity, spec))
                 self.cluster.durability.record_commit_request(commit)
-                output = await self.broker.call_until_answered(identity, commit)
-                return self.cluster.durability.check_acknowledgement(commit, output)
+                output = await self.cluster.names.send_request(self, identity, commit, path, checksum)
+                if not is_staged:
+                    self.cluster.durability.check_acknowledgement(commit, output)
+                return output
             is_provisional = False
 
     def _start_write(self, reservation, replica, size):

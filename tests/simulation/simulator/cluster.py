@@ -1,4 +1,4 @@
-"""One run: a cluster, a workload and faults drawn from a seed, then convergence without faults."""
+"""One run: a cluster, a workload and faults drawn from a seed, then convergence without faults, then a restore."""
 
 import functools
 import math
@@ -17,12 +17,14 @@ from tests.simulation.simulator.invariants import InvariantError
 from tests.simulation.simulator.invariants.convergence import find_divergence
 from tests.simulation.simulator.invariants.copies import CopyChecker
 from tests.simulation.simulator.invariants.durability import DurabilityChecker
+from tests.simulation.simulator.invariants.names import NameChecker
 from tests.simulation.simulator.invariants.reads import ReadChecker
 from tests.simulation.simulator.invariants.recalls import RecallChecker
 from tests.simulation.simulator.invariants.reservations import ReservationChecker
 from tests.simulation.simulator.kernel import Kernel, Process
 from tests.simulation.simulator.movers import Mover
 from tests.simulation.simulator.network import Network
+from tests.simulation.simulator.restores import check_restore
 from tests.simulation.simulator.servers import BlockServer
 from tests.simulation.simulator.topology import build_server_config, draw_config, draw_files
 from tests.simulation.simulator.workload import Workload
@@ -60,6 +62,7 @@ class Cluster:
         self.servers = {config.name: BlockServer(self, config) for config in self.config.servers}
         self.copies, self.reads, self.recalls = CopyChecker(self), ReadChecker(self), RecallChecker(self)
         self.durability, self.reservations = DurabilityChecker(self), ReservationChecker(self)
+        self.names = NameChecker(self)
         self.workload, self._faults = Workload(self), FaultInjector(self, FAULT_DURATION)
         if not is_idle:
             self.workload.schedule_actions(FAULT_DURATION + 5)
@@ -127,6 +130,9 @@ class Cluster:
         for output in self.state.outputs.values():
             self.workload.start_action(functools.partial(_read_output, output), output.owner)
         self.wait_for_convergence()
+        generator = self.kernel.random
+        early_names = generator.sample(list(self.servers), generator.randint(0, len(self.servers)))
+        check_restore(self, generator.randint(1, len(self.etcd.deltas)), early_names)
         return f"{self.etcd.digest.hexdigest()[:16]} {self.kernel.now} {self.kernel.random.random()}"
 
     def wait_for_convergence(self):

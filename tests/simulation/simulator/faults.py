@@ -1,13 +1,17 @@
 """The faults. Each seed enables a random subset of the kinds, so that some seeds repeat one kind many times."""
 
 import contextlib
+import functools
 
-from costage.model.errors import UsageError
+from costage.model.errors import ConflictError, CostageError, QuotaExceededError, UsageError
 from costage.model.striping.geometry import BLOCK_SIZE
 from costage.protocol.admin_api import SetDraining
+from costage.protocol.upload_api import CommitUpload
 from tests.simulation.simulator.brokers import SERVICE
 from tests.simulation.simulator.clients import Client
+from tests.simulation.simulator.invariants.reads import MAX_READ_DELAY
 from tests.simulation.simulator.kernel import Task
+from tests.simulation.simulator.rollbacks import attempt_vote
 
 MIN_SITE_CAPACITY = 22 * BLOCK_SIZE
 """No removal leaves a site with less, so that the outputs still fit."""
@@ -18,7 +22,7 @@ class FaultInjector:
         self._cluster, self._random = cluster, cluster.kernel.random
         self._end_time = duration + cluster.config.server_lost_timeout
         self._leaving_names = set()
-        self._has_destroyed_site = False
+        self._has_destroyed_site = self._is_rolling_back = False
         self.tasks = []
 
     def schedule_faults(self, duration, fault_names):
@@ -87,7 +91,7 @@ class FaultInjector:
     async def inject_old_disk(self):
         disks = {process: process.copy_disk() for process in self._draw_processes(has_disk=True)}
         await self._hold_fault("snapshot")
-        processes = [process for process in disks if not process.is_removed]
+        processes = [process for process in disks if not process.is_retired]
         await self._restart_processes(processes, lambda process: process.replace_disk(disks[process]))
 
     async def inject_pause(self):
@@ -107,6 +111,103 @@ class FaultInjector:
         self._cluster.network.blocked_links.update(links)
         await self._hold_fault(*links)
         self._cluster.network.blocked_links.subtract(links)
+
+    async def inject_cut_link(self):
+        """The link between a reader and a site with its file stays cut for longer than a read may wait."""
+        first, second = self._random.sample(self._cluster.broker_sites, 2)
+        path = self._random.choice(self._cluster.files).path
+
+        async def read_file(client, identity):
+            with contextlib.suppress(CostageError):  # `ReadChecker` has judged the error.
+                await client.read_file(identity, path)
+
+        self._cluster.workload.start_action(read_file, site=first)
+        await self._cluster.controller.sleep(3.0)
+        self._cluster.network.blocked_links.update(links := [(first, second), (second, first)])
+        self._cluster.workload.start_action(read_file, site=second)
+        await self._cluster.controller.sleep(MAX_READ_DELAY + self._random.uniform(2, 12))
+        self._cluster.network.blocked_links.subtract(links)
+
+    def _set_isolation(self, site, is_isolated):
+        for other in self._cluster.broker_sites:
+            for link in [(site, other), (other, site)] * (other != site):
+                self._cluster.network.blocked_links[link] += 1 if is_isolated else -1
+
+    async def inject_site_rollback(self):
+        """Every disk of a site returns old, and at first reaches only a site that has missed the same commits."""
+        cluster, etcd = self._cluster, self._cluster.etcd
+        if self._is_rolling_back:
+            return
+        self._is_rolling_back = True
+        site, outdated_site, current_site = self._random.sample(cluster.broker_sites, 3)
+        self._set_isolation(outdated_site, True)
+        disks = {each: each.copy_disk() for each in cluster.list_processes(site) if each not in cluster.brokers}
+        position = max(map(etcd.member_positions.__getitem__, cluster.broker_sites), key=lambda each: each.sequence)
+        etcd.member_positions.update(dict.fromkeys(cluster.broker_sites, position))
+        await self._hold_fault("snapshot", site, outdated_site)
+        self._set_isolation(current_site, True)
+        self._set_isolation(outdated_site, False)
+        etcd.member_positions[site], etcd.non_voting_site = position, site
+        for process in cluster.list_processes(site):
+            process.crash()
+            if process in disks and not process.is_retired:
+                process.replace_disk(disks[process])
+            cluster.start_process(process)
+        attempt_vote(cluster)
+        await self._hold_fault(current_site)
+        self._set_isolation(current_site, False)
+        while etcd.non_voting_site and cluster.kernel.now < self._end_time:
+            attempt_vote(cluster)
+            await cluster.controller.sleep(0.5)
+        # If a member is gone for good, the operator restores the quorum.
+        etcd.non_voting_site, self._is_rolling_back = None, False
+
+    async def _delay_requests(self, should_delay, wait, *, is_only_copy):
+        """Deliver the chosen requests to the brokers after `wait()`, as an agent does when it is resumed."""
+        cluster, deliveries = self._cluster, []
+
+        def intercept_request(source, destination, arguments, deliver):
+            if is_delayed := destination in cluster.brokers and should_delay(source, arguments[-1]):
+                deliveries.append((destination, deliver))
+            return is_delayed and is_only_copy
+
+        cluster.network.interceptors.append(intercept_request)
+        await wait()
+        cluster.network.interceptors.remove(intercept_request)
+        cluster.event_counts["late request"] += len(deliveries)
+        for destination, deliver in deliveries:
+            destination.call_later(self._random.uniform(0, 0.2), deliver)
+
+    async def inject_late_requests(self):
+        """Their senders have long had an answer through another path."""
+        workload = self._cluster.workload
+        workload.start_action(workload.reuse_name)
+        site, start = workload.clients[-1].site, self._cluster.kernel.now
+        wait = functools.partial(self._cluster.controller.sleep, self._random.uniform(1, self._end_time - start))
+        await self._delay_requests(lambda source, _: source.site == site, wait, is_only_copy=False)
+
+    async def inject_abandoned_writer(self):
+        """A writer exits while its commit is delayed, and another one saves the same name."""
+        cluster, writers = self._cluster, []
+        path = f"/outputs/ada/result-{self._random.randrange(3)}"
+
+        async def save_output(client, identity):
+            writers.append(client)
+            with contextlib.suppress(ConflictError, QuotaExceededError):
+                await client.save_output(identity, path, 5000)
+
+        async def replace_writer():
+            cluster.workload.start_action(save_output, "ada")
+            await cluster.controller.sleep(1.0)
+            writers[0].crash()
+            await cluster.controller.sleep(0.1)
+            cluster.workload.start_action(save_output, "ada")
+            await self._hold_fault(*writers)
+
+        def is_first_commit(source, request):
+            return source is writers[0] and isinstance(request, CommitUpload)
+
+        await self._delay_requests(is_first_commit, replace_writer, is_only_copy=True)
 
     async def inject_message_errors(self):
         await self._set_attribute([self._cluster.network], "error_rate", self._random.choice([0.03, 0.1, 0.25]), 0.0)
@@ -177,10 +278,7 @@ class FaultInjector:
                 if not await operator.broker.call_until_answered(SERVICE, SetDraining(names, True)):
                     return self._discard_drained_servers(servers)
                 await operator.sleep(1.0)
-            # A delayed duplicate of the first request can undo one resumption.
-            for _ in range(2):
-                await operator.broker.call_until_answered(SERVICE, SetDraining(names, False))
-                await operator.sleep(8.0)
+            await operator.broker.call_until_answered(SERVICE, SetDraining(names, False))
         self._leaving_names.difference_update(names)
 
     def _discard_drained_servers(self, servers):

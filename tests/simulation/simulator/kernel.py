@@ -5,6 +5,7 @@ A crash drops a process's coroutines without resuming them, so simulated code mu
 
 import heapq
 import itertools
+import math
 import random
 
 from costage.model.errors import CostageError
@@ -92,11 +93,16 @@ class Process:
         self.incarnation = 0
         self.is_running = self.is_paused = self.is_mute = self.is_removed = False
         self.clock_offset = 0.0
+        self.crashed_at = math.inf
         self.deferred_events = []
 
     @property
     def is_responsive(self):
         return self.is_running and not (self.is_paused or self.is_mute)
+
+    @property
+    def is_retired(self):
+        return self.is_removed
 
     def get_time(self):
         return START_TIME + self.clock_offset + self.kernel.now
@@ -111,6 +117,7 @@ class Process:
     def crash(self):
         self.incarnation += 1
         self.is_running = self.is_paused = False
+        self.crashed_at = self.kernel.now
         self.deferred_events.clear()
 
     def resume(self):

@@ -7,6 +7,7 @@ from costage.model.identity import Identity
 from costage.model.jobs import Notice, NoticeKind, RevokePolicy
 from costage.model.shares import split_shares, split_workers
 from costage.model.tasks import count_tasks
+from costage.protocol.upload_api import FinishTask
 from costage.worker.job_directory import ShareResult
 from tests.simulation.simulator.clients import Client
 from tests.simulation.simulator.kernel import Task
@@ -20,6 +21,8 @@ class WorkerGroup(Client):
         super().__init__(cluster, f"job-{attempt.job_id}.{attempt.attempt}", site)
         self.attempt = attempt
         self.results = []
+        self.task_checksums = {}
+        """By index, the checksum of the output of each task that has read all of its inputs and exited with 0."""
         self.is_stopping = False
 
     def launch_workers(self, job, files):
@@ -43,8 +46,7 @@ class WorkerGroup(Client):
                 await self.sleep(self.random.uniform(0, 2))
             if index == 0:
                 await self.save_output(identity, f"/outputs/{job.user}/job-{job.job_id}", self.random.randint(0, 9999))
-            if self.random.random() < 0.04:
-                result = ShareResult(index, "exit_status", "the command exited with status 1")
+            result = await self._finish_task(identity, job, index)
         except CostageTimeoutError:
             result = ShareResult(index, "revoked", _STARVATION_NOTICE.reason)
         except CostageError as error:
@@ -52,6 +54,18 @@ class WorkerGroup(Client):
         self.results.append(result)
         if len(self.results) == len(self.attempt.share_indexes):
             self.crash()
+
+    async def _finish_task(self, identity, job, index):
+        """Each attempt uses another name, so that no attempt hides what an earlier one left."""
+        path, is_staged = f"/outputs/{job.user}/{job.job_id}/{index}/part-{self.name}", bool(job.spec.output_globs)
+        output = await self.save_output(identity, path, self.random.randint(0, 9999), is_staged)
+        if self.random.random() < 0.1:
+            return ShareResult(index, "exit_status", "the command exited with status 1")
+        self.task_checksums[index] = output.checksum
+        if is_staged:
+            request = FinishTask(index, (output.content_id,))
+            await self.cluster.names.send_request(self, identity, request, path, output.checksum)
+        return ShareResult(index)
 
     async def _read_input(self, identity, path):
         try:

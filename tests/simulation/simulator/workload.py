@@ -2,6 +2,8 @@
 
 import contextlib
 
+from msgspec.structs import replace
+
 from costage.model.errors import ConflictError, CostageError, JobRefusedError, PathNotFoundError, QuotaExceededError
 from costage.model.identity import Identity
 from costage.model.jobs import ANY_SITE, JobKind, JobSpec, RevokePolicy
@@ -25,10 +27,11 @@ class Workload:
         for action in self._random.choices(actions, weights, k=self._random.randint(10, 28)):
             self._cluster.controller.call_later(duration * self._random.random() ** 1.5, self.start_action, action)
 
-    def start_action(self, action, user=None):
+    def start_action(self, action, user=None, site=None):
         """Run `action(client, identity)` in a new client process."""
         cluster = self._cluster
-        site = self._random.choice([agent.site for agent in cluster.agents if agent.site != cluster.destroyed_site])
+        sites = [agent.site for agent in cluster.agents if agent.site != cluster.destroyed_site]
+        site = site if site in sites else self._random.choice(sites)
         client = Client(cluster, f"client-{len(self.clients)}", site).start()
         self.clients.append(client)
 
@@ -61,6 +64,8 @@ class Workload:
             name=client.name,
             on_revoke=generator.choice(list(RevokePolicy)),
         )
+        if spec.kind is JobKind.COMPUTE and generator.random() < 0.4:
+            spec = replace(spec, output_globs=("part-*",))
         try:
             # A user may repeat a submission under its name.
             for _ in range(generator.choice([1, 1, 2])):
@@ -75,6 +80,10 @@ class Workload:
                 if generator.random() < 0.2:
                     await client.sleep(generator.uniform(0, 8))
                     await client.broker.call_until_answered(identity, request)
+            if generator.random() < 0.5:
+                while not self._cluster.state.job_statuses[view.id].state.is_final:
+                    await client.sleep(1.0)
+                await client.broker.call_until_answered(identity, RetryJob(str(view.id)))
 
     async def _read_file(self, client, identity):
         for path in self._draw_paths(identity, 2):
@@ -96,9 +105,15 @@ class Workload:
             return await self.remove_output(client, identity, path)
         self._cluster.durability.record_removal_request(path)
         with contextlib.suppress(ConflictError, PathNotFoundError):
-            await client.broker.call_until_answered(identity, RenameOutput(path, new_path, True))
+            await self._cluster.names.send_request(client, identity, RenameOutput(path, new_path, True), path)
+
+    async def reuse_name(self, client, identity):
+        await client.sleep(0.01)
+        await self.remove_output(client, identity, path := self._draw_output_path(identity))
+        with contextlib.suppress(ConflictError, QuotaExceededError):
+            await client.save_output(identity, path, 5000)
 
     async def remove_output(self, client, identity, path):
         self._cluster.durability.record_removal_request(path)
         with contextlib.suppress(ConflictError, PathNotFoundError):
-            await client.broker.call_until_answered(identity, RemoveOutput(path))
+            await self._cluster.names.send_request(client, identity, RemoveOutput(path), path)

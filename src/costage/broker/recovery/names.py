@@ -61,13 +61,22 @@ def assign_name(runner: CoreRunner, output: Output, may_displace: Callable[[Outp
     """Record `output` instead of its file's present name. `may_displace` receives the output that has its path."""
     namespace, state = runner.follower.namespace, runner.follower.state
     holder = namespace.get_output(output.path)
-    if previous := find_output(namespace, output.file_id):
-        runner.apply_changes([Removal("Output", previous.path)])
+    previous, fallback = find_output(namespace, output.file_id), _move_to_fallback_path(output)
+
+    def is_path_free() -> bool:
+        try:
+            check_output_name(namespace, state, Identity(output.owner, is_admin=True), output.path, False)
+        except OSError:
+            return False
+        return True
+
     if holder and holder != previous and may_displace(holder):
         runner.apply_changes([Removal("Output", holder.path), _move_to_fallback_path(holder)])
-    try:
-        check_output_name(namespace, state, Identity(output.owner, is_admin=True), output.path, False)
-    except OSError:
-        output = _move_to_fallback_path(output)
+    if previous == fallback and not is_path_free():
+        return
+    if previous:
+        runner.apply_changes([Removal("Output", previous.path)])
+    if not is_path_free():
+        output = fallback
     runner.apply_changes([output])
     _logger.warning("recovered the output %s", output.path)

@@ -118,7 +118,7 @@ class PieceSearch:
         self._shrunk_file_ids: set[int] = set()
         """The outputs of which a tombstone has removed a replica."""
         self._labels: dict[int, Output] = {}
-        """By content id, the latest label that has not been applied."""
+        """By content id, the latest label, or else the manifest's name, until the output has that name."""
 
     def observe_change(self, old: Change | None, new: Change | None) -> None:
         match new:
@@ -197,7 +197,7 @@ class PieceSearch:
         content_id, generation = piece.key
         if piece.label:
             label = msgspec.msgpack.decode(piece.label, type=Output)
-            if label.renamed_at >= self._labels.get(content_id, label).renamed_at:
+            if content_id not in self._labels or label.renamed_at > self._labels[content_id].renamed_at:
                 self._labels[content_id] = label
         if replica := self._find_replica(piece.key, server.site):
             layout = self._state.layouts[replica.layout_id]
@@ -246,8 +246,10 @@ class PieceSearch:
         file_id, label = self._find_file_id(content_id), self._labels[content_id]
         if file_id is not None and (output := find_output(self._context.namespace, file_id)):
             if label.renamed_at >= output.renamed_at and label.path != output.path:
+                # The label stays, because the tombstone or label of the path's holder may be on a late server.
                 self._assign_name(replace(label, file_id=file_id))
-            del self._labels[content_id]
+            else:
+                del self._labels[content_id]
 
     def _assign_name(self, output: Output) -> None:
         def may_displace(holder: Output) -> bool:
@@ -287,7 +289,8 @@ class PieceSearch:
             if (file_id := self._find_file_id(content_id)) is None:
                 file_id = self._state.next_file_id
             if not self._context.namespace.get_files([file_id]):
-                self._assign_name(replace(self._describe_output(content_id), file_id=file_id))
+                label = self._labels[content_id] = self._describe_output(content_id)
+                self._assign_name(replace(label, file_id=file_id))
             self._recovered_file_ids[content_id] = file_id
             self._runner.apply_changes(self._list_adoptions(file_id, replicas))
         self._pending_ids.remove(content_id)

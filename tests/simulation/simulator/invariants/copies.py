@@ -115,7 +115,7 @@ class CopyChecker:
             self._cluster.event_counts[f"{new.state.name.lower()} replica"] += 1
             if new.state is ReplicaState.SEALED and not (self.is_stored(*copy) or self.detect_loss(*copy)):
                 raise InvariantError("false seal", f"the disks have never held all blocks of {new}")
-            if old and old.is_damaged:
+            if old and old.is_damaged and old.generation == new.generation:
                 return
             if new.state is ReplicaState.DAMAGED and not new.size:
                 row = self._cluster.state.layouts[new.layout_id].get_row(new.content_id, 0)

@@ -12,7 +12,7 @@ from tests.simulation.simulator.invariants import InvariantError
 class DurabilityChecker:
     def __init__(self, cluster):
         self._cluster = cluster
-        self._commits = {}
+        self.commits = {}
         """By checksum, which is unique, the commit requests that clients have sent."""
         self._committed_outputs = {}
         self._removal_counts = Counter()
@@ -22,7 +22,7 @@ class DurabilityChecker:
         cluster.controller.call_periodically(1.0, self._forget_repaired_failures)
 
     def record_commit_request(self, commit):
-        self._commits[commit.checksum] = commit
+        self.commits[commit.checksum] = commit
 
     def record_removal_request(self, path):
         self._removal_counts[path] += 1
@@ -50,7 +50,7 @@ class DurabilityChecker:
                 self._cluster.event_counts["repaired output"] += 1
                 self._failed_sites[output.content_id].clear()
 
-    def _was_moved_aside(self, output):
+    def was_moved_aside(self, output):
         state, directory = self._cluster.state, f"/outputs/{output.owner}/earlier-attempts/{output.job_id}/"
         is_moved = any(
             each.file_id == output.file_id and each.path.startswith(directory) for each in state.outputs.values()
@@ -58,7 +58,7 @@ class DurabilityChecker:
         return is_moved and output.attempt < state.job_statuses[output.job_id].attempt
 
     def _observe_change(self, old, new):
-        if isinstance(old, Output) and new is None and not self._was_moved_aside(old):
+        if isinstance(old, Output) and new is None and not self.was_moved_aside(old):
             self._removal_counts[old.path] -= 1
             if self._removal_counts[old.path] < 0:
                 raise InvariantError("lost name", f"{old.path} was removed more often than requested")
@@ -67,7 +67,7 @@ class DurabilityChecker:
             if first.file_id != new.file_id:
                 raise InvariantError("repeated commit", f"{new} was committed before, as {first}")
             if first is new:
-                self._check_copies(self._commits[new.checksum], new)
+                self._check_copies(self.commits[new.checksum], new)
 
     def _check_copies(self, commit, output):
         copies = self._cluster.copies

@@ -56,7 +56,7 @@ class ReadChecker:
         if bytes(part.data) != expected:
             raise InvariantError("wrong data", f"block {part.block_number} of content {file.content_id:016x}")
 
-    def _has_ended(self, client):
+    def has_ended(self, client):
         """Return whether `client` is the workers of an attempt that the broker has ended."""
         if not (attempt := getattr(client, "attempt", None)):
             return False
@@ -72,9 +72,15 @@ class ReadChecker:
             or isinstance(error, CostageTimeoutError)
             or (isinstance(error, IntegrityError) and is_corrupt_on_tape and record.path in str(error))
             or (isinstance(error, PathNotFoundError | ConflictError) and not record.has_stable_name)
-            or (isinstance(error, AuthenticationError | ReservationRevokedError) and self._has_ended(record.client))
+            or (isinstance(error, AuthenticationError | ReservationRevokedError) and self.has_ended(record.client))
         ):
             raise InvariantError("failed read", f"{record.client.name} got {error!r} for {record.path}")
+
+    def _has_route(self, client, server):
+        can_call = self._cluster.network.can_call
+        return can_call(client, server) or any(
+            can_call(client, other) and can_call(other, server) for other in self._cluster.list_servers()
+        )
 
     def _has_reachable_copy(self, record):
         cluster, client, file = self._cluster, record.client, self._find_file(record.path)
@@ -87,7 +93,7 @@ class ReadChecker:
             and cluster.copies.is_stored(
                 replica.site,
                 PieceKey(replica.content_id, replica.generation),
-                lambda server: cluster.network.can_call(client, server),
+                lambda server: self._has_route(client, server),
             )
             for replica in cluster.state.files.list_replicas(file.file_id)
         )

@@ -4,7 +4,7 @@ from collections import Counter
 
 from costage.model.jobs import STARVATION_CODE, Job, JobKind, JobPlan, JobState, JobStatus, RevokePolicy
 from costage.model.records import Replica, ReplicaState
-from costage.model.tasks import decode_task_set
+from costage.model.tasks import count_tasks, decode_task_set
 from tests.simulation.simulator.invariants import InvariantError
 
 _CHECK_INTERVAL = 2.0
@@ -93,6 +93,7 @@ class ReservationChecker:
             self._check_staging(job)
         elif new.state is JobState.COMPLETED and job.spec.kind is JobKind.COMPUTE:
             self._check_success(job, new)
+            self._check_outputs(job)
 
     def _check_staging(self, job):
         for file_id, site in self._list_sources(self._state.job_plans[job.job_id]):
@@ -111,12 +112,22 @@ class ReservationChecker:
 
     def _check_success(self, job, status):
         indexes = {
-            result.index
+            index
             for (job_id, _), group in self.worker_groups.items()
-            for result in group.results
-            if job_id == job.job_id and not result.reason_code
+            for index in group.task_checksums
+            if job_id == job.job_id
         }
         # The broker's revocations may arrive after the last exit. A worker's own one has cost it a read.
         is_starved = any(notice.reason_code == STARVATION_CODE for notice in status.notices)
         if len(indexes) < job.worker_count or (is_starved and job.spec.on_revoke is not RevokePolicy.CONTINUE):
             raise InvariantError("false success", f"job {job.job_id} completed with shares {indexes}: {status}")
+
+    def _check_outputs(self, job):
+        """The job's directory has one output of each task, from a run that succeeded."""
+        indexes = {
+            checksum: index for group in self.worker_groups.values() for index, checksum in group.task_checksums.items()
+        }
+        directory = f"/outputs/{job.user}/{job.job_id}/"
+        outputs = [output for path, output in self._state.outputs.items() if path.startswith(directory)]
+        if sorted(indexes.get(output.checksum, -1) for output in outputs) != list(range(count_tasks(job))):
+            raise InvariantError("wrong result", f"job {job.job_id} completed with {[each.path for each in outputs]}")
