@@ -14,3 +14,14 @@ def test_output_gets_its_name_when_a_late_server_shows_that_the_previous_version
     advance_until(cluster, lambda: task.is_done)
     cluster.wait_for_convergence()
     check_restore(cluster, sequence, [server.name for server in cluster.list_servers(site)])
+
+
+def test_removed_output_stays_removed_although_one_site_has_lost_its_tombstones(create_cluster):
+    cluster = create_cluster(archive=3, east=3, west=3)
+    save_output(cluster)
+    sequence = len(cluster.etcd.deltas)
+    cluster.workload.start_action(lambda client, _: cluster.workload.remove_output(client, USER, PATH))
+    cluster.wait_for_convergence()
+    for server in cluster.list_servers("east"):
+        server.replace_disk(server.create_disk())
+    assert not check_restore(cluster, sequence, cluster.servers.keys() - {"east-0"}).outputs

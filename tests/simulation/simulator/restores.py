@@ -159,7 +159,7 @@ class Restore:
 
 
 def check_restore(cluster, sequence, early_names):
-    """Restore the state after the delta `sequence`. At first, only the servers in `early_names` answer."""
+    """Restore and return the state after the delta `sequence`. At first, only the servers in `early_names` answer."""
     restore = Restore(cluster)
     with (
         patch.object(search, "ServerAdmin", MockServerAdmin),
@@ -169,3 +169,4 @@ def check_restore(cluster, sequence, early_names):
     ):
         asyncio.run(restore.restore_backup(sequence, early_names))
     restore.check_outputs()
+    return restore.follower.state

@@ -232,15 +232,28 @@ class PieceSearch:
         return [replica for replica in replicas if replica.state is not ReplicaState.DELETING]
 
     async def _remove_erased_output(self, file_id: int) -> None:
+        """Remove an output that has a tombstone and no data. A site that lost its disks has lost its tombstones too."""
+        pending_names = {server.name for server in self._list_pending_servers()}
+        empty_copies, is_decided = set(), True
+        for replica in self._list_live_replicas(file_id):
+            # Blocks may have moved to any server of the site after the backup.
+            names = {name for name, server in self._state.servers.items() if server.site == replica.site}
+            if names & pending_names:
+                is_decided = False
+            elif not await self._query_blocks(PieceKey(replica.content_id, replica.generation), names):
+                empty_copies.add((replica.site, replica.generation))
         output = find_output(self._context.namespace, file_id)
         replicas = self._list_live_replicas(file_id)
         if output and output.content_id in self._pending_ids:
             return
         # A repair may have started between the tombstones of the two replicas.
-        if output and not any(replica.is_readable for replica in replicas):
+        if output and not any(
+            each.is_readable and (each.site, each.generation) not in empty_copies for each in replicas
+        ):
             self._runner.apply_changes(replace(replica, state=ReplicaState.DELETING) for replica in replicas)
             self._runner.apply_changes([Removal("Output", output.path)])
-        self._shrunk_file_ids.remove(file_id)
+        if is_decided:
+            self._shrunk_file_ids.remove(file_id)
 
     async def _apply_label(self, content_id: int) -> None:
         file_id, label = self._find_file_id(content_id), self._labels[content_id]
