@@ -1,6 +1,7 @@
 """Directed restores in the simulated cluster."""
 
-from tests.simulation.scenarios import PATH, USER, advance_until, list_safe_sites, save_output
+from costage.protocol.admin_api import SetDraining
+from tests.simulation.scenarios import PATH, USER, advance_until, call_broker, list_safe_sites, save_output
 from tests.simulation.simulator.clients import Client
 from tests.simulation.simulator.kernel import Task
 from tests.simulation.simulator.restores import check_restore
@@ -25,3 +26,13 @@ def test_removed_output_stays_removed_although_one_site_has_lost_its_tombstones(
     for server in cluster.list_servers("east"):
         server.replace_disk(server.create_disk())
     assert not check_restore(cluster, sequence, cluster.servers.keys() - {"east-0"}).outputs
+
+
+def test_output_that_moved_to_late_servers_survives_the_tombstones_of_its_former_replicas(create_cluster):
+    cluster = create_cluster(archive=4, east=4)
+    former_generations = {each.generation for each in cluster.state.files.list_replicas(save_output(cluster).file_id)}
+    sequence, names = len(cluster.etcd.deltas), ("archive-0", "archive-1", "east-0", "east-1")
+    advance_until(cluster, lambda: not call_broker(cluster, SetDraining(names, True)))
+    cluster.wait_for_convergence()
+    assert former_generations.isdisjoint(each.generation for each in cluster.state.files.iterate_replicas())
+    check_restore(cluster, sequence, names)

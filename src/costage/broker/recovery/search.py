@@ -22,6 +22,7 @@ from costage.model.errors import CostageError, UnavailableError
 from costage.model.file_table import FileTable, ReplicaColumns
 from costage.model.id_sets import ContentIndex, Integers
 from costage.model.records import (
+    PROVISIONAL_GENERATION_BASE,
     FileInfo,
     Output,
     RecallCompletion,
@@ -31,6 +32,7 @@ from costage.model.records import (
     Server,
     ServerState,
     UploadManifest,
+    UploadState,
 )
 from costage.model.segments import SegmentKind
 from costage.model.state import Change
@@ -233,14 +235,11 @@ class PieceSearch:
 
     async def _remove_erased_output(self, file_id: int) -> None:
         """Remove an output that has a tombstone and no data. A site that lost its disks has lost its tombstones too."""
-        pending_names = {server.name for server in self._list_pending_servers()}
-        empty_copies, is_decided = set(), True
-        for replica in self._list_live_replicas(file_id):
-            # Blocks may have moved to any server of the site after the backup.
+        # Until every server has answered, the data may be in a replica that was created after the backup.
+        empty_copies, is_decided = set(), not self._list_pending_servers()
+        for replica in self._list_live_replicas(file_id) if is_decided else ():
             names = {name for name, server in self._state.servers.items() if server.site == replica.site}
-            if names & pending_names:
-                is_decided = False
-            elif not await self._query_blocks(PieceKey(replica.content_id, replica.generation), names):
+            if not await self._query_blocks(PieceKey(replica.content_id, replica.generation), names):
                 empty_copies.add((replica.site, replica.generation))
         output = find_output(self._context.namespace, file_id)
         replicas = self._list_live_replicas(file_id)
@@ -287,11 +286,16 @@ class PieceSearch:
         state, candidate, file_id = self._state, self._candidates[content_id], self._find_file_id(content_id)
         if file_id is not None and self._context.namespace.get_files([file_id]):
             return True
-        pairs = itertools.product(state.recoveries.values(), candidate.holders)
+        generations = [generation for generation, _ in candidate.holders]
+        if upload := state.uploads.get(content_id):
+            # Only a replica that the broker created later shows that the output outlived the recorded state.
+            is_committed = upload.state is UploadState.COMMITTED
+            generations = [each for each in generations if is_committed and each < PROVISIONAL_GENERATION_BASE]
+        pairs = itertools.product(state.recoveries.values(), generations)
         return (
             candidate.manifest is not None
-            and not (content_id in state.uploads or content_id in state.removed_contents)
-            and any(recovery.covers_generation(generation) for recovery, (generation, _) in pairs)
+            and content_id not in state.removed_contents
+            and any(recovery.covers_generation(generation) for recovery, generation in pairs)
         )
 
     async def _recover_file(self, content_id: int) -> None:
