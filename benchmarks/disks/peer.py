@@ -17,7 +17,7 @@ from benchmarks.goodput.worker import JobFile
 from costage.testbed import Testbed
 from costage.testbed.tape_content import generate_content
 
-_FIRST_PORT = 1094
+_FIRST_PORT = 7094
 _CHUNK_SIZE = 2**22
 
 

@@ -99,7 +99,7 @@ def list_hard_disk_servers(layout: DirectoryLayout, topology: Topology) -> list[
 
 
 def build_config(layout: DirectoryLayout, topology: Topology, tape: TapeConfig, account: str) -> ClusterConfig:
-    port = 10000 + 2 * (zlib.crc32(bytes(layout.root)) % 10000)
+    port = int(os.environ.get("COSTAGE_TESTBED_PORT") or 10000 + 2 * (zlib.crc32(bytes(layout.root)) % 10000))
     site_names = topology.list_site_names()
     tape_site = topology.tape.site or site_names[0]
     default_site = next((site.name for site in topology.sites if site.slots), site_names[0])

@@ -6,7 +6,7 @@ from contextlib import suppress
 
 from tests.history.fault_schedule import Fault
 
-PROBE_PORT = 6999
+PROBE_PORT = 7999
 PROBE_INTERVAL = 0.05
 MIN_SILENCE = 1.0
 
