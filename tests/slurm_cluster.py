@@ -29,9 +29,12 @@ SchedulerParameters=batch_sched_delay=0,sched_interval=1
 SlurmdParameters=config_overrides
 MessageTimeout=5
 KillOnBadExit=1
+PreemptType=preempt/partition_prio
+PreemptMode=CANCEL
 NodeName=node[1-2] NodeHostname=localhost NodeAddr=127.0.0.1 Port=[26818-26819] CPUs={cpu_count} RealMemory=4000
 PartitionName=other Nodes=ALL Default=YES
-PartitionName=costage Nodes=ALL DefaultTime=1 MaxTime=120
+PartitionName=costage Nodes=ALL DefaultTime=1 MaxTime=120 GraceTime=60
+PartitionName=urgent Nodes=ALL PriorityTier=10
 """
 
 

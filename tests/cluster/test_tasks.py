@@ -1,15 +1,20 @@
 """Jobs with `--files-per-task`: each file counts once, whatever fails."""
 
+import contextlib
 import hashlib
+import itertools
 import os
+import pty
 import signal
 import subprocess
+import sys
 from collections import Counter
 
 import psutil
 import pytest
 
 import costage
+from costage.model.units import parse_size
 from costage.testbed import ArchiveFile, LinkConditions, Server, Site, Tape, Topology, wait_until
 from costage.testbed.tape_content import generate_content
 from tests.programs import require_programs
@@ -170,3 +175,60 @@ def test_tasks_run_once_across_a_restart_of_the_agent(testbed, tmp_path, finishe
     (tmp_path / "finish").touch()
     assert testbed.run_function("east", check_result, job_id).attempt == 0
     assert list_repeated_tasks(tmp_path) == []
+
+
+def test_status_shows_each_workers_usage_during_and_after_the_job(testbed, tmp_path):
+    def read_usages():
+        job = costage.Client().get_job(start_waiting_job(tmp_path))
+        wait_until(lambda: sum(worker.read_size for worker in job.get_status().workers) == 8 * FILE_SIZE)
+        assert [worker.state for worker in job.last_status.workers] == ["running"] * 2
+        (tmp_path / "finish").touch()
+        check_result(job.id)
+        script = f"{sys.executable} -c 'bytes(range(200)) * 10**6'; {SUM_SCRIPT}"
+        return check_result(submit_tasks(script, tmp_path, files_per_task=6).id, 6)
+
+    status = testbed.run_function("east", read_usages)
+    for worker in status.workers:
+        assert (worker.state, worker.read_size) == ("exited", 6 * FILE_SIZE)
+        assert worker.peak_memory_size > 200e6 and worker.cpu_time > 0 and worker.rate > 0
+    assert len(status.workers) == 2 and parse_size(status.suggested_options["memory"]) > 250e6
+    text = testbed.run_command("east", ["costage", "status", str(status.id)], check=True).stdout
+    assert "--time 1m --memory" in text and text.count("exited  600 kB") == 2
+    testbed.run_function("east", lambda: submit_tasks("true", tmp_path, dry_run=True, **status.suggested_options).id)
+
+
+def test_run_draws_progress_bars_and_each_attempt_keeps_its_logs(testbed, tmp_path):
+    def run_costage(*arguments, **options):
+        return testbed.run_command("east", ["costage", *arguments], cwd=tmp_path, **options)
+
+    script = "[ {index} = 0 ] || if [ -e finish ]; then echo second; else sleep 3; echo first; false; fi"
+    options = ["--site", "east", "--rate", "1MB/s", "--files-per-task", "6", "--name", "bars"]
+    controller, terminal = pty.openpty()
+    with open(controller, "rb", buffering=0) as screen, open(terminal, "wb"):
+        result = run_costage(
+            "run", "/data/run", *options, "--", "sh", "-c", script, stderr=terminal, env={"TERM": "xterm"}
+        )
+        text = screen.read(65536)
+    assert result.stdout == "first\n" and b"1.2 MB of 1.2 MB" in text and b"1 of 2" in text
+    (tmp_path / "finish").touch()
+    run_costage("retry", "bars", check=True)
+    run_costage("wait", "bars", check=True)
+    outputs = [run_costage("logs", "bars", *options).stdout for options in ([], ["--attempt", "0"])]
+    assert outputs == ["second\n", "first\n"] and run_costage("logs", "bars", "--attempt", "2").returncode == 2
+
+
+def test_next_job_removes_the_mount_of_a_job_whose_processes_were_all_killed(testbed, tmp_path):
+    def is_mounted():
+        return directory in testbed.run_command("east", ["cat", "/proc/self/mounts"]).stdout
+
+    job_id = testbed.run_function("east", start_waiting_job, tmp_path)
+    worker = psutil.Process(int((tmp_path / "waiting-6").read_text()))
+    directory, supervisor = worker.environ()["COSTAGE_MOUNT"], worker.parent().parent()
+    processes = [supervisor, *supervisor.children(recursive=True)]
+    assert is_mounted()
+    for signal_number, process in itertools.product([signal.SIGSTOP, signal.SIGKILL], processes):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.send_signal(signal_number)
+    (tmp_path / "finish").touch()
+    testbed.run_function("east", check_result, job_id)
+    assert not is_mounted() and not os.path.exists(directory)

@@ -24,7 +24,7 @@ _logger = logging.getLogger(__name__)
 
 def _list_facts(report: AgentReport) -> list[set[object]]:
     servers = [(server.name, server.is_reconciled, server.write_error) for server in report.servers]
-    jobs = [replace(job, read_size=None) for job in report.jobs]
+    jobs = [replace(job, read_size=None, usages=()) for job in report.jobs]
     return [set(facts) for facts in (report.sealed, report.damaged, report.deleted, jobs, servers)]
 
 

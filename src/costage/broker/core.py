@@ -5,6 +5,7 @@ from typing import Any, TypeVar
 
 from costage.broker.context import Handlers
 from costage.broker.indexes import StateIndexes
+from costage.broker.job_progress import JobProgressViews
 from costage.broker.overview import OverviewBuilder
 from costage.broker.request_guard import RequestGuard
 from costage.broker.scheduler.scheduler import Scheduler
@@ -80,12 +81,14 @@ class BrokerCore:
         self._overview = OverviewBuilder(context, self.scheduler.resources.index, self._repairer)
         self.catalog_changes = CatalogChanges(context, indexes.tape, self.scheduler.abandon_inputs)
         self._seal_waits = SealWaits(context)
+        self._progress = JobProgressViews(context, self.scheduler.handlers)
         self.handlers: Handlers = {
             **RecallFailures(context, self._overview.mover_reports).handlers,
             **names.handlers,
             **self._uploads.handlers,
             **self._tasks.handlers,
             **self.scheduler.handlers,
+            **self._progress.handlers,
             AgentReport: self._handle_agent_report,
             ContinueDrain: self._drains.continue_drain,
             GetClusterStatus: self._get_cluster_status,
@@ -143,6 +146,7 @@ class BrokerCore:
             self._replicas.handle_agent_report(site_report)
             self._restripes.handle_agent_report(now, site_report)
         probe_servers = self._servers.record_probes(now, report)
+        self._progress.handle_agent_report(now, report)
         self.scheduler.handle_agent_report(now, report)
         return AgentReply(self.context.state.epoch, self.context.state.sequence, probe_servers, deputy_sites)
 

@@ -9,7 +9,7 @@ from costage.broker.storage.outputs import OutputNames
 from costage.broker.storage.uploads import UploadManager
 from costage.model.errors import AccessDeniedError, ConflictError, UsageError
 from costage.model.identity import Identity
-from costage.model.jobs import STARVATION_CODE, Job, JobState, JobStatus, find_stop_notice
+from costage.model.jobs import STARVATION_CODE, Job, JobState, JobStatus, find_stop_notice, merge_usages
 from costage.model.paths import get_job_output_directory
 from costage.model.state import Change
 from costage.model.tasks import (
@@ -91,6 +91,7 @@ def merge_task_results(job: Job, status: JobStatus, report: JobReport) -> JobSta
     finished_tasks = report.finished_tasks or b""
     if not report.state.is_final:
         return replace(status, finished_tasks=unite_task_sets(status.finished_tasks, finished_tasks))
+    status = replace(status, usages=merge_usages(status.usages, report.usages), backend_wait=None)
     merged, failed_tasks = status, encode_task_set(report.failed_worker_indexes)
     if report.finished_tasks is not None and not job.spec.output_globs:
         # Such tasks share a directory, so the agent may find at the end that they overwrote each other's files.

@@ -1,5 +1,6 @@
 """Selecting, describing and following jobs."""
 
+import contextlib
 import sys
 import threading
 import time
@@ -8,7 +9,8 @@ from typing import Any
 
 import click
 
-from costage.cli._output import format_count, format_time, print_fields, print_message, show_progress
+from costage.cli._output import format_count, format_time, print_fields, print_message
+from costage.cli._progress import JobProgressBars
 from costage.client.client import Client
 from costage.client.jobs import Job, describe_job
 from costage.model.errors import CostageError, JobNotFoundError, QuotaExceededError
@@ -85,6 +87,7 @@ class JobReporter:
     """Reports each new state, reason and notice of a job on standard error, once."""
 
     def __init__(self, job: Job) -> None:
+        self.bars = JobProgressBars()
         self._job = job
         self._reported_key: tuple[object, ...] = ()
         self._reported_notices: set[object] = set()
@@ -95,11 +98,12 @@ class JobReporter:
         return self._follow_until(lambda state: state == JobState.RUNNING, None)
 
     def wait_for_end(self, timeout: float | None = None) -> JobView:
-        return self._follow_until(lambda state: state.is_final, timeout)
+        with contextlib.closing(self.bars):
+            return self._follow_until(lambda state: state.is_final, timeout)
 
     def report_status(self, status: JobView) -> None:
         """Thread-safe. An earlier status that arrives after the final one is ignored."""
-        with self._lock:
+        with self._lock, self.bars.hide_bars():
             if not self._has_reported_end:
                 self._has_reported_end = status.state.is_final
                 self._print_changes(status)
@@ -116,12 +120,11 @@ class JobReporter:
             print_message(describe_job(status) + (f"; estimated start {estimate}" if estimate else ""))
 
     def _follow_until(self, is_reached: Callable[[JobState], bool], timeout: float | None) -> JobView:
-        with show_progress() as update_progress:
-            for status in self._job.watch_status(timeout, PROGRESS_INTERVAL):
-                self.report_status(status)
-                if is_reached(status.state):
-                    break
-                update_progress(f"job {status.id} {status.state}, staged", status.staged_size, status.total_size)
+        for status in self._job.watch_status(timeout, PROGRESS_INTERVAL):
+            self.report_status(status)
+            if is_reached(status.state) or status.state.is_final:
+                break
+            self.bars.draw_bars(status)
         return status
 
 
@@ -146,7 +149,7 @@ def follow_logs(job: Job, *, defers_stdout: bool = False) -> Iterator[LogChunk]:
         )
 
 
-def relay_logs(chunks: Iterable[LogChunk], *, prefix_lines: bool) -> None:
+def relay_logs(chunks: Iterable[LogChunk], *, prefix_lines: bool, bars: JobProgressBars | None = None) -> None:
     """Copy the workers' output to the same streams of this process, never mixing two workers in a line."""
     streams = {"stdout": sys.stdout.buffer, "stderr": sys.stderr.buffer}
     partial_lines: dict[tuple[str, int], bytes] = {}
@@ -161,8 +164,9 @@ def relay_logs(chunks: Iterable[LogChunk], *, prefix_lines: bool) -> None:
             data = b"\n" + data
         if not data.endswith(b"\n"):
             unterminated_workers[stream] = worker_index
-        streams[stream].write(data)
-        streams[stream].flush()
+        with bars.hide_bars() if bars and streams[stream].isatty() else contextlib.nullcontext():
+            streams[stream].write(data)
+            streams[stream].flush()
 
     try:
         for chunk in chunks:
@@ -174,6 +178,8 @@ def relay_logs(chunks: Iterable[LogChunk], *, prefix_lines: bool) -> None:
             write_lines(*key, data[:end])
             partial_lines[key] = data[end:]
     finally:
+        if bars:
+            bars.close()
         for key, data in sorted(partial_lines.items()):
             write_lines(*key, data)
         if "stderr" in unterminated_workers:

@@ -21,6 +21,7 @@ def _report_until_end(job: Job, reporter: JobReporter) -> None:
         for status in job.watch_status(interval=1.0):
             if not status.state.is_final:
                 reporter.report_status(status)
+                reporter.bars.draw_bars(status)
 
 
 @click.command("run", cls=JobCommand)
@@ -46,7 +47,11 @@ def command(prefix: bool, **options: Any) -> int:
     try:
         if not reporter.wait_for_start().state.is_final:
             threading.Thread(target=_report_until_end, args=(job, reporter), daemon=True).start()
-        relay_logs(follow_logs(job, defers_stdout=options["on_revoke"] == RevokePolicy.REQUEUE), prefix_lines=prefix)
+        relay_logs(
+            follow_logs(job, defers_stdout=options["on_revoke"] == RevokePolicy.REQUEUE),
+            prefix_lines=prefix,
+            bars=reporter.bars,
+        )
         status = job.wait()
     except (KeyboardInterrupt, BrokenPipeError):
         reporter.report_status(job.cancel())
@@ -56,6 +61,8 @@ def command(prefix: bool, **options: Any) -> int:
     except UnavailableError as error:
         reporter.report_status(job.last_status)
         raise UnavailableError(f"the output of job {job.id} is incomplete: {error}") from None
+    finally:
+        reporter.bars.close()
     if status.state == JobState.FAILED and options["output"]:
         print_message("note: with --output, workers run in private directories; yours is $COSTAGE_SUBMIT_DIRECTORY")
     reporter.report_status(status)

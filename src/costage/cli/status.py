@@ -5,10 +5,16 @@ import shlex
 import click
 
 from costage.cli._jobs import format_dataset_size, format_estimated_start, format_resources, format_sources
-from costage.cli._output import format_time, json_option, print_fields, print_json
+from costage.cli._output import format_time, json_option, print_fields, print_json, print_table
 from costage.client.client import Client
-from costage.model.jobs import JobState
-from costage.model.units import format_size
+from costage.model.jobs import JobState, WorkerUsage
+from costage.model.units import format_duration, format_rate, format_size
+
+
+def _format_usage(usage: WorkerUsage) -> tuple[object, ...]:
+    durations = map(format_duration, (usage.run_time, usage.wait_time, usage.cpu_time))
+    sizes = format_size(usage.read_size), format_rate(usage.rate)
+    return usage.index, usage.state, *sizes, *durations, format_size(usage.peak_memory_size)
 
 
 @click.command("status")
@@ -41,7 +47,14 @@ def command(job: str, as_json: bool) -> None:
             "ended": format_time(status.ended_at),
             "finished tasks": f"{status.completed_task_count} of {status.task_count}" if status.task_count else None,
             "retries": status.attempt or None,
-            "failed workers": ", ".join(map(str, status.failed_worker_indexes)),
+            f"failed {'tasks' if status.task_count > status.worker_count else 'workers'}": ", ".join(
+                map(str, status.failed_worker_indexes)
+            ),
         }
         | {f"notice {number}": f"{notice.kind}: {notice.reason}" for number, notice in enumerate(status.notices, 1)}
+        | {"next time": " ".join(f"--{name} {value}" for name, value in status.suggested_options.items())}
     )
+    if status.workers:
+        click.echo()
+        header = "WORKER", "STATE", "READ", "RATE", "TIME", "WAITED", "CPU", "MEMORY"
+        print_table([header, *map(_format_usage, status.workers)])

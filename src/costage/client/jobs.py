@@ -93,6 +93,21 @@ class Job:
         else:
             yield from self._read_site_logs(status.site, ReadLogs(self.id, offsets))
 
+    def read_attempt_logs(self, attempt: int) -> Iterator[LogChunk]:
+        """Yield the output of one attempt, counted from 0, whichever site ran it."""
+        errors, request = [], ReadLogs(self.id, {}, attempt=attempt)
+        names = [site.name for site in self._session.config.sites if site.slots]
+        for name in sorted(names, key=lambda name: name != self.last_status.site):
+            try:
+                yield from self._read_site_logs(name, request)
+            except UnavailableError as error:
+                errors.append(error)
+            else:
+                if request.offsets:
+                    break
+        if errors:
+            raise errors[0]
+
     def _read_completed_logs(self, status: JobView, offsets: dict[str, int]) -> Iterator[LogChunk]:
         # Shares that an earlier attempt finished may have run at other sites.
         other_sites = [site.name for site in self._session.config.sites if site.slots and status.attempt]

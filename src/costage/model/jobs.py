@@ -2,6 +2,7 @@
 
 import enum
 from collections.abc import Iterable
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -155,23 +156,33 @@ class Notice(msgspec.Struct, frozen=True):
     """The rate of each worker from now on."""
 
 
+MAX_USAGE_VALUE = 2**52
+"""A job can write its own reports, so their values are bounded."""
+_Count = Annotated[int, msgspec.Meta(ge=0, le=MAX_USAGE_VALUE)]
+_Amount = Annotated[float, msgspec.Meta(ge=0, le=MAX_USAGE_VALUE)]
+
+
 class WorkerUsage(msgspec.Struct, frozen=True, kw_only=True):
     """The totals of one worker over all of its processes and commands. A task's usage is the difference of two."""
 
-    index: int
-    read_size: int
-    wait_time: float
+    index: _Count
+    read_size: _Count
+    wait_time: _Amount
     """The time during which any process waited. For several workers in one process, their mean."""
-    fault_wait_time: float
+    fault_wait_time: _Amount
     """The part of `wait_time` that the cluster caused, and not the worker's access pattern."""
-    cpu_time: float
-    peak_memory_size: int
-    state: str = "running"
-    """`running`, `idle` between two tasks, or `exited`."""
-    run_time: float = 0.0
+    cpu_time: _Amount
+    peak_memory_size: _Count
+    state: Literal["running", "idle", "exited"] = "running"
+    run_time: _Amount = 0.0
     """The time during which the worker had a task."""
-    rate: float = 0.0
+    rate: _Amount = 0.0
     """`read_size` over `run_time`."""
+
+
+def merge_usages(earlier: Iterable[WorkerUsage], later: Iterable[WorkerUsage]) -> tuple[WorkerUsage, ...]:
+    usages = {usage.index: usage for usage in (*earlier, *later)}
+    return tuple(usages[index] for index in sorted(usages))
 
 
 class BackendWait(msgspec.Struct, frozen=True):

@@ -62,6 +62,9 @@ class _ShareState:
     reaper_id: int
     workers: list[_Worker]
     is_running: bool = True
+    resumed_at: float = field(default_factory=time.monotonic)
+    run_time: float = 0.0
+    """Until `resumed_at`."""
     cpu_time: float = 0.0
     peak_memory_size: int = 0
     stopped_counts: dict[int, int] = field(default_factory=dict)
@@ -95,11 +98,14 @@ class SupervisorMeter:
         self._shares[share.index] = _ShareState(reaper_id, list(workers.values()))
 
     def resume_share(self, share_index: int) -> None:
-        self._shares[share_index].is_running = True
+        share = self._shares[share_index]
+        share.resumed_at, share.is_running = time.monotonic(), True
 
-    def finish_share(self, share_index: int) -> None:
+    def finish_share(self, share_index: int, peak_memory_size: int = 0) -> None:
         """Issue no more notices for a share whose commands have ended."""
-        self._shares[share_index].is_running = False
+        share = self._shares[share_index]
+        share.peak_memory_size = max(share.peak_memory_size, peak_memory_size)
+        share.is_running, share.run_time = False, _compute_run_time(share)
 
     def watch_mount(self, is_running: Callable[[], bool]) -> None:
         self._first_heartbeat_deadline = time.monotonic() + _MOUNT_START_TIME
@@ -189,6 +195,10 @@ class SupervisorMeter:
             write_report(self._report_path, SupervisorReport(next(self._sequences), usages, self._notices, is_final))
 
 
+def _compute_run_time(share: _ShareState) -> float:
+    return share.run_time + (time.monotonic() - share.resumed_at) * share.is_running
+
+
 def _build_usage(index: int, share: _ShareState) -> WorkerUsage:
     totals = list(map(sum, zip(*(worker.totals for worker in share.workers), strict=True)))
     return WorkerUsage(
@@ -196,6 +206,8 @@ def _build_usage(index: int, share: _ShareState) -> WorkerUsage:
         read_size=int(totals[0]),
         wait_time=sum(totals[1:]) / len(share.workers),
         fault_wait_time=sum(totals[cause] for cause in FAULT_CAUSES) / len(share.workers),
+        state="running" if share.is_running else "idle",
+        run_time=_compute_run_time(share),
         cpu_time=share.cpu_time,
         peak_memory_size=share.peak_memory_size,
     )

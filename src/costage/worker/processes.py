@@ -19,6 +19,7 @@ class WorkerProcess:
     def __init__(self) -> None:
         """Fork the reaper, so this process must have one thread."""
         own_socket, reaper_socket = socket.socketpair()
+        self.peak_memory_size = 0
         self.reaper_id = os.fork()
         if not self.reaper_id:
             try:
@@ -43,6 +44,7 @@ class WorkerProcess:
         if not (line := self._channel.readline()).endswith(b"\n"):
             raise ShareError("workers_lost", "the parent process of the command was killed")
         reply = msgspec.json.decode(line, type=CommandReply)
+        self.peak_memory_size = reply.peak_memory_size
         if reply.reason_code:
             raise ShareError(reply.reason_code, reply.reason)
         return reply.exit_status

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import re
+import resource
 import selectors
 import signal
 import subprocess
@@ -45,6 +46,8 @@ class CommandReply(msgspec.Struct, frozen=True):
     """Minus the signal number, if a signal killed the command."""
     reason_code: str = ""
     reason: str = ""
+    peak_memory_size: int = 0
+    """Of the largest process that has exited so far."""
 
 
 class Reaper:
@@ -66,6 +69,9 @@ class Reaper:
                 reply = CommandReply(reason_code=error.reason_code, reason=str(error))
             except OSError as error:
                 reply = CommandReply(reason_code="supervisor_failed", reason=str(error))
+            reply = msgspec.structs.replace(
+                reply, peak_memory_size=resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss * 1024
+            )
             channel.write(msgspec.json.encode(reply) + b"\n")
             channel.flush()
 

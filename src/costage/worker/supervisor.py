@@ -35,6 +35,7 @@ from costage.worker.process_tree import kill_descendants
 from costage.worker.processes import ProcessSet
 from costage.worker.publication import preload_client, publish_outputs
 from costage.worker.reaper import DRAIN_TIMEOUT, CommandRequest
+from costage.worker.stale_mounts import remove_stale_mounts
 from costage.worker.task_queue import ProgressRecorder, TaskQueue
 
 _POLL_INTERVAL = 0.05
@@ -111,6 +112,7 @@ class Supervisor:
         for share in self._shares:
             options += ["--share", *map(str, (self._workers[share.index].reaper_id, share.index, share.thread_count))]
         self._mount = stack.enter_context(contextlib.closing(Mount(environment, self._mount_log_path, options)))
+        threading.Thread(target=remove_stale_mounts, daemon=True).start()
         self._meter.watch_mount(self._mount.is_running)
         self._mount.wait_until_ready(lambda: self._check_outcome(0, self._mount_incident_path))
 
@@ -176,7 +178,6 @@ class Supervisor:
         self._meter.finish_share(worker.index)
         # After a failure, the agent starts another supervisor for the remaining tasks.
         while self._can_run_tasks() and (tasks := self._queue.take_task(worker.index)):
-            self._meter.resume_share(worker.index)
             yield tasks
             self._queue.release_worker()
 
@@ -184,11 +185,12 @@ class Supervisor:
         saves: deque[threading.Thread] = deque()
         for task, next_task in self._iterate_tasks(worker):
             self._task_indexes[worker.index] = task.index
+            self._meter.resume_share(worker.index)
             with self._record_failure(task):
                 has_run = self._run_task(worker.index, task, next_task)
                 saves.append(threading.Thread(target=self._finish_task, args=[task, has_run], daemon=True))
                 saves[-1].start()
-            self._meter.finish_share(worker.index)
+            self._meter.finish_share(worker.index, self._workers[worker.index].peak_memory_size)
             self._recorder.record_exit(task.index)
             if len(saves) > _MAX_PENDING_SAVE_COUNT:
                 saves.popleft().join()

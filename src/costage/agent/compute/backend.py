@@ -1,11 +1,12 @@
 """The interface between the agent and whatever provides a site's compute slots."""
 
+import math
 from typing import Protocol
 
 import msgspec
 
 from costage.agent.compute.accounts import Account
-from costage.model.jobs import JobState
+from costage.model.jobs import BackendWait, JobState
 from costage.worker.job_directory import JobDirectory
 
 
@@ -14,6 +15,7 @@ class Allocation(msgspec.Struct, frozen=True):
     cpu_count: int
     """For each process, like `memory_size`."""
     memory_size: int | None
+    time_limit: float = math.inf
 
 
 class Interruption(msgspec.Struct, frozen=True):
@@ -40,6 +42,9 @@ class ComputeBackend(Protocol):
 
     async def wait_for_exit(self, directory: JobDirectory) -> Interruption | None:
         """Return once no process of the job is left."""
+
+    def get_wait(self, directory: JobDirectory) -> BackendWait | None:
+        """Return what `wait_for_exit` has last learned about a job in a batch system's queue."""
 
     async def terminate_job(self, directory: JobDirectory) -> None:
         """Send SIGTERM to the supervisors, which pass it on and send SIGKILL after the grace period."""

@@ -116,6 +116,9 @@ class LocalBackend:
             child.poll()
         return None
 
+    def get_wait(self, directory: JobDirectory) -> None:
+        return None
+
     async def terminate_job(self, directory: JobDirectory) -> None:
         if session_id := _find_session(directory):
             with contextlib.suppress(ProcessLookupError):

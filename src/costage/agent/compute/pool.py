@@ -5,7 +5,7 @@ from collections.abc import Collection, Iterable
 
 import msgspec
 
-from costage.model.jobs import TaskGrant
+from costage.model.jobs import BackendWait, TaskGrant, WorkerUsage
 from costage.model.tasks import count_task_set, subtract_task_set, unite_task_sets
 from costage.worker.job_directory import Assignments
 from costage.worker.report import Progress
@@ -22,6 +22,8 @@ class JobProgress(msgspec.Struct, frozen=True):
     finished_tasks: bytes = b""
     held_worker_count: int | None = None
     grant_version: int = 0
+    usages: tuple[WorkerUsage, ...] = ()
+    backend_wait: BackendWait | None = None
 
 
 def _unite_all(bitmaps: Iterable[bytes]) -> bytes:

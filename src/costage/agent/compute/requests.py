@@ -100,8 +100,10 @@ class JobRequests:
             job, status = found
             # Decided before the read, so that no data can follow.
             has_ended = status.state.is_final and not self._runner.has_workers(job.job_id)
-            directories = [self._runner.get_directory(job, attempt) for attempt in range(status.attempt + 1)]
-            is_completed = status.state is JobState.COMPLETED
+            if not (attempts := [each for each in range(status.attempt + 1) if request.attempt in (None, each)]):
+                raise UsageError(f"invalid attempt {request.attempt}: job {job.job_id} has 0 to {status.attempt}")
+            directories = [self._runner.get_directory(job, attempt) for attempt in attempts]
+            is_completed = status.state is JobState.COMPLETED and request.attempt is None
             logs = await asyncio.to_thread(read_logs, directories, request, has_ended, is_completed)
             if logs.chunks or has_ended or asyncio.get_running_loop().time() >= deadline:
                 return logs

@@ -13,11 +13,12 @@ from costage.agent.compute import directories
 from costage.agent.compute.backend import ComputeBackend, Interruption
 from costage.agent.compute.pool import JobProgress, SupervisorPool, sum_progress
 from costage.agent.compute.tracker import Attempt
-from costage.agent.compute.watchdog import UNRESPONSIVE_CODE, Watchdog
+from costage.agent.compute.watchdog import UNRESPONSIVE_CODE, Watchdog, sum_usages
 from costage.model.errors import CostageError
-from costage.model.jobs import JobState, Notice, NoticeKind, TaskGrant
+from costage.model.jobs import BackendWait, JobState, Notice, NoticeKind, TaskGrant, WorkerUsage, merge_usages
 from costage.model.tasks import decode_task_set, encode_task_set
 from costage.worker.job_directory import Assignments, JobDirectory
+from costage.worker.report import SupervisorReport
 
 RESTART_DELAY = 10.0
 """Between starts while supervisors keep failing beside one that works, as when Slurm has no room for more."""
@@ -25,14 +26,30 @@ RESTART_DELAY = 10.0
 _logger = logging.getLogger(__name__)
 
 
-class ShareSupervisors:
+class _ReportingSupervisors:
+    def __init__(self, backend: ComputeBackend, directory: JobDirectory, worker_count: int) -> None:
+        self.watchdog = Watchdog()
+        self._backend = backend
+        self._directory = directory
+        self._worker_count = worker_count
+        self._usages: tuple[WorkerUsage, ...] = ()
+
+    async def _read_reports(self) -> dict[str, SupervisorReport]:
+        reports = await asyncio.to_thread(directories.read_reports, self._directory)
+        self._usages = merge_usages(self._usages, sum_usages(reports, self._worker_count))
+        return reports
+
+    def _is_waiting(self, directory: JobDirectory) -> bool:
+        """The silence of a suspended supervisor is no fault."""
+        return bool((self._backend.get_wait(directory) or BackendWait()).reason_code)
+
+
+class ShareSupervisors(_ReportingSupervisors):
     """They start together, at the launch."""
 
     def __init__(self, backend: ComputeBackend, directory: JobDirectory, thread_counts: dict[int, int]) -> None:
         """`thread_counts` has the workers of each share that the attempt runs."""
-        self.watchdog = Watchdog()
-        self._backend = backend
-        self._directory = directory
+        super().__init__(backend, directory, max(thread_counts) + 1)
         self._thread_counts = thread_counts
 
     async def wait_for_exit(self, handle_progress: Callable[[JobProgress], None]) -> Interruption | None:
@@ -40,6 +57,8 @@ class ShareSupervisors:
             polling = tasks.create_task(self._poll_progress(handle_progress))
             interruption = await self._backend.wait_for_exit(self._directory)
             polling.cancel()
+        await self._read_reports()
+        handle_progress(JobProgress(usages=self._usages))
         return interruption
 
     async def _poll_progress(self, handle_progress: Callable[[JobProgress], None]) -> None:
@@ -50,10 +69,18 @@ class ShareSupervisors:
             progress = sum_progress(progresses.values())
             indexes = self._thread_counts.keys() - decode_task_set(progress.exited_tasks)
             held_count = None if self._backend.holds_idle_slots else sum(map(self._thread_counts.__getitem__, indexes))
-            handle_progress(replace(progress, held_worker_count=held_count))
+            handle_progress(
+                replace(
+                    progress,
+                    held_worker_count=held_count,
+                    usages=self._usages,
+                    backend_wait=self._backend.get_wait(self._directory),
+                )
+            )
 
     async def read_notices(self) -> list[Notice]:
-        return self.watchdog.handle_reports(await asyncio.to_thread(directories.read_reports, self._directory))
+        reports = await self._read_reports()
+        return [] if self._is_waiting(self._directory) else self.watchdog.handle_reports(reports)
 
     async def terminate_workers(self) -> None:
         await self._backend.terminate_job(self._directory)
@@ -62,7 +89,7 @@ class ShareSupervisors:
         await self._backend.kill_job(self._directory)
 
 
-class TaskSupervisors:
+class TaskSupervisors(_ReportingSupervisors):
     """They start and end with the job's width. The loss of one costs only its running tasks."""
 
     def __init__(
@@ -76,9 +103,7 @@ class TaskSupervisors:
         may_start: bool,
     ) -> None:
         """`get_grant` returns None while the agent's state may be old."""
-        self.watchdog = Watchdog()
-        self._backend = backend
-        self._directory = directory
+        super().__init__(backend, directory, attempt.max_width)
         self._get_grant = get_grant
         self._get_rate = get_rate
         self._start_supervisor = start_supervisor
@@ -110,12 +135,22 @@ class TaskSupervisors:
                     if pool.supervisors[rank] is None and self._select_supervisor(rank).handle_path.exists():
                         self._stopped_ranks.add(rank)
                         tasks.create_task(self._backend.terminate_job(self._select_supervisor(rank)))
-                handle_progress(progress := pool.build_progress())
+                progress = replace(pool.build_progress(), usages=self._usages, backend_wait=self._get_wait())
+                handle_progress(progress)
                 if not pool.supervisors and (self._is_stopping or pool.is_exhausted):
                     return self._cancellation or (None if progress.started_tasks else self._start_failure)
                 with contextlib.suppress(TimeoutError):
                     await asyncio.wait_for(self._has_exit.wait(), self._backend.progress_interval)
                 self._has_exit.clear()
+
+    def _get_wait(self) -> BackendWait | None:
+        """The job waits only if none of its supervisors runs."""
+        waits = (self._backend.get_wait(self._select_supervisor(rank)) for rank in self._pool.supervisors)
+        return min(
+            filter(None, waits),
+            key=lambda wait: wait.reason_code,
+            default=None if self._pool.supervisors else BackendWait(),
+        )
 
     async def _read_progress(self, ranks: list[int]) -> None:
         for rank, progress in (await asyncio.to_thread(directories.read_progress, self._directory, ranks)).items():
@@ -153,13 +188,16 @@ class TaskSupervisors:
                 self._cancellation = interruption
                 await self.terminate_workers()
         await self._read_progress([rank])
+        await self._read_reports()
         self._pool.handle_exit(rank)
         self._has_exit.set()
 
     async def read_notices(self) -> list[Notice]:
         """An unresponsive supervisor is killed, and the job continues."""
-        reports = await asyncio.to_thread(directories.read_reports, self._directory)
-        ranks = {str(rank): rank for rank in self._pool.supervisors}
+        reports = await self._read_reports()
+        ranks = {
+            str(rank): rank for rank in self._pool.supervisors if not self._is_waiting(self._select_supervisor(rank))
+        }
         notices = self.watchdog.handle_reports(
             {rank: report if rank in ranks else replace(report, is_final=True) for rank, report in reports.items()}
         )

@@ -144,6 +144,8 @@ class JobTracker:
             exited_tasks=progress.exited_tasks,
             held_worker_count=progress.held_worker_count,
             grant_version=progress.grant_version,
+            usages=progress.usages,
+            backend_wait=progress.backend_wait,
             read_size=self.read_sizes.get(attempt.job_id),
         )
 
@@ -299,14 +301,15 @@ class JobTracker:
         """No worker is left. `error` is what the supervisor printed, and explains the shares without a result."""
         attempt = self._attempts[job_id]
         failures = _list_failures(attempt, results, error)
-        started_indexes = decode_task_set(self._progress.pop(job_id, JobProgress()).started_tasks)
+        progress = self._progress.pop(job_id, JobProgress())
         self._unstarved_tasks.pop(job_id, None)
         self.read_sizes.pop(job_id, None)
         if attempt.max_width:
-            outcome = _decide_task_outcome(attempt, failures, interruption, started_indexes)
+            outcome = _decide_task_outcome(attempt, failures, interruption, decode_task_set(progress.started_tasks))
         else:
             outcome = _decide_outcome(attempt, failures, interruption)
-        self._save_attempt(replace(attempt, outcome=outcome))
+        usages = tuple(replace(usage, state="exited") for usage in progress.usages)
+        self._save_attempt(replace(attempt, outcome=replace(outcome, usages=usages)))
         self._changed_ids[job_id] = None
 
 

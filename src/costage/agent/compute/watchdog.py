@@ -1,13 +1,34 @@
 """Follows the reports of one attempt's supervisors, and notices when one of them stops. Sans-I/O."""
 
+from collections import defaultdict
 from collections.abc import Mapping
 
-from costage.model.jobs import Notice, NoticeKind, WorkerUsage
+from msgspec.structs import replace
+
+from costage.model.jobs import MAX_USAGE_VALUE, Notice, NoticeKind, WorkerUsage
 from costage.worker.report import REPORT_INTERVAL, SupervisorReport
 
+_SUMMED_FIELDS = ("read_size", "wait_time", "fault_wait_time", "cpu_time", "run_time")
 UNRESPONSIVE_CODE = "unresponsive"
 MAX_MISSED_REPORT_COUNT = 5
 """A worker that gets no data is starved after this long, and a silent supervisor would not say so."""
+
+
+def sum_usages(reports: Mapping[str, SupervisorReport], worker_count: int) -> tuple[WorkerUsage, ...]:
+    """Return each worker's totals, over the supervisors that have run it in turn."""
+    usages: dict[int, list[WorkerUsage]] = defaultdict(list)
+    for rank in sorted(reports, key=lambda rank: (len(rank), rank)):
+        for usage in reports[rank].usages:
+            usages[usage.index].append(replace(usage, state="exited") if reports[rank].is_final else usage)
+    results = []
+    for index in sorted(usages.keys() & range(worker_count)):
+        totals = {
+            name: min(sum(getattr(usage, name) for usage in usages[index]), MAX_USAGE_VALUE) for name in _SUMMED_FIELDS
+        }
+        totals["peak_memory_size"] = max(usage.peak_memory_size for usage in usages[index])
+        totals["rate"] = min(totals["read_size"] / totals["run_time"], MAX_USAGE_VALUE) if totals["run_time"] else 0.0
+        results.append(replace(usages[index][-1], **totals))
+    return tuple(results)
 
 
 class Watchdog:
