@@ -7,6 +7,8 @@ import random
 import socket
 import time
 
+from msgspec.structs import replace
+
 from costage.blockserver.disk.piece import PieceFile
 from costage.blockserver.service import run_server
 from costage.model.config import ServerConfig, split_address
@@ -107,3 +109,21 @@ async def read_block(connection, key, number, length=BLOCK_SIZE, grant=b""):
 
 async def read_pages(connection, key, extents, grant=b""):
     return await _read(connection.read_pages, key, grant, extents, sum(length for *_, length in extents))
+
+
+@contextlib.asynccontextmanager
+async def start_paused_proxy(server, resumed):
+    """Yield `server` with an address that forwards nothing until the event `resumed` is set."""
+
+    async def copy_stream(reader, writer):
+        with contextlib.closing(writer), contextlib.suppress(ConnectionError):
+            while data := await reader.read(BLOCK_SIZE):
+                writer.write(data)
+
+    async def forward_connection(reader, writer):
+        await resumed.wait()
+        server_reader, server_writer = await asyncio.open_connection(*split_address(server.address))
+        await asyncio.gather(copy_stream(reader, server_writer), copy_stream(server_reader, writer))
+
+    with contextlib.closing(await asyncio.start_server(forward_connection, "127.0.0.1", 0)) as proxy:
+        yield replace(server, address=f"127.0.0.1:{proxy.sockets[0].getsockname()[1]}")

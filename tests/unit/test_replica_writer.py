@@ -3,9 +3,7 @@ import contextlib
 from collections import Counter
 
 import pytest
-from msgspec.structs import replace
 
-from costage.model.config import split_address
 from costage.model.errors import IntegrityError, UnavailableError
 from costage.model.striping.codes import reconstruct_block
 from costage.model.striping.domains import build_layout
@@ -13,7 +11,7 @@ from costage.model.striping.geometry import BLOCK_SIZE, BLOCK_SIZES
 from costage.protocol.block import PieceKey
 from costage.transfer.send_pacer import SendPacer
 from costage.transfer.writer import CONNECTION_WINDOW, PREFETCH_BLOCK_COUNT, ReplicaWriter, StragglerSet
-from tests.block_servers import BlockServers, create_block, read_block
+from tests.block_servers import BlockServers, create_block, read_block, start_paused_proxy
 
 KEY = PieceKey(12345, 1)
 NAMES = ("a", "b", "c", "d")
@@ -50,24 +48,6 @@ async def list_stored_blocks(cluster, names=NAMES):
 
 def list_expected_blocks(size, names=NAMES):
     return {name: sorted(numbers) for name, numbers in LAYOUT.map_blocks(KEY.content_id, size).items() if name in names}
-
-
-@contextlib.asynccontextmanager
-async def start_paused_proxy(server, resumed):
-    """Yield `server` with an address that forwards nothing until the event `resumed` is set."""
-
-    async def copy_stream(reader, writer):
-        with contextlib.closing(writer), contextlib.suppress(ConnectionError):
-            while data := await reader.read(BLOCK_SIZE):
-                writer.write(data)
-
-    async def forward_connection(reader, writer):
-        await resumed.wait()
-        server_reader, server_writer = await asyncio.open_connection(*split_address(server.address))
-        await asyncio.gather(copy_stream(reader, server_writer), copy_stream(server_reader, writer))
-
-    with contextlib.closing(await asyncio.start_server(forward_connection, "127.0.0.1", 0)) as proxy:
-        yield replace(server, address=f"127.0.0.1:{proxy.sockets[0].getsockname()[1]}")
 
 
 @pytest.mark.parametrize("size", [1, BLOCK_SIZE - 1, BLOCK_SIZE, BLOCK_SIZE + 1, 7 * BLOCK_SIZE + 4])

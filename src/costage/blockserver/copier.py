@@ -1,24 +1,35 @@
-"""Fills and repairs: reads verified blocks from any source, and writes those that a replica at this site lacks."""
+"""Coordinates fills and repairs, which store the blocks that a replica at this site lacks.
+
+Each server fetches its own piece of a large file, if a source has the same stripes. Whatever then remains passes
+through the coordinator, which can reconstruct blocks and compute parity.
+"""
 
 import asyncio
 import contextlib
+import itertools
 import ssl
 import time
 from collections.abc import AsyncIterator, Sequence
 
+from msgspec.structs import replace
+
+from costage.blockserver.disk.driver import Disk
+from costage.blockserver.fetch_plan import FetchPlan
+from costage.blockserver.fetcher import PieceFetcher
 from costage.model.config import ServerConfig
 from costage.model.errors import UnavailableError
 from costage.model.striping.geometry import BLOCK_SIZE, count_blocks
 from costage.model.striping.health import DECODING_DISTANCE
 from costage.model.striping.tags import TaggedBlock
 from costage.protocol.block import PieceKey
-from costage.protocol.block_admin import CopyFile, CopyResult, CopyServer
+from costage.protocol.block_admin import MAX_UNDIVIDED_COPY_SIZE, CopyFile, CopyResult, CopyServer, FetchPiece
 from costage.protocol.capabilities import CapabilityAuthority, RequestClass
 from costage.transfer.admin import ServerAdmin
 from costage.transfer.pool import ConnectionPool
 from costage.transfer.read.reader import BlockReader
 from costage.transfer.read.sources import SourceFile
 from costage.transfer.send_pacer import SendPacer
+from costage.transfer.token_bucket import TokenBucket
 from costage.transfer.writer import ReplicaWriter, StragglerSet, cancel_tasks
 
 MEMORY_BUDGET = 96 * BLOCK_SIZE
@@ -33,8 +44,6 @@ _MAX_WINDOW_SIZE = 16 * BLOCK_SIZE
 _START_RATE_FRACTION = 0.6
 # A fill queues behind itself on a link. If its blocks were due at once, the reader would hedge them over that link.
 _BLOCK_SLACK = 1.0
-# Up to this size, a fill writes all blocks instead of asking every server which ones an earlier attempt stored.
-_MAX_BLIND_FILL_SIZE = 32 * BLOCK_SIZE
 
 
 class _BlockSource:
@@ -66,6 +75,7 @@ class Copier:
     def __init__(
         self,
         server: ServerConfig,
+        disk: Disk,
         authority: CapabilityAuthority,
         tls_context: ssl.SSLContext,
         forwarders: Sequence[ServerConfig],
@@ -80,23 +90,55 @@ class Copier:
         }
         self._stragglers = StragglerSet()
         self._window_size = min(int(server.rate * _WINDOW_DURATION), _MAX_WINDOW_SIZE)
-        self._start_rate = _START_RATE_FRACTION * server.rate
-        self._pacer = SendPacer(self._start_rate)
-        self._next_start_time = 0.0
+        self._pacer = SendPacer(_START_RATE_FRACTION * server.rate)
+        self._start_bucket = TokenBucket(_START_RATE_FRACTION * server.rate, 0.0)
+        self._fetcher = PieceFetcher(disk, server.rate)
         self._free_memory = MEMORY_BUDGET
         self._admission_lock = asyncio.Lock()
         self._memory_released = asyncio.Event()
 
     async def copy_file(self, request: CopyFile) -> CopyResult:
+        pool, servers = self._readers[request.request_class].pool, {server.name: server for server in request.servers}
+        missing_blocks, record = await _find_missing_blocks(pool, request, servers)
+        if not record and (request.has_source_record or not request.size):
+            record = await _fetch_source_record(pool, request, servers)
+        request, is_repair = replace(request, record=record), request.destination in request.sources
+        if request.size > MAX_UNDIVIDED_COPY_SIZE and request.stripe_range is None:
+            plan = FetchPlan(pool, request, missing_blocks)
+            is_repair |= plan.is_readable()
+            await self._run_fetches(plan, is_repair)
+            if not missing_blocks or (plan.is_readable() and not is_repair):
+                return CopyResult(sorted(missing_blocks))
+            if not is_repair and request.max_part_count > 1 and plan.list_servers():
+                return await _copy_parts(pool, request, plan.list_servers())
+        return await self._encode_blocks(request, missing_blocks, is_repair)
+
+    async def fetch_piece(self, request: FetchPiece) -> list[int]:
+        return await self._fetcher.fetch_piece(self._readers[request.request_class].pool, request)
+
+    async def _run_fetches(self, plan: FetchPlan, is_repair: bool) -> None:
+        """A fill leaves the fetches to the background once the replica is readable."""
+        may_return = asyncio.Event()
+        task = asyncio.create_task(plan.fetch_pieces(None if is_repair else may_return.set))
+        task.add_done_callback(lambda _: may_return.set())
+        try:
+            await may_return.wait()
+        except BaseException:
+            await cancel_tasks([task])
+            raise
+        if task.done():
+            return task.result()
+        return self._stragglers.add_task(task)
+
+    async def _encode_blocks(
+        self, request: CopyFile, missing_blocks: dict[str, list[int]], is_repair: bool
+    ) -> CopyResult:
         async with self._admit_copy(min(request.size, _MEMORY_PER_COPY)):
             reader, layout = self._readers[request.request_class], request.destination.layout
             key = PieceKey(request.content_id, request.destination.generation)
             servers = {server.name: server for server in request.servers}
             for server in request.servers:
                 reader.planner.routes.get_health(server).configured_rate = server.rate
-            missing_blocks, record = await _find_missing_blocks(reader.pool, request, servers)
-            if not record and (request.has_source_record or not request.size):
-                record = await _fetch_source_record(reader.pool, request, servers)
             numbers = [number for piece in missing_blocks.values() for number in piece]
             # A rebuild from parity needs whole stripes anyway. As a scan, its operands count against the window.
             is_rebuild = request.sources == [request.destination]
@@ -123,12 +165,12 @@ class Copier:
                 request.size,
                 source.read_block,
                 b"",
-                record,
+                request.record,
                 numbers,
                 pacer=self._pacer,
             )
             try:
-                if request.destination in request.sources:
+                if is_repair:
                     async with writer:
                         return CopyResult(sorted(await writer.wait_until_finished()))
                 return CopyResult(sorted(writer.errors if await self._seal_fill(writer) else missing_blocks))
@@ -154,14 +196,31 @@ class Copier:
             while self._free_memory < size:
                 self._memory_released.clear()
                 await self._memory_released.wait()
-            await asyncio.sleep(self._next_start_time - time.monotonic())
-            self._next_start_time = time.monotonic() + min(size, self._window_size) / self._start_rate
+            await asyncio.sleep(self._start_bucket.ready_time - time.monotonic())
+            self._start_bucket.consume(time.monotonic(), min(size, self._window_size))
             self._free_memory -= size
         try:
             yield
         finally:
             self._free_memory += size
             self._memory_released.set()
+
+
+async def _copy_parts(pool: ConnectionPool, request: CopyFile, servers: list[CopyServer]) -> CopyResult:
+    """Have the first of `servers` each copy consecutive runs."""
+    layout = request.destination.layout
+    stripe_count = layout.count_stripes(request.size)
+    run_starts = range(0, stripe_count, len(layout.get_run(request.size, 0)))
+    part_count = min(request.max_part_count, len(run_starts), len(servers))
+    starts = [run_starts[index * len(run_starts) // part_count] for index in range(part_count)]
+    parts = [
+        asyncio.create_task(ServerAdmin(pool, server).copy_file(replace(request, stripe_range=stripe_range)))
+        for server, stripe_range in zip(servers, itertools.pairwise([*starts, stripe_count]), strict=False)
+    ]
+    try:
+        return CopyResult(sorted({name for each in await asyncio.gather(*parts) for name in each.incomplete_servers}))
+    finally:
+        await cancel_tasks(parts)
 
 
 async def _fetch_source_record(pool: ConnectionPool, request: CopyFile, servers: dict[str, CopyServer]) -> bytes:
@@ -196,8 +255,10 @@ async def _find_missing_blocks(
     """Return, by server, the destination's blocks that are not known to be stored, and the record for new pieces."""
     layout, content_id = request.destination.layout, request.content_id
     missing_blocks = layout.map_pieces(content_id, request.size)
+    if request.stripe_range:
+        missing_blocks = layout.map_blocks(content_id, request.size, range(*request.stripe_range))
     record = request.record
-    if request.destination not in request.sources and request.size <= _MAX_BLIND_FILL_SIZE:
+    if request.destination not in request.sources and request.size <= MAX_UNDIVIDED_COPY_SIZE:
         return missing_blocks, record
 
     async def query_server(name: str) -> None:

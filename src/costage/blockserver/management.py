@@ -79,6 +79,8 @@ class Manager:
                 return await self._disk.run(self._store.verify_piece, key)
             case block_admin.CopyFile():
                 return await self._copier.copy_file(request)
+            case block_admin.FetchPiece():
+                return await self._copier.fetch_piece(request)
             case block_admin.SetLinkRates(rates):
                 self._dispatcher.scheduler.set_link_rates(rates, minimum_rate=MIN_SEND_SIZE)
         return None

@@ -76,7 +76,7 @@ async def run_server(
         disk = Disk(PieceStore(Path(server.data_directory), server.capacity), run_memory)
         dispatcher = Dispatcher(server.site, server.rate, site_share, disk)
         client_context = tls.create_client_context(security_directory)
-        copier = Copier(server, authority, client_context, all_servers)
+        copier = Copier(server, disk, authority, client_context, all_servers)
         manager = Manager(disk, dispatcher, site_share, copier)
         tls_context = tls.create_server_context(security_directory)
         tls_context.num_tickets = 0  # No client resumes a session.

@@ -50,6 +50,7 @@ from costage.transfer.writer import ReplicaWriter, StragglerSet
 _NOTICE_DELAY = 10.0
 _RENEWAL_INTERVAL = 60.0
 _RETRY_DELAY = 0.2
+_MAX_RETAINED_TAGS_COUNT = 4096
 
 _logger = logging.getLogger(__name__)
 _pools: dict[Hashable, tuple[ConnectionPool, StragglerSet]] = {}
@@ -64,6 +65,8 @@ class _Source:
         weakref.finalize(self, os.close, self._descriptor)
         self._path = path
         self.size = os.fstat(descriptor).st_size
+        self._tags: dict[tuple[int, int], bytes] = {}
+        """By content id and block number, from the first replica's writer for the second."""
         self._block_hashes = []
         hasher = Hasher()
         for number in range(count_blocks(self.size)):
@@ -81,7 +84,13 @@ class _Source:
         return data
 
     def read_block(self, content_id: int, number: int) -> TaggedBlock:
-        return tag_block(content_id, number, self.read_data(number))
+        data = self.read_data(number)
+        if tags := self._tags.pop((content_id, number), None):
+            return TaggedBlock(number, data, tags)
+        block = tag_block(content_id, number, data)
+        if len(self._tags) < _MAX_RETAINED_TAGS_COUNT:
+            self._tags[content_id, number] = block.tags
+        return block
 
 
 class Uploader:

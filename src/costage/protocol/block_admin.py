@@ -5,11 +5,13 @@ from typing import Annotated, NamedTuple
 import msgspec
 
 from costage.model.striping.geometry import Layout
-from costage.protocol.block import PieceKey, UInt64
+from costage.protocol.block import MAX_LOAD_BLOCK_COUNT, PieceKey, UInt64
 from costage.protocol.capabilities import RequestClass
 from costage.protocol.conditions import Condition, Revision
 
 MAX_PIECES_PER_REQUEST = 1000
+MAX_UNDIVIDED_COPY_SIZE = 32 << 20
+"""One server copies a file of up to this size alone, without asking the others which blocks they have."""
 
 PieceKeys = Annotated[list[PieceKey], msgspec.Meta(max_length=MAX_PIECES_PER_REQUEST)]
 
@@ -181,6 +183,28 @@ class CopyFile(_Request, frozen=True):
     """The file is an output, so the new pieces get the record of a source piece."""
     combines_sources: bool = False
     """No single source need be whole, so a block may depend on the reconstruction of others."""
+    max_part_count: int = 1
+    """How many servers may share a fill whose blocks must be encoded anew."""
+    stripe_range: tuple[int, int] | None = None
+    """The first and the end index of one such part."""
+
+
+class SourceRun(msgspec.Struct, frozen=True):
+    """Blocks that `server` reads in one disk operation."""
+
+    server: CopyServer
+    generation: UInt64
+    block_lengths: Annotated[dict[int, int], msgspec.Meta(min_length=1, max_length=MAX_LOAD_BLOCK_COUNT)]
+    """By block number, in stripe order."""
+
+
+class FetchPiece(_Request, frozen=True):
+    """Add to the server's own piece what the sources deliver of `runs`. The reply lists the piece's blocks."""
+
+    key: PieceKey
+    runs: list[SourceRun]
+    request_class: RequestClass
+    record: bytes
 
 
 ManagementRequest = (
@@ -192,6 +216,7 @@ ManagementRequest = (
     | VerifyPiece
     | SetLinkRates
     | CopyFile
+    | FetchPiece
     | ListTombstones
     | WriteLabels
 )

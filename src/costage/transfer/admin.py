@@ -29,6 +29,10 @@ class ServerAdmin:
         self._pool = pool
         self._server = server
 
+    def get_reported_rate(self) -> float:
+        """Return the service rate in the server's latest reply on this connection, or 0 without one."""
+        return self._pool.get_connection(self._server, _STREAM_INDEX).service_rate
+
     async def get_status(
         self, damage_cursor: int = 0, job_limits: block_admin.JobLimits | None = None
     ) -> block_admin.ServerStatus:
@@ -66,6 +70,9 @@ class ServerAdmin:
     async def copy_file(self, request: block_admin.CopyFile) -> block_admin.CopyResult:
         """Fill or repair a replica through this server, and return once it is readable. Cancellation stops the copy."""
         return await self._send_request(request, block_admin.CopyResult)
+
+    async def fetch_piece(self, request: block_admin.FetchPiece) -> list[int]:
+        return await self._send_request(request, list[int])
 
     async def set_link_rates(self, rates: Mapping[str, float]) -> None:
         await self._send_request(block_admin.SetLinkRates(dict(rates)), type(None))

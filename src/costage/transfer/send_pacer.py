@@ -7,6 +7,7 @@ import time
 from collections.abc import Mapping
 
 from costage.transfer.connection import BlockConnection
+from costage.transfer.token_bucket import TokenBucket
 
 _SERVER_RATE_FRACTION = 0.8
 _MIN_SOCKET_RATE = 4e6
@@ -26,9 +27,7 @@ class SendPacer:
         self.rate = rate
         self.server_rates: Mapping[str, float] = {}
         """By name, the rate at which a destination server receives."""
-        self._unsent_size = 0.0
-        """The bytes of started blocks that `rate` had not carried at `_updated_at`; negative after an idle time."""
-        self._updated_at = 0.0
+        self._bucket = TokenBucket(rate, _BURST_TIME)
         self._lock = asyncio.Lock()
         self._round_trips: dict[str, float] = {}
         self._watched_connections: set[BlockConnection] = set()
@@ -38,7 +37,7 @@ class SendPacer:
         async with self._lock:
             while (delay := self._update_delay()) > 0:
                 await asyncio.sleep(min(max(delay, 0.001), _RATE_CHECK_INTERVAL))
-            self._unsent_size += length
+            self._bucket.consume(time.monotonic(), length)
         self._pace_connection(connection)
 
     def _pace_connection(self, connection: BlockConnection) -> None:
@@ -63,6 +62,5 @@ class SendPacer:
 
     def _update_delay(self) -> float:
         now = time.monotonic()
-        delay = max(self._unsent_size / self.rate - (now - self._updated_at), -_BURST_TIME)
-        self._unsent_size, self._updated_at = delay * self.rate if self.rate < math.inf else 0.0, now
-        return delay
+        self._bucket.set_rate(now, self.rate)
+        return self._bucket.ready_time - now

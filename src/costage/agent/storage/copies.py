@@ -17,8 +17,9 @@ from costage.model.errors import CostageError
 from costage.model.placement import ServerIndex
 from costage.model.records import Replica, ReplicaState
 from costage.model.striping.geometry import Layout
-from costage.protocol.block_admin import CopyFile, CopyReplica, CopyResult
+from costage.protocol.block_admin import MAX_UNDIVIDED_COPY_SIZE, CopyFile, CopyReplica, CopyResult
 from costage.protocol.capabilities import RequestClass
+from costage.transfer.token_bucket import TokenBucket
 
 MAX_COPIES_PER_COORDINATOR = 4
 FILLS_PER_SERVER = 2.0
@@ -29,7 +30,9 @@ YIELDING_FRACTION = 0.2
 LINK_BACKLOG_TIME = 1.0
 """A queue starts no further copy once its copies have requested what their link carries in this time."""
 MAX_REQUESTED_SIZE = 4 * 2**20
-"""What one copy counts as having requested, however large its file is."""
+"""What a copy through one server counts as having requested."""
+MAX_DIVIDED_COPY_COUNT = 8
+"""A queue may run this many copies of large files, however long each occupies its link."""
 START_BURST_TIME = 0.05
 HEDGE_DELAY = 1.0
 HEDGE_SLOWDOWN = 3.0
@@ -56,9 +59,8 @@ class _Queue:
     waiting: OrderedDict[int, None] = field(default_factory=OrderedDict)
     active_count: int = 0
     requested_size: int = 0
-    credit: float = math.inf
-    """A token bucket of bytes that paces the starts at the link's unreserved rate."""
-    credited_at: float = 0.0
+    bucket: TokenBucket = field(default_factory=lambda: TokenBucket(math.inf, START_BURST_TIME))
+    """Paces the starts at the link's unreserved rate."""
     hedge_count: int = 0
     last_rate: float = 0.0
     """The rate of the latest successful copy."""
@@ -75,11 +77,13 @@ class _Copy:
     sources: list[Replica]
     queue: _Queue
     started_at: float
+    requested_size: int
     received_sizes: dict[str, int]
     """The byte counters of the site's servers at `started_at`."""
     call_ids: dict[str, int] = field(default_factory=dict)
     """By coordinator, in order of their start."""
     is_hedged: bool = False
+    is_success: bool = False
 
 
 class CopyScheduler:
@@ -134,11 +138,13 @@ class CopyScheduler:
         self._without_source.pop(file_id, None)
         if copy := self._copies.pop(file_id, None):
             copy.queue.active_count -= 1
-            copy.queue.requested_size -= min(copy.replica.size, MAX_REQUESTED_SIZE)
+            copy.queue.requested_size -= copy.requested_size
             copy.queue.hedge_count -= copy.is_hedged
             for name, call_id in copy.call_ids.items():
                 self._loads[name] -= 1
                 self._calls.cancel_call(call_id)
+            if not (copy.queue.active_count or copy.is_success):
+                copy.queue.bucket.ready_time = -math.inf  # It may have used none of its tokens.
 
     def cancel_local_repairs(self) -> list[int]:
         """Cancel the copies that read only this site's blocks, and return their file ids."""
@@ -225,13 +231,12 @@ class CopyScheduler:
 
     def _drain_queue(self, now: float, queue: _Queue, rate: float, fraction: float) -> None:
         per_server = fraction * (FILLS_PER_SERVER if queue.is_fill else REPAIRS_PER_SERVER)
-        queue.credit = min(queue.credit + rate * (now - queue.credited_at), rate * START_BURST_TIME)
-        queue.credited_at = now
+        queue.bucket.set_rate(now, rate)
         while (
             queue.waiting
             and queue.active_count < per_server * len(self._poller.servers)
             and queue.requested_size < rate * LINK_BACKLOG_TIME
-            and queue.credit > 0
+            and queue.bucket.ready_time < now
         ):
             file_id = next(iter(queue.waiting))
             replica = self._index.get_replica(file_id)
@@ -240,14 +245,22 @@ class CopyScheduler:
                     return
                 if sources := self._list_sources(replica):
                     sources.sort(key=lambda source: source.site != queue.source_site)
-                    queue.active_count += 1
-                    queue.requested_size += (size := min(replica.size, MAX_REQUESTED_SIZE))
-                    queue.credit -= size
-                    self._copies[file_id] = _Copy(replica, sources, queue, now, self._received_sizes)
-                    self._start_call(self._copies[file_id], coordinator)
+                    self._start_call(self._add_copy(now, replica, sources, queue), coordinator)
                 else:
                     self._unclassified[file_id] = None
             del queue.waiting[file_id]
+
+    def _add_copy(self, now: float, replica: Replica, sources: list[Replica], queue: _Queue) -> _Copy:
+        size = requested_size = min(replica.size, MAX_REQUESTED_SIZE)
+        if replica.size > MAX_UNDIVIDED_COPY_SIZE and queue.source_site != self._index.site:
+            layout = self._state.layouts[replica.layout_id]
+            size = sum(layout.compute_stored_bytes(replica.content_id, replica.size).values())
+            requested_size = min(size, math.ceil(queue.bucket.rate * LINK_BACKLOG_TIME / MAX_DIVIDED_COPY_COUNT))
+        queue.active_count += 1
+        queue.requested_size += requested_size
+        queue.bucket.consume(now, size)
+        self._copies[replica.file_id] = _Copy(replica, sources, queue, now, requested_size, self._received_sizes)
+        return self._copies[replica.file_id]
 
     def _choose_coordinator(self, now: float, replica: Replica, excluded: tuple[str, ...] = ()) -> SiteServer | None:
         """Return the least loaded healthy server, preferably of the replica's layout; None if all are busy."""
@@ -294,6 +307,7 @@ class CopyScheduler:
             request_class,
             has_source_record=is_output,
             combines_sources=combines_sources,
+            max_part_count=len(self._poller.servers) // (copy.queue.active_count + len(copy.queue.waiting)),
         )
 
     def _hedge_copies(self, now: float) -> None:
@@ -305,7 +319,7 @@ class CopyScheduler:
 
     def _has_slow_coordinator(self, copy: _Copy) -> bool:
         """A server that has received much less than its share of the layout's writes is a straggler."""
-        if copy.is_hedged:
+        if copy.is_hedged or copy.replica.size > MAX_UNDIVIDED_COPY_SIZE:
             return False
         shares = self._state.layouts[copy.replica.layout_id].read_shares
         sizes = {
@@ -347,5 +361,6 @@ class CopyScheduler:
         self._end_copy(now, copy, is_success=True)
 
     def _end_copy(self, now: float, copy: _Copy, *, is_success: bool) -> None:
+        copy.is_success = is_success
         self.cancel_copy(copy.replica.file_id)
         self._handle_end(now, copy.replica, is_success)
