@@ -7,7 +7,7 @@ import tempfile
 import time
 
 import costage
-import costage.client.output
+import costage.client.write.output
 from costage.model.units import parse_duration, parse_size
 from costage.testbed import LinkConditions, Testbed, Topology
 from costage.testbed.tape_content import generate_content

@@ -18,7 +18,7 @@ from costage.protocol.block import (
 )
 from costage.protocol.block_admin import CopyFile, CopyReplica, CopyServer
 from costage.transfer.admin import ServerAdmin
-from costage.transfer.writer import ReplicaWriter
+from costage.transfer.write.writer import ReplicaWriter
 from tests.block_servers import BlockServers, create_block, flip_byte, read_block, read_pages, write_piece
 
 KEY = PieceKey(2**64 - 5, 2**63 + 1)

@@ -10,7 +10,7 @@ from costage.model.striping.geometry import BLOCK_SIZE, Layout
 from costage.protocol.block import PieceKey
 from costage.protocol.block_admin import MAX_UNDIVIDED_COPY_SIZE, CopyFile, CopyReplica, CopyServer
 from costage.transfer.connection import PieceWrite
-from costage.transfer.writer import ReplicaWriter
+from costage.transfer.write.writer import ReplicaWriter
 from tests.block_servers import BlockServers, create_block, flip_byte, start_paused_proxy
 
 CONTENT_ID, SIZE = 78, MAX_UNDIVIDED_COPY_SIZE + 3 * BLOCK_SIZE + 5

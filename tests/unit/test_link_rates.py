@@ -8,7 +8,7 @@ import pytest
 from costage.agent.storage.links import LAUNCH_DURATION, MIN_UNRESERVED_FRACTION, LinkController
 from costage.model.jobs import JobPlan, JobState, JobStatus
 from costage.model.state import ClusterState
-from costage.transfer.send_pacer import MIN_CONGESTED_RATE, SendPacer
+from costage.transfer.write.pacer import MIN_CONGESTED_RATE, SendPacer
 
 LINK_RATE = 100e6
 

@@ -6,7 +6,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from costage.client.output import OutputFile
+from costage.client.write.output import OutputFile
 
 
 @contextlib.contextmanager

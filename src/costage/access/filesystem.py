@@ -20,7 +20,6 @@ from fsspec.utils import isfilelike, stringify_path
 from costage.access.entries import get_modification_time
 from costage.client.client import Client
 from costage.client.copying import Copy, copy_file, describe_incomplete_output, download_file, request_recalls
-from costage.client.output import upload_file
 from costage.client.reservation_monitor import refuse_read
 from costage.client.transfers import (
     DOWNLOAD_CANCEL_TIMEOUT,
@@ -30,6 +29,7 @@ from costage.client.transfers import (
     map_in_threads,
     run_transfers,
 )
+from costage.client.write.output import upload_file
 from costage.model.errors import (
     AccessDeniedError,
     ConflictError,

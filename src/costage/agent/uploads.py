@@ -35,7 +35,7 @@ from costage.protocol.upload_api import (
 from costage.store.follower import StateFollower
 from costage.store.output_names import check_output_name
 from costage.transfer.pool import ConnectionPool
-from costage.transfer.writer import ReplicaWriter, StragglerSet
+from costage.transfer.write.writer import ReplicaWriter, StragglerSet
 
 SITE_HEDGE_DELAY = 1.0
 CONNECTION_CHECK_INTERVAL = 2.0

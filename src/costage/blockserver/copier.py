@@ -28,9 +28,9 @@ from costage.transfer.admin import ServerAdmin
 from costage.transfer.pool import ConnectionPool
 from costage.transfer.read.reader import BlockReader
 from costage.transfer.read.sources import SourceFile
-from costage.transfer.send_pacer import SendPacer
 from costage.transfer.token_bucket import TokenBucket
-from costage.transfer.writer import ReplicaWriter, StragglerSet, cancel_tasks
+from costage.transfer.write.pacer import SendPacer
+from costage.transfer.write.writer import ReplicaWriter, StragglerSet, cancel_tasks
 
 MEMORY_BUDGET = 96 * BLOCK_SIZE
 # The windows of one copy's reader and writer hold about this much.

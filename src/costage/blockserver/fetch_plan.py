@@ -11,7 +11,7 @@ from costage.protocol.block import SLOW_RATE_FRACTION, PieceKey
 from costage.protocol.block_admin import CopyFile, CopyServer, FetchPiece, SourceRun
 from costage.transfer.admin import ServerAdmin
 from costage.transfer.pool import ConnectionPool
-from costage.transfer.writer import cancel_tasks
+from costage.transfer.write.writer import cancel_tasks
 
 
 class FetchPlan:

@@ -9,7 +9,7 @@ from costage.cli._copies import run_copies
 from costage.cli._files import complete_any_path
 from costage.client.client import Client
 from costage.client.copying import COPY_BUFFER_SIZE, plan_upload
-from costage.client.output import upload_file
+from costage.client.write.output import upload_file
 
 
 @click.command("put")

@@ -95,7 +95,7 @@ class Client:
             return open_input(self.session, _normalize_argument(path), timeout=timeout)
         if "b" not in mode:
             raise UsageError(f"invalid mode {mode!r}: costage files are binary, so use a mode such as 'rb' or 'wb'")
-        from costage.client.output import open_output
+        from costage.client.write.output import open_output
 
         return open_output(self.session, _normalize_argument(path), mode, timeout=timeout)
 

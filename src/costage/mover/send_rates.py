@@ -10,7 +10,7 @@ from costage.model.config import ClusterConfig, MoverConfig
 from costage.model.errors import CostageError
 from costage.protocol.mover_api import AllocateSendRates
 from costage.protocol.rpc_async import AsyncRpcClient
-from costage.transfer.send_pacer import SendPacer
+from costage.transfer.write.pacer import SendPacer
 
 REQUEST_INTERVAL = 0.2
 REQUEST_TIMEOUT = 2.0

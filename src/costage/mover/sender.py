@@ -14,7 +14,7 @@ from costage.mover.spool import Spool
 from costage.protocol.block import PieceKey
 from costage.protocol.mover_api import MoverOrders
 from costage.transfer.pool import ConnectionPool
-from costage.transfer.writer import ReplicaWriter, StragglerSet, cancel_tasks
+from costage.transfer.write.writer import ReplicaWriter, StragglerSet, cancel_tasks
 
 MIN_STREAMED_SIZE = 32 * BLOCK_SIZE
 """A drive reads a smaller file in less than 0.1 s."""

@@ -14,15 +14,15 @@ _PRELOAD_DELAY = 3.0
 
 def preload_client() -> None:
     """Import the client once the workers have started, so that neither their start nor the job's end waits for it."""
-    timer = threading.Timer(_PRELOAD_DELAY, importlib.import_module, ["costage.client.output"])
+    timer = threading.Timer(_PRELOAD_DELAY, importlib.import_module, ["costage.client.write.output"])
     timer.daemon = True
     timer.start()
 
 
 def publish_outputs(directory: Path, names: Sequence[str], job_output_directory: str, task_index: int) -> None:
     """Make the files `names` of `directory` visible and finish the task, in one change. Waits out any outage."""
-    from costage.client.output import upload_file
     from costage.client.session import Session
+    from costage.client.write.output import upload_file
     from costage.model.errors import CostageError, UnavailableError
     from costage.protocol.upload_api import MAX_TASK_OUTPUT_COUNT, FinishTask
 

@@ -107,7 +107,7 @@ PATCHES = {
     "segments": ("costage.broker.archiver", archive_often),
     "file-pages": ("costage.store.pages", move_file_pages_to_segments),
     "integrity": ("costage.model.striping.tags", skip_verification),
-    "durability": ("costage.client.upload", skip_second_site),
+    "durability": ("costage.client.write.upload", skip_second_site),
     "reservations": ("costage.client.wait_recorder", ignore_waits),
     "one-recall": ("costage.mover.spool", discard_spool_at_restart),
     "availability": ("costage.client.read.file", impose_read_timeout),

@@ -11,7 +11,7 @@ from aiohttp import web
 from costage.access.gateway.context import CLIENT, IDENTITY, get_path
 from costage.access.gateway.digests import format_digest_headers, parse_digest_headers
 from costage.access.gateway.preconditions import fetch_expected_content_id
-from costage.client.upload import Uploader
+from costage.client.write.upload import Uploader
 from costage.model.checksums import Hasher, get_algorithm
 from costage.model.errors import QuotaExceededError, UsageError
 from costage.model.records import Output

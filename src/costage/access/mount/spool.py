@@ -11,7 +11,7 @@ from contextlib import contextmanager
 from costage.access.mount.writers import CloseAction, Writers
 from costage.client.read.file import InputFile
 from costage.client.session import Session
-from costage.client.updates import UpdateUploader
+from costage.client.write.updates import UpdateUploader
 from costage.model.errors import PathNotFoundError
 from costage.model.records import Output
 from costage.model.striping.geometry import BLOCK_SIZE

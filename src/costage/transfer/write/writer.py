@@ -20,7 +20,7 @@ from costage.model.striping.tags import TaggedBlock
 from costage.protocol.block import PieceKey
 from costage.transfer.connection import BlockConnection, PieceWrite, ServerEndpoint
 from costage.transfer.pool import ConnectionPool
-from costage.transfer.send_pacer import SendPacer
+from costage.transfer.write.pacer import SendPacer
 
 PREFETCH_BLOCK_COUNT = 16
 """A writer keeps this many data blocks loaded, in at least two stripes."""

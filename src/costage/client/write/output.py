@@ -15,8 +15,8 @@ from types import TracebackType
 from typing import Any
 
 from costage.client.session import Session
-from costage.client.updates import UpdateUploader
-from costage.client.upload import Uploader
+from costage.client.write.updates import UpdateUploader
+from costage.client.write.upload import Uploader
 from costage.model.errors import PathNotFoundError, UsageError
 from costage.model.paths import normalize_path
 from costage.model.records import Output

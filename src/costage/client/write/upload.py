@@ -45,7 +45,7 @@ from costage.protocol.upload_api import (
     WriteSmallOutput,
 )
 from costage.transfer.pool import ConnectionPool
-from costage.transfer.writer import ReplicaWriter, StragglerSet
+from costage.transfer.write.writer import ReplicaWriter, StragglerSet
 
 _NOTICE_DELAY = 10.0
 _RENEWAL_INTERVAL = 60.0

@@ -7,7 +7,7 @@ import os
 import shutil
 import tempfile
 
-from costage.client.upload import Uploader
+from costage.client.write.upload import Uploader
 from costage.model.errors import PathNotFoundError, VersionConflictError
 from costage.model.records import Output
 from costage.model.striping.geometry import BLOCK_SIZE

@@ -1,0 +1,1 @@
+"""Writable files, and their saves at two sites."""

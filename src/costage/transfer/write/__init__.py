@@ -1,0 +1,1 @@
+"""Writes of replicas to block servers."""
