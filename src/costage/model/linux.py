@@ -9,6 +9,7 @@ import weakref
 _PR_SET_PDEATHSIG = 1
 _PR_SET_CHILD_SUBREAPER = 36
 _SYNC_FILE_RANGE_WRITE_AND_WAIT = 7
+_FALLOC_FL_KEEP_SIZE = 1
 _AT_FDCWD = -100
 _AT_STATX_DONT_SYNC = 0x4000
 _STATX_INO = 0x100
@@ -46,6 +47,11 @@ def get_cached_file_identity(path: str) -> tuple[int, int]:
     call_libc("statx", _AT_FDCWD, os.fsencode(path), _AT_STATX_DONT_SYNC, _STATX_INO, buffer)
     inode_number, major, minor = _STATX.unpack(buffer)
     return os.makedev(major, minor), inode_number
+
+
+def allocate_range(descriptor: int, offset: int, length: int) -> None:
+    """Unlike `os.posix_fallocate`, this keeps the file's size, and never writes zeros instead."""
+    call_libc("fallocate", descriptor, _FALLOC_FL_KEEP_SIZE, ctypes.c_int64(offset), ctypes.c_int64(length))
 
 
 def write_back_range(descriptor: int, offset: int, length: int) -> None:

@@ -12,9 +12,9 @@ from costage.blockserver.disk.piece import SLOT_SIZE
 _CGROUP_ROOT = Path("/sys/fs/cgroup")
 _LIMIT_FILES = {"": ("memory.max", "memory.high"), "memory": ("memory.limit_in_bytes",)}
 """By controller: for cgroups of version 2, and of version 1."""
-_MEMORY_FRACTION = 0.5
+_MEMORY_FRACTION = 0.7
 """The rest remains for the process itself, and for dirty and cached pages."""
-_BASE_SIZE = 40 * 10**6
+_BASE_SIZE = 80 * 10**6
 
 
 def choose_run_memory(configured_size: int | None, server_count: int) -> int:

@@ -12,7 +12,7 @@ from costage.blockserver.disk.piece import PieceFile
 from costage.protocol.capabilities import RequestClass
 
 LEAD_TIME = 1.0
-"""Once half of the slots are held, a run is loaded only this long before its deadline."""
+"""Unless slots are plentiful, a run is loaded only this long before its deadline."""
 HOLD_TIMEOUT = 1.0
 """A scan that is this far behind twice its announced duration holds its slots no longer."""
 SCAN_TIMEOUT = 60.0
@@ -168,13 +168,20 @@ class RunTable:
         for scan in self._scans:
             if not scan.pending:
                 continue
-            deadline, load = next(iter(scan.pending.values()))
-            # The held blocks show the reader's real progress: deadlines pass while it is slower than it announced.
-            is_due = deadline < now + LEAD_TIME and (len(scan.held) - 1) * scan.block_interval < LEAD_TIME / 2
-            is_due = is_plentiful or (is_due and len(scan.held) <= _MIN_BLOCK_COUNT)
-            if not scan.waiters and not (is_due and (load.callback or now < scan.expiry_time)):
-                continue
-            if self._count_usable_slots(now, scan) >= _MIN_BLOCK_COUNT or now > scan.wait_start_time + _SLOT_TIMEOUT:
+            (deadline, load), usable_count = next(iter(scan.pending.values())), self._count_usable_slots(now, scan)
+            if scan.waiters:
+                is_due = usable_count >= _MIN_BLOCK_COUNT or now > scan.wait_start_time + _SLOT_TIMEOUT
+            elif load.callback is None and now > scan.expiry_time:
+                is_due = False
+            elif is_plentiful and 2 * (len(scan.held) + RUN_BLOCK_COUNT) * len(self._scans) <= self.slot_count:
+                is_due = True
+            else:
+                # The held blocks show the reader's real progress: deadlines pass while it is slower than it announced.
+                is_near = (
+                    len(scan.held) <= _MIN_BLOCK_COUNT and 2 * (len(scan.held) - 1) * scan.block_interval < LEAD_TIME
+                )
+                is_due = is_near and deadline < now + LEAD_TIME and usable_count > self.slot_count // 5
+            if is_due:
                 yield scan
 
     def start_run(self, now: float, scan: Scan) -> DiskOperation:

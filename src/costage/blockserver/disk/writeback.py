@@ -7,10 +7,11 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from costage.blockserver.disk.meter import RUN_SIZE, SEEK_TIME, TRANSFER_RATE
+from costage.blockserver.disk.meter import RUN_BLOCK_COUNT, RUN_SIZE, SEEK_TIME, TRANSFER_RATE
 from costage.blockserver.disk.operations import DiskAccount, DiskOperation
+from costage.blockserver.disk.piece import SLOT_SIZE
 from costage.blockserver.disk.store import PendingWrite
-from costage.model.linux import write_back_range
+from costage.model.linux import allocate_range, write_back_range
 
 
 @dataclass(slots=True)
@@ -53,7 +54,7 @@ class Writeback:
         """Return when what remains for the commit's fsync takes less than a seek."""
         if progress := self._writes.get(write):
             if progress.unsubmitted_size > SEEK_TIME * TRANSFER_RATE:
-                self._submit_run(write)
+                self._submit_run(write, is_last=True)
             self.discard_write(write)
             while progress.operation_count:
                 await self._has_progressed.wait()
@@ -62,7 +63,7 @@ class Writeback:
         if progress := self._writes.pop(write, None):
             self._unsubmitted_size -= progress.unsubmitted_size
 
-    def _submit_run(self, write: PendingWrite) -> None:
+    def _submit_run(self, write: PendingWrite, *, is_last: bool = False) -> None:
         progress = self._writes[write]
         offset, size = progress.submitted_offset, progress.unsubmitted_size
         progress.submitted_offset += size
@@ -76,14 +77,18 @@ class Writeback:
             self._has_progressed.set()
             self._has_progressed.clear()
 
-        function = functools.partial(_write_run, write.path, offset, size)
+        padding_size = 0 if is_last else -(offset + size) % (RUN_BLOCK_COUNT * SLOT_SIZE)
+        function = functools.partial(_write_run, write.path, offset, size, padding_size)
         expected_time = SEEK_TIME + size / TRANSFER_RATE
         self._submit_operation(
             DiskOperation(progress.account, time.monotonic(), expected_time, function, [finish_run], is_direct=True)
         )
 
 
-def _write_run(path: str, offset: int, size: int, _: DiskOperation) -> None:
+def _write_run(path: str, offset: int, size: int, padding_size: int, _: DiskOperation) -> None:
     # The kernel reports a writeback error once to each open file. With one of its own here, the commit still gets it.
-    with contextlib.suppress(OSError), open(path, "rb", buffering=0) as file:
+    with contextlib.suppress(OSError), open(path, "r+b", buffering=0) as file:
+        # One allocation keeps the run contiguous for its readers, also if it is written in parts or beside another.
+        with contextlib.suppress(OSError):
+            allocate_range(file.fileno(), offset, size + padding_size)
         write_back_range(file.fileno(), offset, size)
