@@ -176,7 +176,7 @@ def test_workers_start_together_as_the_submitter_with_mounts_and_outputs(testbed
     script += "until [ -e $COSTAGE_SUBMIT_DIRECTORY/finish ]; do sleep 0.2; done; "
     script += f"{read_command} | sha256sum | tee sum"
     job_id = alice.start_job(4, "--cpus 2 --memory 1GiB --time 30m --output sum", script)
-    assert slurm.list_jobs("%u %C %D %l") == [f"{ALICE} 8 2 2:00:00"]
+    assert slurm.list_jobs("%u %C %D %l") == [f"{ALICE} 8 2 40:00"]
 
     # The job's CPUs fill the partition, so the next job waits in the broker's queue, not in Slurm's.
     next_id = alice.submit_job("--workers 1", "true")

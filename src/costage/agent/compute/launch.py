@@ -85,4 +85,4 @@ def build_launch(
 def build_allocation(job: Job, shares: list[Share]) -> Allocation:
     thread_count = max(share.thread_count for share in shares)
     memory_size = job.spec.memory_size and job.spec.memory_size * thread_count
-    return Allocation(len(shares), (job.spec.cpu_count or 1) * thread_count, memory_size)
+    return Allocation(len(shares), (job.spec.cpu_count or 1) * thread_count, memory_size, job.time_limit)
