@@ -59,15 +59,15 @@ class JobProgressViews:
                 continue
             if (plan.site, status.attempt, status.state) != (report.site, job_report.attempt, JobState.RUNNING):
                 continue
-            updated, has_started = replace(status, backend_wait=wait), status.started_attempt == status.attempt
+            updated = replace(status, backend_wait=wait)
+            if status.started_attempt != status.attempt and wait.reason_code != _SUBMISSION_WAIT.reason_code:
+                updated = replace(updated, started_attempt=status.attempt, started_at=now)
             if wait.reason_code:
                 self._context.save_wait_times[status.job_id] = now
                 notice = Notice(NoticeKind.WARNING, wait.reason_code, wait.reason, plan.rate)
                 is_new = all(earlier.reason_code != notice.reason_code for earlier in status.notices)
-                if (has_started or now > plan.start_deadline) and is_new:
+                if (updated.started_attempt == status.attempt or now > plan.start_deadline) and is_new:
                     updated = replace(updated, notices=(*status.notices, notice))
-            elif not has_started:
-                updated = replace(updated, started_attempt=status.attempt, started_at=now)
             if updated != status:
                 self._context.apply(updated)
 
