@@ -126,9 +126,11 @@ class FileLoad:
     def write_with_timeout(self, interface, generator):
         """The sites write one name in turn, so that a writer that gives up is followed by an acknowledged one."""
         site_count = len(self._scenario.slots)
-        round_number = int(time.time() / WRITER_INTERVAL / site_count) + 1
-        turn = round_number * site_count + (round_number + self._site_index) % site_count
-        time.sleep(max(0, turn * WRITER_INTERVAL - time.time()))
+        for round_number in itertools.count():
+            turn = round_number * site_count + (round_number + self._site_index) % site_count
+            if (delay := self._scenario.start + turn * WRITER_INTERVAL - time.time()) > 0:
+                break
+        time.sleep(delay)
         path, version = f"{OUTPUT_DIRECTORY}/turns/{interface}.{round_number}", self._create_small_version(generator)
         with self._recorder.record_operation("write", path=path, version=version, interface=interface):
             self._interfaces[interface].write_with_timeout(path, generate_content(version), WRITER_TIMEOUT)
