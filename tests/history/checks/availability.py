@@ -31,7 +31,9 @@ def check_read_errors(history):
                 change.start < read.end and (change.error or change.end > read.start - CLOCK_TOLERANCE)
                 for change in changes[read.path]
             )
-            if error == "FileNotFoundError" or (error in (None, "ConflictError", "VersionConflictError") and is_replaced):
+            if error == "FileNotFoundError" or (
+                error in (None, "ConflictError", "VersionConflictError") and is_replaced
+            ):
                 continue
         if read.error == "CostageTimeoutError" or not history.has_lost_host(read):
             yield Violation("failed_read", "the read had no timeout, and a copy existed", read)
