@@ -48,6 +48,7 @@ class ClusterModel:
             for index, file in enumerate(files)
         )
         self.now = START_TIME
+        self.slices_per_step = 3
         self.state = ClusterState()
         self.network = NetworkModel(self.config)
         self.tape_log: list[dict[str, Any]] = []
@@ -115,7 +116,7 @@ class ClusterModel:
         if context.space.has_space(layout, files):
             for file in files:
                 context.set_replica_state(context.create_replica(file, layout), ReplicaState.SEALED)
-            use_times = self.core.scheduler.resources.index.use_times
+            use_times = self.core.scheduler.index.use_times
             use_times[new_ids] = use_times[new_ids].clip(self.now - age)
             self.core.take_changes()
 
@@ -144,7 +145,10 @@ class ClusterModel:
         self.network.advance(TIME_STEP, read_rates, {name: site.spare_rate for name, site in self.sites.items()})
         if self.has_leader:
             self._send_reports(sites)
-            self.run_tick()
+            for _ in range(self.slices_per_step):
+                self.run_tick()
+                if not self.core.scheduler.is_planning:
+                    break
 
     def _advance_jobs(self) -> dict[LinkKey, float]:
         """Return the rate that remote reads ask of each link."""

@@ -54,7 +54,7 @@ class JobRun:
         self.running: dict[int, TaskRun] = {}
         self.exited: dict[int, TaskRun] = {}
         self._finished: list[int] = []
-        self._starved_time = 0.0
+        self._starved_time = self._read_size = 0.0
         self._notices: tuple[Notice, ...] = ()
         self.state = JobState.RUNNING
         self.has_news = self.has_remote_reads = False
@@ -115,6 +115,7 @@ class JobRun:
         self._starved_time = (self._starved_time + duration) * (speed < 0.5)
         if self._starved_time > self.profile.starvation_timeout and not self._notices:
             self._notices = (Notice(NoticeKind.REVOKED, "starved", f"a worker got {speed:.0%} of its rate"),)
+        self._read_size += speed * duration * sum(self.sum_rates().values())
         while self.running and duration > 0:
             step = min(duration, min(task.remaining_time for task in self.running.values()) / max(speed, 1e-9))
             now, duration = now + step, duration - step
@@ -150,4 +151,5 @@ class JobRun:
             exited_tasks=encode_task_set(self.exited),
             held_worker_count=max(held_count, self._width) if self._job.spec.files_per_task else held_count,
             grant_version=self._grant_version,
+            read_size=round(self._read_size),
         )

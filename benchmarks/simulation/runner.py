@@ -61,6 +61,7 @@ class Simulation:
         mount_policy = mount_policy and mount_policy._replace(min_age=mount_policy.min_age / factor)
         self.model = model = ClusterModel(config, workload.files, mount_policy)
         model.network.latency, model.network.efficiency = STORAGE_LATENCY / factor, LINK_EFFICIENCY
+        model.slices_per_step = round(model.slices_per_step * factor)
         for name, site in model.sites.items():
             site.disk_rate = disk_efficiency * DISK_RATE * factor if workload.parameters.disks_per_host else None
             model.network.fill_rates[name] = FILL_FRACTION * sum(

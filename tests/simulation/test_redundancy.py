@@ -120,7 +120,7 @@ def cache_at_two_sites(cluster):
     file = cluster.files[0]
     read_file(cluster, "east", file.path)
     leader = cluster.find_leader()
-    leader.core.scheduler.resources.stager.request_replicas(leader.get_leader_time(), "archive", [file])
+    leader.core.scheduler.stager.request_replicas(leader.get_leader_time(), "archive", [file])
     advance_until(cluster, lambda: len(list_safe_sites(cluster, file)) == 2)
     cluster.wait_for_convergence()
     return file

@@ -1,7 +1,6 @@
 import random
 from collections import Counter
 
-import numpy as np
 import pytest
 
 from costage.broker.core import BrokerCore
@@ -383,7 +382,7 @@ def test_provisional_commit_is_refused_at_a_draining_site(cluster):
 def test_lost_site_keeps_its_cache_while_its_servers_return_one_by_one(cluster):
     context = cluster.core.context
     (layout,) = context.servers.list_active_layouts("east")
-    file, stager = FileInfo(0, "/file", 20 * BLOCK_SIZE, 1, CHECKSUM), cluster.core.scheduler.resources.stager
+    file, stager = FileInfo(0, "/file", 20 * BLOCK_SIZE, 1, CHECKSUM), cluster.core.scheduler.stager
     replica = context.create_replica(file, layout)
     context.set_replica_state(replica, ReplicaState.SEALED)
     cluster.stop_site("east")
@@ -406,14 +405,13 @@ def test_damaged_output_replica_is_kept_until_a_third_site_has_sealed_one(cluste
     cluster.stopped.update({"east-0", "east-1"})
     cluster.advance_time(2 * LOST_TIMEOUT)
     assert cluster.get_states(output.file_id) == {"archive": "SEALED", "east": "DAMAGED", "west": "FILLING"}
-    space = cluster.core.scheduler.resources.space
-    assert not space.evict_files(cluster.now, "east", np.array([output.file_id]))
+    space = cluster.core.scheduler.cache
+    assert not space.order.list_candidates(cluster.now, "east").file_ids.size
     generation = cluster.state.files.get_replica(output.file_id, "west").generation
     cluster.call(AgentReport("west", 0, sealed=(ReplicaKey(output.file_id, generation),)), SERVICE)
     cluster.advance_time(2)
     assert cluster.get_states(output.file_id)["east"] == "DAMAGED"
-    assert space.evict_files(cluster.now, "east", np.array([output.file_id]))
-    assert cluster.get_states(output.file_id)["east"] == "DELETING"
+    assert space.order.list_candidates(cluster.now, "east").file_ids.tolist() == [output.file_id]
 
 
 def test_output_limit_counts_parity():

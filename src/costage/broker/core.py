@@ -8,7 +8,7 @@ from costage.broker.indexes import StateIndexes
 from costage.broker.job_progress import JobProgressViews
 from costage.broker.overview import OverviewBuilder
 from costage.broker.request_guard import RequestGuard
-from costage.broker.scheduler.scheduler import Scheduler
+from costage.broker.scheduler import Scheduler
 from costage.broker.storage.deputies import DeputyTable
 from costage.broker.storage.draining import DrainMonitor
 from costage.broker.storage.durability import OutputRepairer
@@ -78,7 +78,7 @@ class BrokerCore:
         self._tasks = TaskOutputs(context, names, self._uploads)
         self.scheduler = Scheduler(indexes, now)
         self._drains = DrainMonitor(context, self._layouts, self._restripes, self.scheduler.best_effort.copy_replicas)
-        self._overview = OverviewBuilder(context, self.scheduler.resources.index, self._repairer)
+        self._overview = OverviewBuilder(context, indexes.replicas, self._repairer)
         self.catalog_changes = CatalogChanges(context, indexes.tape, self.scheduler.abandon_inputs)
         self._seal_waits = SealWaits(context)
         self._progress = JobProgressViews(context, self.scheduler.handlers)

@@ -2,10 +2,10 @@
 
 import contextlib
 
+from costage.broker.cache.replica_index import ReplicaIndex
 from costage.broker.context import BrokerContext
-from costage.broker.scheduler.job_input import JobInputs
-from costage.broker.scheduler.replica_index import ReplicaIndex
-from costage.broker.scheduler.tape_queue import TapeQueue
+from costage.broker.jobs.inputs import JobInputs
+from costage.broker.tape.queue import TapeQueue
 from costage.model.config import ClusterConfig
 from costage.model.errors import UnavailableError
 from costage.model.jobs import Job, JobStatus
@@ -34,7 +34,7 @@ class StateIndexes:
         """Reset whatever a previous core derived from more than the state."""
         self.context.begin_term(now)
         self.tape.begin_term()
-        for column in (self.replicas.pending, self.replicas.pinned, self.replicas.in_backlog):
+        for column in (self.replicas.pending, self.replicas.pinned):
             column.fill(0)
 
     def run_deferred_step(self) -> bool:

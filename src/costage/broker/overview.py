@@ -4,8 +4,8 @@ from collections import Counter
 
 import numpy as np
 
+from costage.broker.cache.replica_index import ReplicaIndex
 from costage.broker.context import BrokerContext
-from costage.broker.scheduler.replica_index import ReplicaIndex
 from costage.broker.storage.durability import OutputRepairer
 from costage.model.identity import Identity
 from costage.model.jobs import JobKind, JobState, JobStatus

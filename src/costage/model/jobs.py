@@ -122,8 +122,6 @@ class JobPlan(Record, frozen=True):
     attempt: int = 0
     disk_counts: dict[str, float] = msgspec.field(default_factory=dict)
     """The booked disk busy seconds a second, for each source site with hard disks."""
-    has_parity: bool = True
-    """False if the dataset fits the cache only without parity."""
 
 
 class TaskGrant(Record, frozen=True):

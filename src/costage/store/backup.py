@@ -92,6 +92,7 @@ def fail_unfinished_jobs(state: ClusterState) -> None:
     """They may have run after the backup, and a job must not run twice unless its user asks for that."""
     for job_id in list(state.job_plans):
         state.apply(Removal("JobPlan", job_id))
+        state.apply(Removal("TaskGrant", job_id))
     for status in list(state.job_statuses.values()):
         if not status.state.is_final:
             reason = f"the cluster was restored from a backup in which the job was {status.state}"

@@ -148,15 +148,16 @@ def test_job_that_misses_its_start_deadline_is_revoked(model):
     assert not model.state.job_plans and not model.state.recalls
 
 
-def test_job_whose_start_deadline_passes_during_a_broker_outage_is_revoked(model):
+def test_job_whose_start_deadline_passes_during_a_broker_outage_gets_a_notice_and_runs(model):
     model.wait_for_state(model.submit("/data/a", worker_count=20, runtime=5, time_limit=6), "running")
     job_id = model.submit("/data/cold0", rate=1e6)
     deadline = model.wait_for_state(job_id, "admitted").start_deadline
     model.advance_until(lambda: model.count_sealed("east") == 22)
     assert model.get_job(job_id).state == "admitted"
     model.restart_broker(downtime=deadline + 5 - model.now)
-    view = model.wait_for_state(job_id, "revoked")
-    assert (view.reason_code, view.started_at) == ("start_deadline", None)
+    view = model.wait_for_state(job_id, "running", timeout=deadline + 6 - model.now)
+    assert [(notice.kind, notice.reason_code) for notice in view.notices] == [("warning", "start_deadline")]
+    assert model.state.job_plans[job_id].rate == 1e6
 
 
 def test_cancelled_job_holds_its_slots_until_its_workers_have_exited(model):
@@ -169,7 +170,7 @@ def test_cancelled_job_holds_its_slots_until_its_workers_have_exited(model):
     assert model.get_job(next_id).state == "queued"
     model.unreachable.clear()
     model.wait_for_state(next_id, "completed")
-    assert not model.state.job_plans and not model.core.scheduler.resources.index.pinned.any()
+    assert not model.state.job_plans and not model.core.scheduler.index.pinned.any()
 
 
 def test_job_at_a_destroyed_site_releases_its_booking(model):

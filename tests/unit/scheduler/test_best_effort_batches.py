@@ -4,7 +4,7 @@ from unittest import mock
 
 from benchmarks.goodput.workload import File
 from benchmarks.simulation.cluster_model import ClusterModel, build_model_config
-from costage.broker.scheduler.cache_space import CacheSpace
+from costage.broker.cache.space import CacheSpace
 from costage.model.identity import Identity
 from costage.protocol.stage_api import StageFiles
 from costage.testbed.topology import Topology
@@ -30,7 +30,7 @@ def test_a_batch_fills_each_site_up_to_its_limit():
     estimates = model.call(request, Identity("demo"))
     sizes = {charge.best_effort_site: charge.size for charge in model.state.recall_charges.values()}
     assert sizes.keys() == {"archive", "east", "west"}
-    space = model.core.scheduler.resources.space
+    space = model.core.scheduler.cache
     for site, size in sizes.items():
         assert 0 <= model.config.best_effort_fraction * space.estimate_capacity(site) - size < 10**8
     assert sum("cache space" in estimate.wait_reason for estimate in estimates) == 1000 - sum(sizes.values()) // 10**8

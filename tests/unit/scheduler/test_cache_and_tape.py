@@ -44,18 +44,27 @@ def test_no_thrash_at_any_occupancy(create_model, fraction):
     assert model.summarize_tape().amplification == 1
 
 
-def test_last_replica_is_retained_for_the_window_and_blocks_no_cached_job(create_model):
-    model = create_model({"a": 50, "b": 50}, sites=ONE_CACHE_SITES, recall_window=100)
+def test_retained_files_yield_to_a_job_and_their_next_recall_is_deferred(create_model):
+    model = create_model({"a": 50, "b": 50}, sites=ONE_CACHE_SITES, recall_window=200)
     first = model.run_job("/data/a")
-    job_id = model.submit("/data/b")
+    second = model.run_job("/data/b")
+    assert second.started_at - second.submitted_at < first.started_at - first.submitted_at + 1
+    job_id = model.submit("/data/a")
     model.restart_broker()
-    cached = model.run_job("/data/a")
+    cached = model.run_job("/data/b")
     assert cached.started_at - cached.submitted_at < 2
     view = model.get_job(job_id)
-    assert (view.state, view.reason_code) == ("queued", "cache")
-    assert "GB retained for the recall window" in view.reason
+    assert (view.state, view.reason_code) == ("queued", "recall_window") and not model.state.job_plans
     started_at = model.wait_for_state(job_id, "completed").started_at
-    assert first.submitted_at + 100 < started_at == pytest.approx(view.estimated_start, abs=5)
+    assert first.submitted_at + 200 < started_at == pytest.approx(view.estimated_start, abs=5)
+    assert not model.summarize_tape().repeated_paths
+
+
+def test_retained_files_stay_while_another_site_has_space(create_model):
+    model = create_model({"a": 50, "b": 50}, recall_window=86400)
+    for dataset in ("/data/a", "/data/b", "/data/a"):
+        model.run_job(dataset)
+    assert not model.state.recall_deferrals
 
 
 def test_surplus_replica_is_evicted_within_the_window(create_model):
@@ -76,11 +85,11 @@ def test_replica_is_not_surplus_while_the_other_is_unreachable(create_model):
     assert (model.get_job(job_id).reason_code, model.count_sealed("east")) == ("cache", 50)
 
 
-def test_job_uses_ninety_percent_of_the_cache_even_if_partly_cached_with_parity(create_model):
-    model = create_model({"a": 90}, sites=ONE_CACHE_SITES, recall_window=20)
+def test_job_uses_ninety_five_percent_of_the_cache_even_if_partly_cached(create_model):
+    model = create_model({"a": 74}, sites=ONE_CACHE_SITES, recall_window=20)
     model.run_job("/data/a/00[0-5]*")
     model.run_job("/data/a")
-    assert model.count_sealed("east") == 90
+    assert model.count_sealed("east") == 74
     assert not model.summarize_tape().repeated_paths
 
 

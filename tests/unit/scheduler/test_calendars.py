@@ -4,8 +4,8 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from costage.broker.scheduler.calendars import Calendar, CalendarSet, Resource
-from costage.broker.scheduler.capacity import compute_steered_rate
+from costage.broker.admission.calendars import CalendarSet, Resource
+from costage.broker.admission.capacity import compute_steered_rate
 from costage.model.striping.domains import build_layout
 
 SLOTS, LINK = Resource("slots", "east"), Resource("link", "west", "east")
@@ -26,12 +26,6 @@ def test_find_start_matches_exhaustive_search(bookings, request):
 
     starts = (start for start in range(earliest, 31) if all(map(fits_at, range(start, start + duration))))
     assert calendars.find_start(earliest, duration, demand) == next(starts, math.inf)
-
-
-def test_transfer_uses_only_unbooked_and_spare_rate():
-    calendar = Calendar(9)
-    calendar.add_booking(0, 10, 9)
-    assert calendar.find_transfer_end(0, 30, spare_rate=1) == 12
 
 
 def test_one_slow_server_costs_little_bandwidth_only_with_parity():

@@ -53,3 +53,14 @@ def test_job_gets_slots_and_cache_although_small_jobs_take_each_in_turn(create_m
             large_id = model.submit("/data/large", worker_count=20)
         model.advance(3)
     assert model.get_job(large_id).state == "completed"
+
+
+def test_wide_job_and_small_job_do_not_wait_behind_a_heavy_users_queue(create_model):
+    model = create_model({"a": 20})
+    model.run_job("/data/a", kind=JobKind.STAGE, user="heavy")
+    for index in range(300):
+        model.submit("/data/a", worker_count=6, runtime=3 + index % 5, user="heavy")
+    model.advance(10)
+    for user, worker_count, max_wait in (("wide", 18, 14), ("light", 1, 0.7)):
+        view = model.wait_for_state(model.submit("/data/a", worker_count=worker_count, user=user), "running")
+        assert view.started_at - view.submitted_at < max_wait

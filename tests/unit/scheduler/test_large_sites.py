@@ -2,8 +2,8 @@
 
 from types import SimpleNamespace
 
+from costage.broker.cache import eviction
 from costage.broker.indexes import StateIndexes
-from costage.broker.scheduler import eviction
 from costage.model.config import TapeConfig
 from costage.model.records import FileInfo, Recall, Replica, ReplicaState
 from costage.model.segments import Archival, CatalogSegment

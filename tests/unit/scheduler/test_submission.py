@@ -1,6 +1,6 @@
 import pytest
 
-from costage.broker.scheduler.job_requests import LONG_QUEUE_JOB_COUNT
+from costage.broker.jobs.requests import LONG_QUEUE_JOB_COUNT
 from costage.model.errors import AccessDeniedError, ConflictError, JobRefusedError, PathNotFoundError, UsageError
 from costage.model.identity import Identity
 from costage.model.jobs import JobKind, JobSpec, JobState
@@ -120,10 +120,10 @@ def test_backfill_after_a_failover_waits_only_for_the_jobs_of_its_site(create_mo
         model.submit("/data/a", site=site, worker_count=20)
     model.restart_broker()
     for job_id in model.state.jobs:  # As a standby has done.
-        model.core.scheduler.resources.inputs.get_input(job_id)
+        model.core.scheduler.inputs.get_input(job_id)
     while not all(model.core.context.is_site_reachable(model.now, site) for site in ("east", "west")):
         model.step()
     job_id = model.submit("/data/a", site="west", worker_count=2)
     for _ in range(4):
         model.run_tick()
-    assert model.core.scheduler.is_planning and model.get_job(job_id).state == "running"
+    assert model.get_job(job_id).state == "running"

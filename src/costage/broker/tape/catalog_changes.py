@@ -5,7 +5,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from costage.broker.context import BrokerContext
-from costage.broker.scheduler.tape_queue import TapeQueue
+from costage.broker.tape.queue import TapeQueue
 from costage.model.jobs import Job, JobStatus
 from costage.model.records import FileFailure, Recall
 from costage.model.segments import SegmentKind

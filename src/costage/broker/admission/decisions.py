@@ -1,0 +1,273 @@
+"""Decides whether a job starts, is admitted, or why it waits and until when. A decision changes nothing."""
+
+import bisect
+import enum
+import math
+from dataclasses import dataclass
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+
+from costage.broker.admission.calendars import Demand, Resource, describe_resource
+from costage.broker.admission.costs import CostModel
+from costage.broker.admission.estimates import StagingEstimator
+from costage.broker.admission.proposer import Proposer, Staging
+from costage.broker.admission.recall_gate import RecallGate
+from costage.broker.admission.space import SpacePlanner
+from costage.broker.admission.timeline import Timeline, get_start_duration, get_task_time_limit
+from costage.broker.cache.eviction import Allowance
+from costage.broker.cache.replica_index import Booleans, ReplicaIndex
+from costage.broker.context import BrokerContext
+from costage.broker.jobs.bookings import Booking, BookingTable, Proposal, build_proposal
+from costage.broker.jobs.inputs import JobInput
+from costage.broker.jobs.reasons import Wait, WaitReason, describe_silence
+from costage.broker.jobs.runtimes import RuntimePredictor
+from costage.model.jobs import Job, JobKind
+
+_ADMISSION_LEAD = 4.0
+"""Admission pins space, so it waits until the job is expected to start within this many staging times after staging."""
+_MAX_FILL_WAIT_FRACTION = 0.25
+"""A job that could start with remote reads waits for its fills only if they take this part of its run time."""
+_FILL_LATENCY = 3.0
+
+
+class Action(enum.IntEnum):
+    START = 0
+    """For a task job that runs, continue with `Decision.width`."""
+    ADMIT = 1
+    WAIT = 2
+
+
+class Decision(NamedTuple):
+    action: Action
+    staging: Staging
+    reason: WaitReason | None
+    demand: Demand
+    """What the job needs in order to start, or what it gets."""
+    ready_at: float
+    expected_start: float
+    needs_prefetch: bool = False
+    width: int = 0
+    window: Staging | None = None
+    """The tasks that a task job pins from now on."""
+
+
+@dataclass(frozen=True)
+class Decider:
+    """Decides on a job that follows those on `timeline`."""
+
+    context: BrokerContext
+    index: ReplicaIndex
+    table: BookingTable
+    space: SpacePlanner
+    proposer: Proposer
+    gate: RecallGate
+    costs: CostModel
+    runtimes: RuntimePredictor
+    timeline: Timeline
+    estimator: StagingEstimator
+
+    def decide_job(self, idle_plans: list[Proposal], urgency: int, promised_size: int) -> Decision:
+        """Choose the site where a queued job starts first."""
+        now, decisions = self.timeline.now, []
+        for plan in idle_plans:
+            if plan.job.spec.kind is not JobKind.RESERVE and not self.context.is_site_reachable(now, plan.site):
+                decisions.append(self._build_wait(plan, describe_silence(self.context, now, plan.site), math.inf))
+            elif plan.job.spec.files_per_task:
+                window = Proposal(plan.job_input, plan.site, np.zeros_like(plan.sources), {})
+                decisions.append(self.decide_tasks(window, urgency, promised_size))
+            else:
+                decisions.append(self._decide_shares(plan, urgency, promised_size))
+        return min(decisions, key=lambda each: (each.expected_start, each.action, not each.staging.proposal.is_local))
+
+    def _compute_start_demand(self, proposal: Proposal) -> Demand:
+        return self.costs.compute_demand(
+            proposal, 1 if proposal.job.spec.files_per_task else proposal.job_input.worker_count
+        )
+
+    def _build_wait(self, proposal: Proposal, reason: WaitReason | None, admission_time: float = 0) -> Decision:
+        job, demand, is_missing = (
+            proposal.job,
+            self._compute_start_demand(proposal),
+            proposal.find_missing_files(self.index),
+        )
+        ready_at = self.estimator.estimate_ready_time(proposal, is_missing) + max(admission_time - self.timeline.now, 0)
+        runtime = self.runtimes.predict_runtime(job) * get_task_time_limit(job) / job.time_limit
+        expected_start = self.timeline.find_expected_start(job.job_id, ready_at, runtime, demand)
+        return Decision(Action.WAIT, Staging(proposal), reason, demand, ready_at, expected_start)
+
+    def _find_start_obstacle(self, proposal: Proposal, demand: Demand, duration: float) -> WaitReason | None:
+        job, now = proposal.job, self.timeline.now
+        if job.spec.kind is JobKind.COMPUTE and not self.context.is_site_reachable(now, proposal.site):
+            return describe_silence(self.context, now, proposal.site)
+        if job.job_id in self.context.output_scan_cursors:
+            return WaitReason(Wait.STARTING, f"the earlier outputs of job {job.job_id} are being moved aside")
+        return self.timeline.find_obstacle(job.job_id, duration, demand)
+
+    def _decide_start(self, proposal: Proposal) -> Decision:
+        """All files of `proposal` are readable."""
+        job, demand, now = proposal.job, self._compute_start_demand(proposal), self.timeline.now
+        if reason := self._find_start_obstacle(proposal, demand, job.time_limit):
+            return self._build_wait(proposal, reason)
+        reason = WaitReason(Wait.STARTING, f"the resources of its {job.worker_count} workers are free")
+        return Decision(Action.START, Staging(proposal), reason, demand, now, now)
+
+    def _try_remote_start(self, job_input: JobInput, site: str) -> Decision | None:
+        get_free_amount = partial(self.timeline.get_free_amount, job_input.job.job_id)
+        proposal = self.proposer.propose_reads(job_input, site, get_free_amount)
+        if proposal and (decision := self._decide_start(proposal)).action is Action.START:
+            return decision
+        return None
+
+    def decide_booking(self, booking: Booking) -> Decision:
+        """Decide on an admitted job without tasks. It need not wait for fills that are slow, or for a busy link."""
+        proposal, now = booking.proposal, self.timeline.now
+        if not (is_missing := proposal.find_missing_files(self.index)).any():
+            decision = self._decide_start(proposal)
+            is_final = decision.action is Action.START or proposal.is_local
+        else:
+            decision = self._build_wait(proposal, self.gate.describe_staging(now, proposal, is_missing))
+            max_wait = _MAX_FILL_WAIT_FRACTION * self.runtimes.predict_runtime(proposal.job)
+            is_stalled = now - booking.progressed_at > 2 * (decision.ready_at - now) + _FILL_LATENCY
+            is_final = decision.ready_at - now <= max_wait and not is_stalled
+        return decision if is_final else self._try_remote_start(proposal.job_input, proposal.site) or decision
+
+    def _list_last_allowances(self, job: Job, site: str, urgency: int) -> list[Allowance]:
+        """The claimant evicts the files of later jobs, unless waiting for space is quicker than recalling them."""
+        tape, is_claimant = (
+            self.context.config.tape,
+            any(each.job_id == job.job_id for each in self.space.claims.values()),
+        )
+        if not is_claimant:
+            return []
+        release_time = self._estimate_release_time(job, site) - self.timeline.now
+        return [Allowance(urgency, release_time)] * (release_time > tape.mount_time + job.total_size / tape.drive_rate)
+
+    def _estimate_release_time(self, job: Job, site: str) -> float:
+        """Return when the next other job releases space that the job could use."""
+        intervals, has_cache = self.timeline.expected_intervals, self.space.get_input_capacity(site) > 0
+        holder_ids = (key for key, each in self.table.bookings.items() if site in each.proposal.uses or not has_cache)
+        return min(
+            (intervals[key].end for key in holder_ids if key in intervals and key != job.job_id), default=math.inf
+        )
+
+    def _wait_for_space(self, plan: Proposal) -> Decision:
+        sizes = {site: int(plan.job_input.sizes[self.space.find_new_files(plan, site)].sum()) for site in plan.uses}
+        site = max(sizes, key=sizes.__getitem__, default=plan.site)
+        size = (sizes.get(site) or plan.job.total_size) + (plan.job.spec.output_size or 0)
+        reason = self.space.describe_shortage(self.timeline.now, plan.job_input, site, size)
+        release_time = self._estimate_release_time(plan.job, site)
+        return self._build_wait(plan, reason, release_time if release_time < math.inf else 0)
+
+    def _wait_for_prefetch(self, plan: Proposal, is_cold: Booleans) -> Decision:
+        now, size = self.timeline.now, int(plan.job_input.sizes[is_cold].sum())
+        if self.gate.is_short_of_space:
+            reason = self.space.describe_shortage(now, plan.job_input, plan.site, size)
+        else:
+            reason = self.gate.describe_wait(now, size)
+        return self._build_wait(plan, reason)._replace(needs_prefetch=True)
+
+    def _decide_admission(self, staging: Staging, is_missing: Booleans) -> Decision:
+        proposal, now = staging.proposal, self.timeline.now
+        decision = self._build_wait(proposal, self.gate.describe_staging(now, proposal, is_missing))
+        is_early = decision.expected_start - decision.ready_at > _ADMISSION_LEAD * (decision.ready_at - now)
+        if not is_early or proposal.job.job_id in self.table.bookings:
+            return decision._replace(action=Action.ADMIT, staging=staging)
+        resource, amount = next(iter(decision.demand.items()))
+        reason = self.timeline.find_obstacle(proposal.job.job_id, 0, decision.demand) or WaitReason(
+            resource.kind, f"needs {describe_resource(resource, amount)}, which earlier jobs will use first"
+        )
+        return decision._replace(reason=reason, needs_prefetch=True)
+
+    def _decide_shares(self, plan: Proposal, urgency: int, promised_size: int) -> Decision:
+        job_input, now = plan.job_input, self.timeline.now
+        if obstacle := self.gate.find_obstacle(now, job_input, plan.sources > 0, promised_size):
+            return self._build_wait(plan, *obstacle)
+        is_cold = self.index.find_cold_files(job_input.file_ids)
+        if is_cold.any() and not self.gate.may_request_all(job_input, is_cold):
+            return self._wait_for_prefetch(plan, is_cold)
+        if (is_missing := plan.find_missing_files(self.index)).any():
+            # This spares the jobs far down the queue the search for space.
+            decision = self._decide_admission(Staging(plan), is_missing)
+            if decision.reason and decision.reason.code is Wait.SLOTS:
+                return decision
+        last_allowances = self._list_last_allowances(plan.job, plan.site, urgency)
+        staging = self.proposer.propose_staging(
+            now, job_input, plan.site, self.timeline.capacities.__getitem__, *last_allowances
+        )
+        if staging is None:
+            demand = self._compute_start_demand(plan)
+            if any(amount > self.timeline.capacities[resource] for resource, amount in demand.items()):
+                return self._build_wait(plan, self.timeline.find_obstacle(0, 0, demand))
+            return self._wait_for_space(plan)
+        if not (is_missing := staging.proposal.find_missing_files(self.index)).any():
+            decision = self._decide_start(staging.proposal)
+        else:
+            decision = self._decide_admission(staging, is_missing)
+        return (decision.action is Action.WAIT and self._try_remote_start(job_input, plan.site)) or decision
+
+    def _get_task_capacity(self, job_id: int, resource: Resource) -> float:
+        """A ready task on a busy link would limit the width of the whole job."""
+        is_link = resource.kind is Wait.LINK
+        return self.timeline.get_free_amount(job_id, resource) if is_link else self.timeline.capacities[resource]
+
+    def _find_width(self, ready: Proposal) -> tuple[int, WaitReason | None]:
+        """Return how many of the `ready` tasks may run, and what prevents more."""
+        job = ready.job
+
+        def find_obstacle(width: int) -> WaitReason | None:
+            return self._find_start_obstacle(ready, self.costs.compute_demand(ready, width), get_start_duration(job))
+
+        max_width = min(job.worker_count, ready.job_input.count_readers(ready.sources > 0))
+        if not (max_width and find_obstacle(max_width)):
+            return max_width, None
+        width = bisect.bisect_left(range(1, max_width), True, key=lambda width: bool(find_obstacle(width)))
+        return width, find_obstacle(width + 1)
+
+    def decide_tasks(self, window: Proposal, urgency: int, promised_size: int) -> Decision:
+        """Move the window of a task job on, in any of its states, and choose its width."""
+        job_input, job, now, index = window.job_input, window.job, self.timeline.now, self.index
+        is_needed = self.table.find_needed_files(job_input)
+        is_cold = is_needed & index.find_cold_files(job_input.file_ids)
+        obstacle = self.gate.find_obstacle(now, job_input, is_needed, promised_size)
+        needs_prefetch = bool(is_cold.any()) and not obstacle
+        may_recall = needs_prefetch and self.gate.may_request_all(job_input, is_cold)
+        is_unreachable = (index.sealed[job_input.file_ids] > 0) & (index.get_reachable(job_input.file_ids) == 0)
+        is_eligible = is_needed & ~is_unreachable & (~is_cold | may_recall)
+        window = self.proposer.trim_window(now, window, is_needed, self.timeline.capacities)
+        staging = self.proposer.extend_window(now, window, is_eligible, partial(self._get_task_capacity, job.job_id))
+        if not staging.proposal.uses:
+            get_capacity, allowances = (
+                self.timeline.capacities.__getitem__,
+                self._list_last_allowances(job, window.site, urgency),
+            )
+            staging = self.proposer.extend_window(now, window, is_eligible, get_capacity, *allowances)
+        is_missing = is_needed & (staging.proposal.find_missing_files(index) | (staging.proposal.sources == 0))
+        ready = self.proposer.select_tasks(staging.proposal, ~is_missing)
+        width, reason = self._find_width(ready)
+        if width:
+            if not reason and width < job.worker_count and is_missing.any():
+                reason = obstacle[0] if obstacle else self.gate.describe_staging(now, window, is_missing)
+            decision = Decision(
+                Action.START, staging, reason, self.costs.compute_demand(ready, width), now, now, width=width
+            )
+        elif ready.uses:
+            decision = self._build_wait(ready, reason)
+        elif staging.proposal.uses:
+            decision = self._decide_admission(staging, is_missing)
+        else:
+            # The reason and the estimate are those of one task at the job's site.
+            is_first = job_input.sum_by_task(is_needed) > 0
+            sources = job_input.expand_tasks(is_first & (is_first.cumsum() == 1)) * index.site_bits[window.site]
+            plan = build_proposal(index, job_input, window.site, sources.astype(index.mask_type))
+            if obstacle or not plan.uses:
+                decision = self._build_wait(plan, *obstacle or (None, 0))
+            elif needs_prefetch and not may_recall:
+                decision = self._wait_for_prefetch(plan, is_cold)
+            else:
+                decision, needs_prefetch = self._wait_for_space(plan), False
+        is_booked = job.job_id in self.table.bookings
+        return decision._replace(
+            needs_prefetch=needs_prefetch, window=staging if is_booked or decision.action is not Action.WAIT else None
+        )

@@ -1,0 +1,163 @@
+"""Whether a job could run in an idle cluster with empty caches."""
+
+import math
+from weakref import WeakKeyDictionary
+
+import numpy as np
+
+from costage.broker.admission.capacity import CapacityForecast
+from costage.broker.admission.placement import Placer, get_source_capacity
+from costage.broker.admission.space import SpacePlanner
+from costage.broker.cache.replica_index import Booleans, ReplicaIndex, SiteMasks
+from costage.broker.cache.space import Contents
+from costage.broker.context import BrokerContext
+from costage.broker.jobs.bookings import Proposal, build_proposal
+from costage.broker.jobs.inputs import JobInput
+from costage.broker.jobs.reasons import Wait, WaitReason
+from costage.model.jobs import ANY_SITE, JobKind
+from costage.model.records import ServerState
+from costage.model.striping.geometry import get_stored_size
+from costage.model.units import format_rate, format_size
+
+_FILL_FRACTIONS = (1.0, 0.95, 0.85, 0.6)
+"""Files never spread evenly over servers, so a plan that fills a site may need to leave a margin."""
+
+
+def _count_required_workers(job_input: JobInput) -> int:
+    return 1 if job_input.job.spec.files_per_task else job_input.worker_count
+
+
+def _select_required_files(job_input: JobInput) -> Booleans:
+    """Return the files that must be cached together: all, or those of the largest task."""
+    if not job_input.job.spec.files_per_task:
+        return np.ones(len(job_input.sizes), np.bool_)
+    sizes = job_input.sum_by_task(job_input.sizes)
+    return job_input.expand_tasks(np.arange(len(sizes)) == sizes.argmax())
+
+
+class FeasibilityCheck:
+    def __init__(
+        self, context: BrokerContext, index: ReplicaIndex, space: SpacePlanner, forecast: CapacityForecast
+    ) -> None:
+        self._context, self._index, self._space, self._forecast = context, index, space, forecast
+        self._placer = Placer(context.config, index, space.cache)
+        self._results: WeakKeyDictionary[JobInput, tuple[int, dict[str, SiteMasks]]] = WeakKeyDictionary()
+        """The version of the forecast, and the sources by site."""
+
+    def list_sites(self, requested_site: str) -> list[str]:
+        return [agent.site for agent in self._context.config.agents] if requested_site == ANY_SITE else [requested_site]
+
+    def _find_sources(self, job_input: JobInput) -> dict[str, SiteMasks]:
+        version, plans = self._results.get(job_input, (-1, {}))
+        if version != self._forecast.version or not plans:
+            sites = (site for site in self.list_sites(job_input.job.site) if self._has_slots(job_input, site))
+            plans = {site: plan.sources for site in sites if (plan := self._place_in_empty_cache(job_input, site))}
+            self._results[job_input] = self._forecast.version, plans
+        return plans
+
+    def find_refusal(self, job_input: JobInput) -> WaitReason | None:
+        """Return why the job can never run."""
+        if self._find_sources(job_input):
+            return None
+        reason = self.explain_misfit(job_input)
+        return reason if reason.code is Wait.SLOTS or not self.find_outage() else None
+
+    def list_idle_plans(self, job_input: JobInput) -> list[Proposal]:
+        """Return the job's plan in an idle cluster, for each site that could run it."""
+        return [build_proposal(self._index, job_input, *item) for item in self._find_sources(job_input).items()]
+
+    def _place_in_empty_cache(self, job_input: JobInput, site: str) -> Proposal | None:
+        def get_reader_limit(source: str) -> float:
+            return get_source_capacity(self._forecast.get_ceilings().__getitem__, source, site) / job_input.job.rate
+
+        sizes = {name: self._space.get_input_capacity(name) for name in self._index.site_bits}
+        attempts = [{name: math.inf if size and name == site else 0 for name, size in sizes.items()}]
+        attempts += ({name: size * fraction for name, size in sizes.items()} for fraction in _FILL_FRACTIONS)
+        held = np.zeros(len(job_input.sizes), self._index.mask_type)
+        for budgets in attempts:
+            limits, window = (held, budgets.__getitem__, get_reader_limit), Proposal(job_input, site, held, {})
+            plan = (
+                self._placer.place_tasks(window, _select_required_files(job_input), *limits)
+                if job_input.job.spec.files_per_task
+                else self._placer.place_files(job_input, site, *limits)
+            )
+            if plan and plan.uses and all(self._fits_empty_site(plan, name) for name in plan.uses):
+                return plan
+        return None
+
+    def _fits_empty_site(self, plan: Proposal, site: str) -> bool:
+        cache, job_input, selection = self._space.cache, plan.job_input, plan.sources == self._index.site_bits[site]
+        if not (layouts := cache.list_layouts(site)):
+            return False
+        # A server has at most one block of each stripe. The exact demand would take a third of a submission's time.
+        size_bound = 2 * plan.uses[site].size + len(selection) * get_stored_size(1)
+        return cache.fits_empty_site(
+            {name: size_bound for layout in layouts for name in layout.servers}
+        ) or cache.fits_empty_site(
+            cache.compute_demand(site, Contents(job_input.content_ids[selection], job_input.sizes[selection]))
+        )
+
+    def get_total_rate(self, site: str, total_size: int) -> float:
+        """Return a total rate with which a job is feasible at `site`, if any rate is."""
+        get_ceiling = self._forecast.get_ceilings().__getitem__
+        rates = {source: get_source_capacity(get_ceiling, source, site) for source in self._index.site_bits}
+        if rates[site] and total_size <= self._space.cache.estimate_capacity(site):
+            return rates[site]
+        return min(filter(None, rates.values()), default=math.inf)
+
+    def _has_slots(self, job_input: JobInput, site: str) -> bool:
+        needs_slots = job_input.job.spec.kind is JobKind.COMPUTE
+        slot_count = _count_required_workers(job_input) * job_input.job.slots_per_worker
+        return not needs_slots or slot_count <= self._context.config.get_site(site).slots
+
+    def find_outage(self) -> str:
+        """Return why the present capacity may be temporary, so that it justifies no refusal; else the empty string."""
+        context = self._context
+        placed_names = {
+            name
+            for site in self._index.site_bits
+            for layout in context.servers.list_active_layouts(site)
+            for name in layout.servers
+        }
+        for server in context.state.servers.values():
+            if (
+                server.state not in (ServerState.LOST, ServerState.FAILED)
+                and not server.is_draining
+                and server.name not in placed_names
+            ):
+                return f"{server.name} takes no data at present"
+        return ""
+
+    def explain_misfit(self, job_input: JobInput) -> WaitReason:
+        """Return why `list_idle_plans` is empty."""
+        job, required_size = job_input.job, int(job_input.sizes[_select_required_files(job_input)].sum())
+        sites = self.list_sites(job.site)
+        site = max(sites, key=lambda site: self._context.config.get_site(site).slots)
+        if not self._has_slots(job_input, site):
+            subject = f"the largest site, {site}," if job.site == ANY_SITE else site
+            slot_count = self._context.config.get_site(site).slots
+            required_count = _count_required_workers(job_input) * job.slots_per_worker
+            return WaitReason(
+                Wait.SLOTS, f"needs {required_count} slots for its workers, but {subject} has {slot_count}"
+            )
+        is_stage = job.spec.kind is JobKind.STAGE
+        sources = sites if is_stage else list(self._index.site_bits)
+        sizes = {name: self._space.get_input_capacity(name) for name in sources}
+        size_text = ", ".join(f"{format_size(max(size, 0))} at {name}" for name, size in sizes.items())
+        rates = {name: get_source_capacity(self._forecast.get_ceilings().__getitem__, name, site) for name in sources}
+        rate_text = ", ".join(f"{format_rate(rate)} from {name}" for name, rate in rates.items())
+        total_rate = format_rate(_count_required_workers(job_input) * job.rate)
+        if is_stage or required_size > sum(sizes.values()):
+            return WaitReason(
+                Wait.CACHE, f"needs {format_size(required_size)} of cache, but the capacity is {size_text}"
+            )
+        text = (
+            f"needs {total_rate} of bandwidth ({_count_required_workers(job_input)} workers "
+            f"at a rate of {format_rate(job.rate)}), "
+            f"but servers and links give {site} at most {rate_text}"
+        )
+        if required_size <= sizes[site]:
+            return WaitReason(Wait.BANDWIDTH, text)
+        return WaitReason(
+            Wait.CACHE, f"reads {format_size(required_size)}, more than the local cache ({size_text}), and {text}"
+        )

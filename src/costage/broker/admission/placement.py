@@ -1,0 +1,119 @@
+"""Chooses the site from which a job reads each of its files, within given limits."""
+
+import math
+from collections.abc import Callable, Iterator
+from functools import partial
+
+import numpy as np
+
+from costage.broker.admission.calendars import Resource
+from costage.broker.cache.replica_index import Booleans, ReplicaIndex, SiteMasks
+from costage.broker.cache.space import CacheSpace
+from costage.broker.jobs.bookings import Proposal, build_proposal
+from costage.broker.jobs.inputs import JobInput
+from costage.broker.jobs.reasons import Wait
+from costage.model.config import ClusterConfig
+from costage.model.jobs import Job, JobKind
+from costage.model.tasks import count_tasks
+
+TASKS_PER_WORKER = 2
+"""A task job's smallest window: the running tasks, and as many whose first data is being loaded."""
+_WINDOW_FRACTION = 0.05
+"""A larger window may take this part of the largest cache."""
+
+SiteLimit = Callable[[str], float]
+
+
+def get_source_capacity(get_capacity: Callable[[Resource], float], source: str, site: str) -> float:
+    """Return the rate at which workers at `site` can read from `source`."""
+    link_rate = math.inf if source == site else get_capacity(Resource(Wait.LINK, source, site))
+    return min(get_capacity(Resource(Wait.BANDWIDTH, source)), link_rate)
+
+
+class Placer:
+    """In each method, `held` has the sites that hold each file, and `get_budget` the footprint that one can add."""
+
+    def __init__(self, config: ClusterConfig, index: ReplicaIndex, cache: CacheSpace) -> None:
+        self._config, self._index, self._cache = config, index, cache
+
+    def _iterate_steps(
+        self, job: Job, site: str, held: SiteMasks, get_budget: SiteLimit
+    ) -> Iterator[tuple[str, float]]:
+        """Yield each source with its budget, in order of preference: local, then remote without a transfer."""
+        yield site, 0
+        yield site, get_budget(site)
+        if job.spec.kind is not JobKind.STAGE:
+            others = sorted(self._index.site_bits, key=partial(self._config.get_distance, site))[1:]
+            holders = self._index.list_sites(held)
+            yield from ((source, 0) for source in others if source in holders)
+            mover_sites, budgets = (
+                {mover.site for mover in self._config.movers},
+                {each: get_budget(each) for each in others},
+            )
+            for source in sorted(others, key=lambda source: (source not in mover_sites, -budgets[source])):
+                if budgets[source] > 0:
+                    yield source, budgets[source]
+
+    def place_files(
+        self, job_input: JobInput, site: str, held: SiteMasks, get_budget: SiteLimit, get_reader_limit: SiteLimit
+    ) -> Proposal | None:
+        """Return a proposal for the whole dataset, or None."""
+        sources = np.zeros_like(held)
+        for source, budget in self._iterate_steps(job_input.job, site, held, get_budget):
+            bit, reader_limit = self._index.site_bits[source], get_reader_limit(source) + 1e-9
+            is_selected = (sources == 0) & ((held & bit > 0) | (budget > 0))
+            if not is_selected.any():
+                continue
+            indexes = np.flatnonzero(job_input.limit_readers(is_selected, sources == bit, reader_limit))
+            footprints = self._cache.compute_footprints(source, job_input.sizes[indexes]) * (held[indexes] & bit == 0)
+            if footprints.sum() > max(budget, 0):
+                # Files without a copy go first, then those that workers start with, then whole shares.
+                order = np.lexsort(
+                    [key[indexes] for key in (job_input.process_indexes, job_input.is_read_later, held > 0)]
+                )
+                indexes = indexes[order][footprints[order].cumsum() <= budget]
+            sources[indexes] = bit
+            if sources.all():
+                return build_proposal(self._index, job_input, site, sources)
+        return None
+
+    def place_tasks(
+        self,
+        window: Proposal,
+        is_eligible: Booleans,
+        held: SiteMasks,
+        get_budget: SiteLimit,
+        get_reader_limit: SiteLimit,
+    ) -> Proposal:
+        """Return `window` with further tasks, all of whose files are eligible. Each task has one source."""
+        job_input, job, sources = window.job_input, window.job, window.sources.copy()
+        tasks = np.flatnonzero(job_input.sum_by_task(~is_eligible | (sources > 0)) == 0)
+        if not len(tasks):
+            return window
+        reachable, local_bit = self._index.get_reachable(job_input.file_ids), self._index.site_bits[window.site]
+        tape_ranks = job_input.tape_order.argsort() * (reachable == 0)
+        keys = tape_ranks, reachable & local_bit == 0, reachable == 0, held == 0
+        tasks = tasks[np.lexsort([job_input.sum_by_task(key)[tasks] for key in keys])]
+        spare_size = _WINDOW_FRACTION * max(map(self._cache.estimate_capacity, self._index.site_bits))
+        spare_size -= sum(use.size for use in window.uses.values())
+        max_count = TASKS_PER_WORKER * job.worker_count
+        spare_count = int(job_input.sum_by_task(job_input.sizes)[tasks].cumsum().searchsorted(spare_size))
+        tasks = tasks[: max(spare_count, max_count - job_input.count_readers(sources > 0))]
+        for source, budget in self._iterate_steps(job, window.site, held, get_budget) if len(tasks) else ():
+            bit = self._index.site_bits[source]
+            footprints = job_input.sum_by_task(
+                self._cache.compute_footprints(source, job_input.sizes) * (held & bit == 0)
+            )[tasks]
+            is_placed = (footprints == 0) | (footprints.cumsum() <= budget)
+            if (reader_limit := get_reader_limit(source) + 1e-9) < 1:
+                continue
+            if source != window.site:
+                # The agent may run any of the ready tasks at once.
+                task_limit = max_count if reader_limit >= job.worker_count else reader_limit
+                is_placed &= is_placed.cumsum() + job_input.count_readers(sources == bit) <= task_limit
+            is_selected = np.zeros(count_tasks(job), np.bool_)
+            is_selected[tasks[is_placed]] = True
+            sources[job_input.expand_tasks(is_selected)] = bit
+            if not len(tasks := tasks[~is_placed]):
+                break
+        return build_proposal(self._index, job_input, window.site, sources)

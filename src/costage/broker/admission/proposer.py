@@ -1,0 +1,129 @@
+"""Finds sources for a job that fit the present cache space and the bandwidth. It changes nothing."""
+
+import functools
+from collections.abc import Callable, Iterator
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+
+from costage.broker.admission.calendars import Demand, Resource
+from costage.broker.admission.costs import CostModel
+from costage.broker.admission.placement import Placer, get_source_capacity
+from costage.broker.admission.space import SpacePlanner
+from costage.broker.cache.eviction import Allowance
+from costage.broker.cache.replica_index import Booleans, ReplicaIndex, SiteMasks
+from costage.broker.jobs.bookings import Proposal, build_proposal
+from costage.broker.jobs.inputs import JobInput
+from costage.broker.jobs.reasons import Wait
+from costage.broker.storage.space import Integers
+from costage.model.config import ClusterConfig
+from costage.model.jobs import Job
+
+_BUDGET_FRACTIONS = (1.0, 0.85, 0.6, 0.0)
+"""Budgets are estimates, and a proposal that uses all of one may overfill a server."""
+
+
+class Staging(NamedTuple):
+    proposal: Proposal
+    allowance: Allowance = Allowance()
+    """What its new replicas may evict."""
+
+
+class Proposer:
+    """In each method, `get_capacity` gives the amount of a resource that the job may use."""
+
+    def __init__(self, config: ClusterConfig, index: ReplicaIndex, space: SpacePlanner, costs: CostModel) -> None:
+        self._index, self._space, self._costs = index, space, costs
+        self._placer = Placer(config, index, space.cache)
+
+    def _find_held_replicas(self, now: float, file_ids: Integers) -> SiteMasks:
+        """Return the sites where each file is readable, or on its way."""
+        index = self._index
+        held, coming = index.get_reachable(file_ids), index.get_filling(file_ids) | index.pending[file_ids]
+        sites = (site for site in index.list_sites(coming) if self._space.cache.is_site_writable(now, site))
+        held |= coming & index.build_mask(sites)
+        return held
+
+    def _count_readers(self, job: Job, site: str, get_capacity: Callable[[Resource], float], source: str) -> float:
+        def get_usable_rate(resource: Resource) -> float:
+            return get_capacity(resource) / (link_factor if resource.kind is Wait.LINK else 1)
+
+        must_be_remote = job.total_size > self._space.get_input_capacity(site)
+        link_factor = 1 if must_be_remote else self._costs.get_cost(job).link_factor
+        return get_source_capacity(get_usable_rate, source, site) / job.rate
+
+    def _iterate_budgets(
+        self, now: float, job_input: JobInput, allowance: Allowance
+    ) -> Iterator[Callable[[str], float]]:
+        get_budget = functools.cache(partial(self._space.estimate_budget, now, job_input, allowance))
+        return (partial(lambda fraction, site: fraction * get_budget(site), fraction) for fraction in _BUDGET_FRACTIONS)
+
+    def propose_reads(
+        self, job_input: JobInput, site: str, get_capacity: Callable[[Resource], float]
+    ) -> Proposal | None:
+        """Return a proposal that needs no staging."""
+        if not (held := self._index.get_reachable(job_input.file_ids)).all():
+            return None
+        get_reader_limit = partial(self._count_readers, job_input.job, site, get_capacity)
+        return self._placer.place_files(job_input, site, held, lambda source: 0, get_reader_limit)
+
+    def propose_staging(
+        self,
+        now: float,
+        job_input: JobInput,
+        site: str,
+        get_capacity: Callable[[Resource], float],
+        *last_allowances: Allowance,
+    ) -> Staging | None:
+        held = self._find_held_replicas(now, job_input.file_ids)
+        get_reader_limit = partial(self._count_readers, job_input.job, site, get_capacity)
+        for allowance in (*self._space.allowances, *last_allowances):
+            for get_budget in self._iterate_budgets(now, job_input, allowance):
+                if not (proposal := self._placer.place_files(job_input, site, held, get_budget, get_reader_limit)):
+                    break
+                if self._space.has_space(now, proposal, allowance):
+                    return Staging(proposal, allowance)
+        return None
+
+    def trim_window(self, now: float, window: Proposal, is_needed: Booleans, capacities: Demand) -> Proposal:
+        """Drop the tasks that have exited, and those with a file that its source will not get or cannot serve."""
+        job_input, held = window.job_input, self._find_held_replicas(now, window.job_input.file_ids)
+        held = np.where(held, held, self._index.sealed[job_input.file_ids])
+        held &= self._index.build_mask(
+            site
+            for site in window.uses
+            if get_source_capacity(capacities.__getitem__, site, window.site) >= window.job.rate
+        )
+        return self.select_tasks(window, is_needed & (held & window.sources > 0))
+
+    def select_tasks(self, window: Proposal, is_kept: Booleans) -> Proposal:
+        """Return `window` with only the tasks all of whose files are kept."""
+        job_input = window.job_input
+        sources = window.sources * job_input.expand_tasks(job_input.sum_by_task(~is_kept) == 0)
+        return (
+            window
+            if (sources == window.sources).all()
+            else build_proposal(self._index, job_input, window.site, sources)
+        )
+
+    def extend_window(
+        self,
+        now: float,
+        window: Proposal,
+        is_eligible: Booleans,
+        get_capacity: Callable[[Resource], float],
+        *last_allowances: Allowance,
+    ) -> Staging:
+        if not (is_eligible & (window.sources == 0)).any():
+            return Staging(window)
+        job_input, held = window.job_input, self._find_held_replicas(now, window.job_input.file_ids)
+        get_reader_limit = partial(self._count_readers, window.job, window.site, get_capacity)
+        for allowance in (*self._space.allowances, *last_allowances):
+            for get_budget in self._iterate_budgets(now, job_input, allowance):
+                proposal = self._placer.place_tasks(window, is_eligible, held, get_budget, get_reader_limit)
+                if proposal.uses == window.uses:
+                    break
+                if self._space.has_space(now, proposal, allowance):
+                    return Staging(proposal, allowance)
+        return Staging(window)

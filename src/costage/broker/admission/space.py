@@ -1,0 +1,168 @@
+"""Cache space for jobs: what a site can give one, and the claim of the first job that it cannot give enough."""
+
+import math
+from collections import Counter
+from dataclasses import dataclass
+
+import numpy as np
+
+from costage.broker.cache.eviction import UNNEEDED, Allowance
+from costage.broker.cache.replica_index import Booleans, ReplicaIndex
+from costage.broker.cache.space import CacheSpace, Contents
+from costage.broker.cache.staging import Stager
+from costage.broker.context import BrokerContext
+from costage.broker.jobs.bookings import BookingTable, Proposal
+from costage.broker.jobs.inputs import JobInput
+from costage.broker.jobs.reasons import Wait, WaitReason
+from costage.broker.storage.space import OUTPUT_RESERVE
+from costage.model.striping.geometry import get_stored_size
+from costage.model.units import format_size
+
+MAX_OVERTAKE_COUNT = 8
+"""Jobs that need no new space release some by running, so this many may pin replicas beside a claim."""
+
+
+@dataclass
+class SpaceClaim:
+    job_id: int
+    spare_size: float
+    """What other jobs may still take. They get no more once it is used up, so the claimed space becomes free."""
+    overtake_count: int = 0
+    idle_since: float = math.inf
+    """Since when nothing in the cluster has been about to free space."""
+
+
+class SpacePlanner:
+    def __init__(
+        self, context: BrokerContext, index: ReplicaIndex, cache: CacheSpace, stager: Stager, table: BookingTable
+    ) -> None:
+        self._context, self._index, self.cache, self._stager = context, index, cache, stager
+        self._bookings = table.bookings
+        self.claims: dict[str, SpaceClaim] = {}
+        self.allowances = Allowance(0, cache.order.short_deferral), UNNEEDED
+        """In the order in which they are tried, each at all sites."""
+        self._output_sites: dict[str, list[str]] = {}
+        self._output_sizes: Counter[str] = Counter()
+
+    def list_writable_sites(self, now: float) -> list[str]:
+        return [site for site in self._index.site_bits if self.cache.is_site_writable(now, site)]
+
+    def update_output_sizes(self) -> None:
+        """Sum the declared output sizes of the bookings at the two sites that will store each."""
+        context, self._output_sizes = self._context, Counter()
+        for site in self._index.site_bits:
+            self._output_sites[site] = [
+                each.site for each in context.servers.list_output_layouts(context.config, site, 0)[:2]
+            ]
+        for booking in self._bookings.values():
+            self._output_sizes.update(
+                dict.fromkeys(self._output_sites[booking.plan.site], booking.job.spec.output_size or 0)
+            )
+
+    def get_input_capacity(self, site: str) -> int:
+        return max(self.cache.estimate_capacity(site) - self._context.space.output_sizes[site], 0)
+
+    def get_spare_size(self, site: str, job_id: int | None = None) -> float:
+        claim = self.claims.get(site)
+        return max(claim.spare_size, 0) if claim and claim.job_id != job_id else math.inf
+
+    def use_spare_size(self, site: str, size: float, job_id: int | None = None) -> None:
+        if (claim := self.claims.get(site)) and claim.job_id != job_id:
+            claim.spare_size -= size
+
+    def estimate_budget(self, now: float, job_input: JobInput, allowance: Allowance, site: str) -> float:
+        """Return the footprint that `site` can add for the job, evictions included."""
+        cache = self.cache
+        if not cache.is_site_writable(now, site):
+            return 0
+        size = cache.estimate_free_size(site) - self._stager.get_pending_size(site)
+        size -= int(max(self._output_sizes[site] - OUTPUT_RESERVE * cache.estimate_capacity(site), 0))
+        if size < 2 * job_input.job.total_size + len(job_input.sizes) * get_stored_size(1):
+            file_ids = cache.list_evictable_files(now, site, allowance)
+            if not job_input.job.spec.files_per_task:
+                file_ids = file_ids[~np.isin(file_ids, job_input.file_ids)]
+            size += int(cache.compute_footprints(site, self._index.sizes[file_ids]).sum())
+        return min(size, self.get_spare_size(site, job_input.job.job_id))
+
+    def find_new_files(self, proposal: Proposal, site: str) -> Booleans:
+        """Return which files need space at `site` that they do not have yet."""
+        index, file_ids = self._index, proposal.job_input.file_ids
+        present = index.sealed[file_ids] | index.get_filling(file_ids) | index.pending[file_ids]
+        return (proposal.sources & ~present & index.site_bits[site]).astype(np.bool_)
+
+    def _has_site_space(self, now: float, proposal: Proposal, allowance: Allowance, site: str) -> bool:
+        job_input, job, is_new = proposal.job_input, proposal.job, self.find_new_files(proposal, site)
+        is_overtaken = site in self.claims and self.claims[site].overtake_count >= MAX_OVERTAKE_COUNT
+        if (
+            is_overtaken
+            and job.job_id not in self._bookings
+            and proposal.uses[site].size > self.get_spare_size(site, job.job_id)
+        ):
+            return False
+        if not is_new.any():
+            return True
+        output_size = self._output_sizes[site]
+        if job.job_id not in self._bookings and site in self._output_sites.get(proposal.site, ()):
+            output_size += job.spec.output_size or 0
+        demand = self.cache.compute_demand(site, Contents(job_input.content_ids[is_new], job_input.sizes[is_new]))
+        demand += self.cache.compute_output_demand(site, output_size) + self._stager.compute_pending_demand(site)
+        # The job needs its planned replicas, and the replicas that its fills will read.
+        is_kept = (proposal.sources == self._index.site_bits[site]) | proposal.find_missing_files(self._index)
+        victims = self.cache.select_victims(now, site, demand, allowance, job_input.file_ids[is_kept])
+        return victims is not None and self.cache.is_site_writable(now, site)
+
+    def has_space(self, now: float, proposal: Proposal, allowance: Allowance) -> bool:
+        """Unlike a budget, this is exact for each server."""
+        return all(self._has_site_space(now, proposal, allowance, site) for site in proposal.uses)
+
+    def request_replicas(self, now: float, proposal: Proposal, allowance: Allowance) -> None:
+        """Request the files that are neither at their source nor on their way there."""
+        index, job_input = self._index, proposal.job_input
+        is_stalled = self.find_stalled_files(proposal)
+        for site in index.list_sites(proposal.sources[is_stalled]):
+            indexes = np.flatnonzero(is_stalled & (proposal.sources == index.site_bits[site]))
+            self.use_spare_size(site, job_input.sizes[indexes].sum(), proposal.job.job_id)
+            # The workers' first files go first, since a job can start without the others.
+            file_ids = job_input.file_ids[indexes[job_input.is_read_later[indexes].argsort(kind="stable")]].tolist()
+            files = self._context.namespace.get_files(file_ids)
+            self._stager.request_replicas(now, site, filter(None, map(files.get, file_ids)), allowance)
+
+    def find_stalled_files(self, proposal: Proposal) -> Booleans:
+        index, file_ids = self._index, proposal.job_input.file_ids
+        filling = index.get_filling(file_ids) * ~index.find_cold_files(file_ids)
+        return (proposal.sources & ~(index.sealed[file_ids] | index.pending[file_ids] | filling)).astype(np.bool_)
+
+    def sum_pinned_size(self, site: str) -> int:
+        return sum(each.proposal.uses[site].size for each in self._bookings.values() if site in each.proposal.uses)
+
+    def describe_shortage(self, now: float, job_input: JobInput, site: str, size: float) -> WaitReason:
+        free_size = max(self.estimate_budget(now, job_input, UNNEEDED, site), 0)
+        pinned_size = min(self.sum_pinned_size(site), self.get_input_capacity(site))
+        queued_size = max(self.get_input_capacity(site) - free_size - pinned_size, 0)
+        text = f"needs {format_size(size)} of cache at {site}; {format_size(free_size)} free, "
+        text += f"{format_size(pinned_size)} pinned by admitted jobs"
+        if (claim := self.claims.get(site)) and claim.job_id != job_input.job.job_id:
+            return WaitReason(Wait.CACHE, f"{text}, and job {claim.job_id} has booked the next free space")
+        return WaitReason(Wait.CACHE, f"{text}, {format_size(queued_size)} kept for queued jobs or not recallable")
+
+    def claim_space(self, proposal: Proposal) -> bool:
+        """Return whether the job holds the claim at each site of `proposal`."""
+        job = proposal.job
+        if any(self.claims[site].job_id != job.job_id for site in self.claims.keys() & proposal.uses):
+            return False
+        for site in proposal.uses.keys() - self.claims.keys():
+            # Files spread unevenly over servers, so the job may need more than its size.
+            size = 1.2 * proposal.uses[site].size + (job.spec.output_size or 0)
+            self.claims[site] = SpaceClaim(job.job_id, self.get_input_capacity(site) - size)
+        return True
+
+    def release_claims(self, job_id: int) -> None:
+        self.claims = {site: claim for site, claim in self.claims.items() if claim.job_id != job_id}
+
+    def record_admission(self, proposal: Proposal) -> None:
+        self.release_claims(proposal.job.job_id)
+        self._output_sizes.update(dict.fromkeys(self._output_sites[proposal.site], proposal.job.spec.output_size or 0))
+        for site in self.claims.keys() & proposal.uses:
+            self.claims[site].overtake_count += 1
+            if self.claims[site].overtake_count > MAX_OVERTAKE_COUNT:
+                self.use_spare_size(site, proposal.uses[site].size)

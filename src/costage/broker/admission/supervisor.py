@@ -1,0 +1,168 @@
+"""Keeps bookings valid through faults: gives them other sources, and revokes them as the last resort."""
+
+import math
+from collections import defaultdict
+from collections.abc import Callable
+from functools import partial
+
+import numpy as np
+
+from costage.broker.admission.booker import Booker, get_stop_time
+from costage.broker.admission.calendars import Resource, describe_resource
+from costage.broker.admission.decisions import Action, Decision
+from costage.broker.admission.overruns import OverrunRevoker
+from costage.broker.admission.proposer import Proposer, Staging
+from costage.broker.admission.timeline import Timeline
+from costage.broker.cache.eviction import UNNEEDED, UNPINNED
+from costage.broker.cache.replica_index import Booleans, ReplicaIndex
+from costage.broker.context import SILENCE_TIMEOUT, BrokerContext
+from costage.broker.jobs.bookings import Booking
+from costage.broker.jobs.lifecycle import JobLifecycle
+from costage.broker.jobs.reasons import Reason, Wait, describe_silence
+from costage.broker.tape.dispatch import RecallDispatcher
+from costage.model.jobs import OVERRUN_CODE, TASKS_LOST_CODE, JobKind, JobState, RevokePolicy
+from costage.model.units import format_duration, format_rate
+
+STARVATION_FRACTION = 0.5
+"""Jobs that share a link starve when it delivers less than this fraction of their bookings."""
+CONGESTION_TIMEOUT = 6.0
+"""How long a link stays that slow before a revocation: beyond one observation's lifetime, within the workers' 10 s."""
+
+
+class Supervisor:
+    def __init__(
+        self,
+        context: BrokerContext,
+        index: ReplicaIndex,
+        dispatcher: RecallDispatcher,
+        lifecycle: JobLifecycle,
+        proposer: Proposer,
+    ) -> None:
+        self._context, self._index, self._dispatcher = context, index, dispatcher
+        self._lifecycle, self._proposer = lifecycle, proposer
+        self.overruns = OverrunRevoker(context, lifecycle)
+        self._congested_since: dict[Resource, float] = {}
+
+    def supervise_booking(self, booker: Booker, booking: Booking) -> None:
+        now = booker.timeline.now
+        if booking.started_at is not None:
+            self._enforce_launch(now, booking)
+            self._enforce_time_limit(now, booking, booking.started_at)
+        if booking.job.job_id not in self._lifecycle.table.bookings or self._lifecycle.is_stopping(booking):
+            return
+        is_missing = booking.proposal.find_missing_files(self._index)
+        if (missing_count := int(is_missing.sum())) != booking.missing_count:
+            booking.missing_count, booking.progressed_at = missing_count, now
+        if not booking.job.spec.files_per_task:
+            self._repair_sources(booker, booking, is_missing)
+
+    def _enforce_launch(self, now: float, booking: Booking) -> None:
+        """Revoke a job whose site fell silent before it confirmed the launch, once the start deadline has passed."""
+        job, context = booking.job, self._context
+        if (
+            job.spec.kind is JobKind.COMPUTE
+            and now > max(booking.plan.start_deadline, context.started_at + SILENCE_TIMEOUT)
+            and not context.state.job_statuses[job.job_id].is_launched
+            and not context.is_site_reachable(now, booking.plan.site)
+            and not self._lifecycle.is_stopping(booking)
+        ):
+            reason = Reason(
+                "start_deadline", f"missed its start deadline: {describe_silence(context, now, booking.plan.site).text}"
+            )
+            self._lifecycle.revoke_job(now, job.job_id, reason)
+            # The workers may run all the same, so a requeue waits for the end of the booking.
+            if job.spec.on_revoke is not RevokePolicy.REQUEUE:
+                self._lifecycle.end_job(now, job.job_id, JobState.REVOKED, reason)
+
+    def _enforce_time_limit(self, now: float, booking: Booking, started_at: float) -> None:
+        job, context = booking.job, self._context
+        if now < started_at + job.time_limit:
+            return
+        silence = now - context.agent_report_times.get(booking.plan.site, context.started_at)
+        if job.spec.kind is JobKind.RESERVE:
+            text = f"the reservation reached its time limit of {format_duration(job.time_limit)}"
+            self._lifecycle.revoke_job(now, job.job_id, Reason(OVERRUN_CODE, text))
+        elif silence > context.config.server_lost_timeout and now > started_at + job.time_limit + get_stop_time(
+            context.config
+        ):
+            text = (
+                f"the agent of {booking.plan.site} has been silent for {format_duration(silence)}, "
+                f"and the time limit of {format_duration(job.time_limit)} has passed"
+            )
+            self._lifecycle.end_attempt(
+                now,
+                booking,
+                JobState.REVOKED,
+                Reason(TASKS_LOST_CODE if job.spec.files_per_task else "site_unreachable", text),
+            )
+
+    def _repair_sources(self, booker: Booker, booking: Booking, is_missing: Booleans) -> None:
+        """Move reads from a source that has failed or is overbooked, and to local replicas once they are sealed."""
+        timeline, proposal, index, job_id = booker.timeline, booking.proposal, self._index, booking.job.job_id
+        now, job_input, staging = timeline.now, proposal.job_input, Staging(proposal, UNPINNED)
+        get_capacity: Callable[[Resource], float] = timeline.capacities.__getitem__
+        if booking.started_at is not None:
+            get_capacity, demand = partial(timeline.get_free_amount, job_id), timeline.used_intervals[job_id].demand
+            rates = ((key, rate) for key, rate in demand.items() if key.kind in (Wait.BANDWIDTH, Wait.LINK))
+            is_impaired = is_missing.any() or any(rate > get_capacity(key) + 1 for key, rate in rates)
+            is_filled = (
+                not proposal.is_local and (index.sealed[job_input.file_ids] & index.site_bits[proposal.site]).all()
+            )
+            if (is_impaired or is_filled) and (
+                reads := self._proposer.propose_reads(job_input, proposal.site, get_capacity)
+            ):
+                return booker.update_booking(booking, Staging(reads))
+        demand = booker.costs.compute_demand(proposal, booking.held_worker_count)
+        is_infeasible = booking.started_at is None and any(amount > get_capacity(key) for key, amount in demand.items())
+        if is_infeasible or is_missing.any():
+            writable_mask = index.build_mask(booker.space.list_writable_sites(now))
+            is_blocked = is_missing & (proposal.sources & ~index.sealed[job_input.file_ids] & writable_mask == 0)
+            # A new leader has not heard the agents yet.
+            if now < self._context.started_at + SILENCE_TIMEOUT and is_blocked.any():
+                return None
+            if is_infeasible or is_blocked.any() or not booker.space.has_space(now, proposal, UNNEEDED):
+                staging = self._proposer.propose_staging(now, job_input, proposal.site, get_capacity) or staging
+        return booker.update_booking(booking, staging)
+
+    def relieve_links(self, timeline: Timeline) -> None:
+        """Servers serve in admission order, so there only the last jobs starve. TCP shares a link among all."""
+        now, congested_since = timeline.now, {}
+        link_rates: defaultdict[Resource, dict[int, float]] = defaultdict(dict)
+        for job_id, booking in self._lifecycle.table.bookings.items():
+            if booking.started_at is not None and not self._lifecycle.is_stopping(booking):
+                for source, rate in booking.plan.source_rates.items():
+                    if source != booking.plan.site:
+                        link_rates[Resource(Wait.LINK, source, booking.plan.site)][job_id] = rate
+        for link, rates in link_rates.items():
+            capacity = timeline.capacities[link] / (1 - self._context.config.headroom)
+            if capacity < STARVATION_FRACTION * sum(rates.values()):
+                congested_since[link] = self._congested_since.get(link, now)
+                if now - congested_since[link] >= CONGESTION_TIMEOUT:
+                    self._revoke_for_link(now, link, capacity, rates)
+        self._congested_since = congested_since
+
+    def _revoke_for_link(self, now: float, link: Resource, capacity: float, rates: dict[int, float]) -> None:
+        """Revoke the largest bookings, which are the fewest, if that restores at least one other."""
+        job_ids = sorted(rates, key=rates.__getitem__)
+        kept_count = int((np.cumsum([rates[job_id] for job_id in job_ids]) <= capacity).sum())
+        for job_id in job_ids[kept_count:] if kept_count else ():
+            text = (
+                f"needs {describe_resource(link, rates[job_id])}, which delivers {format_rate(capacity)} "
+                f"to jobs that booked {format_rate(sum(rates.values()))}"
+            )
+            self._lifecycle.revoke_job(now, job_id, Reason("link", text))
+
+    def enforce_deadline(self, booker: Booker, booking: Booking, decision: Decision) -> None:
+        """A late job is told so. It is revoked only if its staging has stopped or its resources are gone."""
+        now, index, file_ids = booker.timeline.now, self._index, booking.proposal.job_input.file_ids
+        code, cause = (decision.action is not Action.START and decision.reason) or (Wait.STARTING, "it starts now")
+        text = f"missed its start deadline, {format_duration(now - booking.job.submitted_at)} after submission: {cause}"
+        awaits_library = self._dispatcher.awaits_working_drive(
+            now, set(file_ids[index.is_recalling[file_ids]].tolist())
+        )
+        has_stopped = 0 < booking.missing_count == booking.deadline_missing_count and not awaits_library
+        is_infeasible = decision.ready_at < decision.expected_start == math.inf
+        if decision.action is not Action.START and (has_stopped or is_infeasible or code is Wait.SITE_UNREACHABLE):
+            self._lifecycle.revoke_job(now, booking.job.job_id, Reason("start_deadline", text))
+        else:
+            booker.extend_deadline(booking, decision, text)

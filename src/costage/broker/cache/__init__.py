@@ -1,0 +1,1 @@
+"""Cached replicas: their index, space, eviction and creation. It knows no jobs."""

@@ -1,0 +1,195 @@
+"""Cache space: estimates by site for planning, and exact checks by server for admission and eviction.
+
+Estimates are in footprint bytes: a file's disk space, scaled so that a file of whole stripes counts as its size.
+"""
+
+from collections import Counter
+from collections.abc import Mapping
+from typing import NamedTuple
+
+import numpy as np
+
+from costage.broker.cache.eviction import Allowance, Candidates, EvictionOrder, Tier
+from costage.broker.cache.replica_index import ReplicaIndex
+from costage.broker.context import BrokerContext
+from costage.broker.storage.space import OUTPUT_RESERVE, Integers
+from costage.model.records import RecallDeferral, Replica, ReplicaState, Server
+from costage.model.state import Change
+from costage.model.striping.bulk import compute_cell_sizes, compute_parity_sizes
+from costage.model.striping.geometry import BLOCK_OVERHEAD, Layout
+
+_NO_FILES: Integers = np.zeros(0, np.int64)
+_BULK_COUNT = 48
+_MAX_RECORD_COUNT = 50_000
+
+
+class Contents(NamedTuple):
+    """Files that need new replicas."""
+
+    content_ids: Integers
+    sizes: Integers
+
+
+class CacheSpace:
+    def __init__(self, context: BrokerContext, index: ReplicaIndex, order: EvictionOrder) -> None:
+        self._context = context
+        self._index = index
+        self.order = order
+        self._candidates: dict[str, Candidates] = {}
+        self._replicas: dict[tuple[int, str], Replica] = {}
+        self._capacities: dict[str, int] = {}
+        self._free_sizes: dict[str, int] = {}
+        context.state.observers.append(self._observe_change)
+
+    def list_layouts(self, site: str) -> list[Layout]:
+        """Return the layouts for new replicas: the writable ones, or all if none is writable at present."""
+        layouts = self._context.servers.list_active_layouts(site)
+        return list(filter(self._context.servers.is_layout_writable, layouts)) or layouts
+
+    def is_site_writable(self, now: float, site: str) -> bool:
+        layouts = self._context.servers.list_active_layouts(site)
+        return self._context.is_site_reachable(now, site) and any(
+            map(self._context.servers.is_layout_writable, layouts)
+        )
+
+    def assign_layouts(self, site: str, contents: Contents) -> list[tuple[Layout, Integers]]:
+        """Return each layout with the positions of its files, which are spread in proportion to capacity."""
+        layouts = self.list_layouts(site)
+        servers = self._context.state.servers
+        bounds = np.cumsum([sum(servers[name].capacity for name in layout.servers) for layout in layouts])
+        fractions = (contents.content_ids >> 32 & 0xFFFF) / 0x10000
+        choices = np.searchsorted(bounds, fractions * bounds.max(initial=0), side="right")
+        return [(layout, np.flatnonzero(choices == index)) for index, layout in enumerate(layouts)]
+
+    def compute_demand(self, site: str, contents: Contents) -> Counter[str]:
+        """Return the exact disk space that `contents` take on each server of `site`."""
+        demand: Counter[str] = Counter()
+        for layout, positions in self.assign_layouts(site, contents):
+            cell_sizes = compute_cell_sizes(layout, contents.content_ids[positions], contents.sizes[positions])
+            demand.update(self._context.space.sum_by_server(layout, cell_sizes))
+        return demand
+
+    def compute_footprints(self, site: str, sizes: Integers) -> Integers:
+        layouts = self.list_layouts(site)
+        if not layouts or not layouts[0].parity_count:
+            return sizes + BLOCK_OVERHEAD
+        data_count, parity_count = layouts[0].data_count, layouts[0].parity_count
+        parity_sizes = compute_parity_sizes(sizes, data_count, parity_count) + parity_count * BLOCK_OVERHEAD
+        footprints: Integers = (sizes + BLOCK_OVERHEAD + parity_sizes) * data_count // (data_count + parity_count)
+        return footprints
+
+    def estimate_capacity(self, site: str) -> int:
+        if site not in self._capacities:
+            layouts = self._context.servers.list_active_layouts(site)
+            self._capacities[site] = sum(map(self._context.space.estimate_capacity, layouts))
+        return self._capacities[site]
+
+    def estimate_free_size(self, site: str) -> int:
+        """Return the footprint that fits without further evictions."""
+        if site not in self._free_sizes:
+            space, layouts = self._context.space, self.list_layouts(site)
+            self._free_sizes[site] = sum(space.estimate_free_size(layout, after_deletions=True) for layout in layouts)
+        return self._free_sizes[site]
+
+    def compute_output_demand(self, site: str, output_size: int) -> Counter[str]:
+        """Return the disk space by server that `output_size` takes beyond the reserve for small outputs."""
+        if not output_size:
+            return Counter()
+        fraction = max(output_size / max(self.estimate_capacity(site), 1) - OUTPUT_RESERVE, 0)
+        servers = self._context.state.servers
+        names = (name for layout in self.list_layouts(site) for name in layout.servers)
+        return Counter({name: int(servers[name].capacity * fraction) for name in names})
+
+    def fits_empty_site(self, demand: Mapping[str, int]) -> bool:
+        servers = self._context.state.servers
+        return all(size <= int(servers[name].capacity * (1 - OUTPUT_RESERVE)) for name, size in demand.items())
+
+    def invalidate_candidates(self) -> None:
+        self._candidates.clear()
+
+    def list_evictable_files(self, now: float, site: str, allowance: Allowance) -> Integers:
+        if site not in self._candidates:
+            self._candidates[site] = self.order.list_candidates(now, site)
+        return self._candidates[site].select_files(allowance)
+
+    def _compute_deficits(self, site: str, demand: Mapping[str, int]) -> dict[str, int]:
+        return {
+            name: demand[name] - free_size
+            for layout in self._context.servers.list_active_layouts(site)
+            for name, free_size in self._context.space.get_free_sizes(layout, after_deletions=True).items()
+            if demand.get(name, 0) > max(free_size, 0)
+        }
+
+    def select_victims(
+        self,
+        now: float,
+        site: str,
+        demand: Mapping[str, int],
+        allowance: Allowance,
+        kept_file_ids: Integers = _NO_FILES,
+        *,
+        allows_shortfall: bool = False,
+        is_urgent: bool = False,
+    ) -> list[Replica] | None:
+        """Return the replicas to evict so that `demand` fits on each server, or None if no eviction achieves that."""
+        if not (deficits := self._compute_deficits(site, demand)):
+            return []
+        if is_urgent:
+            file_ids = self.order.list_candidates(now, site, is_urgent).file_ids
+        else:
+            file_ids = self.list_evictable_files(now, site, allowance)
+        # The order may be stale, but whether a replica is protected is always decided on the present state.
+        is_evictable = self.order.classify_replicas(now, file_ids, site, is_urgent=is_urgent) < Tier.PROTECTED
+        state, file_ids = self._context.state, file_ids[is_evictable & ~np.isin(file_ids, kept_file_ids)]
+        victims: list[Replica] = []
+        footprints = self.compute_footprints(site, self._index.sizes[file_ids])
+        # Most victims of a large job are certain to be needed, and are summed in bulk.
+        while (count := footprints[len(victims) :].cumsum().searchsorted(0.85 * sum(deficits.values()))) > _BULK_COUNT:
+            replicas = [self._get_replica(file_id, site) for file_id in file_ids[len(victims) :][:count].tolist()]
+            victims += replicas
+            for layout_id in sorted({replica.layout_id for replica in replicas}):
+                members = (replica for replica in replicas if replica.layout_id == layout_id)
+                deficits = Counter(deficits) - Counter(
+                    self._context.space.compute_demand(state.layouts[layout_id], members)
+                )
+        for file_id in file_ids[len(victims) :].tolist():
+            if not deficits:
+                break
+            replica = self._get_replica(file_id, site)
+            if deficits.keys().isdisjoint(state.layouts[replica.layout_id].servers):
+                continue
+            stored_sizes = state.layouts[replica.layout_id].compute_stored_bytes(replica.content_id, replica.size)
+            if not deficits.keys().isdisjoint(stored_sizes):
+                victims.append(replica)
+                deficits = {
+                    name: rest for name, size in deficits.items() if (rest := size - stored_sizes.get(name, 0)) > 0
+                }
+        return None if deficits and not allows_shortfall else victims
+
+    def _get_replica(self, file_id: int, site: str) -> Replica:
+        """Every queued job examines the same first candidates, so their records are kept until one changes."""
+        if (replica := self._replicas.get((file_id, site))) is None:
+            if len(self._replicas) >= _MAX_RECORD_COUNT:
+                self._replicas.clear()
+            replica = self._context.state.files.get_replica(file_id, site)
+            assert replica is not None
+            self._replicas[file_id, site] = replica
+        return replica
+
+    def _observe_change(self, old: Change | None, new: Change | None) -> None:
+        if isinstance(old, Replica):
+            self._replicas.pop((old.file_id, old.site), None)
+            self._candidates.clear()
+        if isinstance(record := new or old, Replica | Server | Layout):
+            self._free_sizes.pop(record.site, None)
+            if not isinstance(record, Replica):
+                self._capacities.pop(record.site, None)
+
+    def evict_replicas(self, now: float, victims: list[Replica]) -> None:
+        """Evict `victims`, and defer the next recall of each retained file that thereby leaves the disks."""
+        index, file_ids = self._index, np.array([replica.file_id for replica in victims], np.int64)
+        file_ids = file_ids[(index.retention_ends[file_ids] > now) & index.find_stored_files(file_ids)]
+        for replica in victims:
+            self._context.set_replica_state(replica, ReplicaState.DELETING)
+        for file_id in file_ids[index.sealed[file_ids] == 0].tolist():
+            self._context.apply(RecallDeferral(file_id))

@@ -1,0 +1,1 @@
+"""Jobs: their requests, inputs, bookings, order and state transitions."""

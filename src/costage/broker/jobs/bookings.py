@@ -1,0 +1,192 @@
+"""Proposals, and the bookings that commit them. Pins are derived from the bookings."""
+
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import numpy as np
+
+from costage.broker.cache.replica_index import Booleans, ReplicaIndex, SiteMasks
+from costage.broker.context import BrokerContext
+from costage.broker.jobs.inputs import JobInput, JobInputs
+from costage.broker.storage.space import Integers
+from costage.model.jobs import Job, JobPlan, TaskGrant
+from costage.model.tasks import count_tasks, get_unfinished_tasks, subtract_task_set, unite_task_sets
+from costage.protocol.service_api import JobReport
+
+
+class SourceUse(NamedTuple):
+    size: int
+    reader_count: int
+    """The most workers that read there at once."""
+
+
+@dataclass(frozen=True, eq=False)
+class Proposal:
+    """Where a job would run and read."""
+
+    job_input: JobInput
+    site: str
+    sources: SiteMasks
+    """The bit of the site from which each file is read; 0 for the tasks that are outside the job's window."""
+    uses: dict[str, SourceUse]
+
+    @property
+    def job(self) -> Job:
+        return self.job_input.job
+
+    @property
+    def is_local(self) -> bool:
+        return self.uses.keys() <= {self.site}
+
+    def find_missing_files(self, index: ReplicaIndex) -> Booleans:
+        """Return which files are not yet readable at their source."""
+        return (self.sources & ~index.get_reachable(self.job_input.file_ids)).astype(np.bool_)
+
+
+def build_proposal(index: ReplicaIndex, job_input: JobInput, site: str, sources: SiteMasks) -> Proposal:
+    selections = {source: sources == index.site_bits[source] for source in index.list_sites(sources)}
+    uses = {
+        source: SourceUse(int(job_input.sizes[selection].sum()), job_input.count_readers(selection))
+        for source, selection in selections.items()
+    }
+    return Proposal(job_input, site, sources, uses)
+
+
+@dataclass(eq=False)
+class Booking:
+    """An admitted attempt, with what the broker has learned about it in this term."""
+
+    proposal: Proposal
+    plan: JobPlan
+    booked_start: float
+    """The start if every earlier job uses its whole time limit."""
+    started_at: float | None = None
+    excused_time: float = 0.0
+    """The waits that the cluster has caused, which do not count against the time limit."""
+    ready_at: float = 0.0
+    """The estimated end of staging."""
+    missing_count: int = 0
+    progressed_at: float = 0.0
+    """When `missing_count`, that of the files which are not yet readable, last changed."""
+    deadline_missing_count: int = -1
+    """`missing_count` when the start deadline was set."""
+    exited_tasks: bytes | None = None
+    """None until the agent reports."""
+    widths: dict[int, int] = field(default_factory=dict)
+    """By grant version, the workers that the agent may hold because of it."""
+
+    @property
+    def job(self) -> Job:
+        return self.proposal.job
+
+    @property
+    def held_worker_count(self) -> int:
+        return max(self.widths.values(), default=self.proposal.job_input.worker_count)
+
+
+def _select_task_files(job_input: JobInput, tasks: bytes) -> Booleans:
+    bitmap = np.frombuffer(tasks.ljust(count_tasks(job_input.job) // 8 + 1, b"\0"), np.uint8)
+    return job_input.expand_tasks(np.unpackbits(bitmap, bitorder="little").view(np.bool_))
+
+
+class BookingTable:
+    """One booking for each committed plan, in admission order. Nothing else writes plans or grants."""
+
+    def __init__(self, context: BrokerContext, index: ReplicaIndex, inputs: JobInputs) -> None:
+        self._context, self._index, self.inputs = context, index, inputs
+        self.bookings: dict[int, Booking] = {}
+        self._next_order = 1 + max((plan.admission_order for plan in context.state.job_plans.values()), default=0)
+        self._unpinned_ids: list[Integers] = []
+
+    def load_plans(self) -> None:
+        """Load the plans of the previous leader. Must succeed before any eviction, since it restores the pins."""
+        state = self._context.state
+        if len(self.bookings) < len(state.job_plans):
+            for plan in sorted(state.job_plans.values(), key=lambda plan: plan.admission_order):
+                if plan.job_id not in self.bookings:
+                    self._load_plan(plan)
+
+    def _load_plan(self, plan: JobPlan) -> None:
+        state, job_input, site_bits = self._context.state, self.inputs.get_input(plan.job_id), self._index.site_bits
+        sources = np.full(len(job_input.file_ids), site_bits[plan.site], self._index.mask_type)
+        if plan.remote_sources:
+            sources[:] = [site_bits[plan.remote_sources.get(each, plan.site)] for each in job_input.file_ids.tolist()]
+        if job_input.job.spec.files_per_task:
+            grant = state.task_grants.get(plan.job_id)
+            sources *= _select_task_files(job_input, grant.ready_tasks if grant else b"") & self.find_needed_files(
+                job_input
+            )
+        proposal, started_at = (
+            build_proposal(self._index, job_input, plan.site, sources),
+            state.job_statuses[plan.job_id].started_at,
+        )
+        self.bookings[plan.job_id] = Booking(proposal, plan, plan.estimated_start, started_at)
+        self._index.pinned[job_input.file_ids] |= sources
+
+    def find_needed_files(self, job_input: JobInput) -> Booleans:
+        """The worker of a share may read any file of the dataset, but a task reads only its own."""
+        job, status = job_input.job, self._context.state.job_statuses.get(job_input.job.job_id)
+        if not (job.spec.files_per_task and status):
+            return np.ones(len(job_input.file_ids), np.bool_)
+        exited_tasks = self.bookings[job.job_id].exited_tasks if job.job_id in self.bookings else None
+        return _select_task_files(job_input, subtract_task_set(get_unfinished_tasks(job, status), exited_tasks or b""))
+
+    def take_order(self) -> int:
+        """Servers that are short of time serve jobs in this order, so a job takes it anew when it starts."""
+        self._next_order += 1
+        return self._next_order - 1
+
+    def add_booking(self, proposal: Proposal) -> Booking:
+        """The caller pins its sources and commits its plan."""
+        job, status = proposal.job, self._context.state.job_statuses[proposal.job.job_id]
+        plan = JobPlan(job.job_id, proposal.site, job.rate, self.take_order(), 0, 0, attempt=status.attempt)
+        return self.bookings.setdefault(job.job_id, Booking(proposal, plan, 0))
+
+    def commit_plan(self, booking: Booking, plan: JobPlan) -> None:
+        booking.plan = plan
+        if plan != self._context.state.job_plans.get(plan.job_id):
+            self._context.apply(plan)
+
+    def pin_sources(self, booking: Booking, proposal: Proposal) -> None:
+        if len(file_ids := proposal.job_input.file_ids[booking.proposal.sources & ~proposal.sources > 0]):
+            self._unpinned_ids.append(file_ids)
+        booking.proposal = proposal
+        self._index.pinned[proposal.job_input.file_ids] |= proposal.sources
+
+    def grant_tasks(self, booking: Booking, width: int, is_ready: Booleans) -> None:
+        """`is_ready` has an entry for each task."""
+        job_id, ready_tasks = booking.job.job_id, np.packbits(is_ready, bitorder="little").tobytes().rstrip(b"\0")
+        grant = self._context.state.task_grants.get(job_id, TaskGrant(job_id, 0, -1, b""))
+        if (width, ready_tasks) != (grant.width, subtract_task_set(grant.ready_tasks, booking.exited_tasks or b"")):
+            self._context.apply(TaskGrant(job_id, grant.version + 1, width, ready_tasks))
+            booking.widths[grant.version + 1] = width
+
+    def record_progress(self, booking: Booking, report: JobReport) -> bool:
+        """Return whether the report releases anything."""
+        previous = booking.exited_tasks, booking.held_worker_count
+        booking.exited_tasks = unite_task_sets(booking.exited_tasks or b"", report.exited_tasks)
+        if report.held_worker_count is not None and report.grant_version >= min(booking.widths, default=0):
+            grant = self._context.state.task_grants.get(report.job_id)
+            # This leader knows only the latest of its predecessor's grants.
+            if booking.widths or not grant or grant.version == report.grant_version:
+                later_widths = {
+                    version: width for version, width in booking.widths.items() if version > report.grant_version
+                }
+                booking.widths = {report.grant_version: report.held_worker_count} | later_widths
+        return previous != (booking.exited_tasks, booking.held_worker_count)
+
+    def remove_booking(self, job_id: int) -> Booking:
+        self._context.remove_record(JobPlan, job_id)
+        if job_id in self._context.state.task_grants:
+            self._context.remove_record(TaskGrant, job_id)
+        self._unpinned_ids.append(self.bookings[job_id].proposal.job_input.file_ids)
+        return self.bookings.pop(job_id)
+
+    def release_pins(self) -> bool:
+        """Derive the pins again if a booking has given up any, and return whether one has."""
+        unpinned_ids, self._unpinned_ids = self._unpinned_ids, []
+        for file_ids in unpinned_ids:
+            self._index.pinned[file_ids] = 0
+        for booking in self.bookings.values() if unpinned_ids else ():
+            self._index.pinned[booking.proposal.job_input.file_ids] |= booking.proposal.sources
+        return bool(unpinned_ids)

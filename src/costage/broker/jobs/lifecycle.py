@@ -1,0 +1,206 @@
+"""Job state transitions. Nothing else changes the state of a job after its submission."""
+
+from collections.abc import Callable, Iterable
+
+from msgspec.structs import replace
+
+from costage.broker.cache.replica_index import ReplicaIndex
+from costage.broker.context import BrokerContext
+from costage.broker.jobs.bookings import Booking, BookingTable
+from costage.broker.jobs.fair_share import FairShare
+from costage.broker.jobs.inputs import JobInput
+from costage.broker.jobs.reasons import Assessment, Reason
+from costage.broker.jobs.runtimes import RuntimePredictor
+from costage.broker.tasks import merge_task_results
+from costage.model.jobs import (
+    OVERRUN_CODE,
+    TASKS_LOST_CODE,
+    JobKind,
+    JobState,
+    JobStatus,
+    Notice,
+    NoticeKind,
+    RevokePolicy,
+    find_stop_notice,
+)
+from costage.model.state import Change
+from costage.model.tasks import count_tasks, list_unfinished_tasks
+from costage.protocol.service_api import JobReport
+
+MAX_ATTEMPT_COUNT = 10
+"""A revoked job is not requeued after this many attempts."""
+MAX_NOTICE_COUNT = 32
+_NO_REASON = Reason("", "")
+
+
+class JobLifecycle:
+    def __init__(self, context: BrokerContext, index: ReplicaIndex, table: BookingTable) -> None:
+        self._context, self._index, self.table = context, index, table
+        self._statuses, self._bookings = context.state.job_statuses, table.bookings
+        self.fair_share = FairShare(context)
+        self.runtimes = RuntimePredictor()
+        self.notice_observers: list[Callable[[float, Booking, Notice], None]] = []
+        self.assessments: dict[int, Assessment] = {}
+        self.queued_ids = {job_id for job_id, status in self._statuses.items() if status.state is JobState.QUEUED}
+        self._context.state.observers.append(self._observe_change)
+
+    def _observe_change(self, old: Change | None, new: Change | None) -> None:
+        if isinstance(new, JobStatus) and not (isinstance(old, JobStatus) and old.state is new.state):
+            (self.queued_ids.add if new.state is JobState.QUEUED else self.queued_ids.discard)(new.job_id)
+            self.assessments.pop(new.job_id, None)
+
+    def _set_state(self, job_id: int, state: JobState, reason: Reason, **fields: object) -> None:
+        status = self._statuses[job_id]
+        self._context.apply(replace(status, state=state, reason_code=reason.code, reason=reason.text, **fields))
+
+    def admit_job(self, booking: Booking) -> None:
+        self.table.commit_plan(booking, booking.plan)
+        self._set_state(booking.job.job_id, JobState.ADMITTED, _NO_REASON, site=booking.plan.site, notices=())
+
+    def launch_job(self, now: float, booking: Booking) -> None:
+        if booking.job.spec.kind is JobKind.STAGE:
+            self.end_job(now, booking.job.job_id, JobState.COMPLETED)
+            return
+        self._set_state(booking.job.job_id, JobState.RUNNING, _NO_REASON, started_at=now)
+
+    def end_job(self, now: float, job_id: int, state: JobState, reason: Reason = _NO_REASON) -> None:
+        """Give a job its final state. Running workers keep their resources until the agent reports their end."""
+        if self._has_finished_all_tasks(job_id):
+            state, reason = JobState.COMPLETED, _NO_REASON
+        if not self._statuses[job_id].state.is_final:
+            self._set_state(job_id, state, reason, ended_at=now)
+        if job_id in self._bookings and not self._has_workers(self._bookings[job_id]):
+            self.release_booking(now, job_id)
+
+    def _has_finished_all_tasks(self, job_id: int) -> bool:
+        """Such a job has its whole result, so a revocation, a cancellation or the loss of its site comes too late."""
+        job = self._context.state.jobs[job_id]
+        return job.spec.kind is JobKind.COMPUTE and not list_unfinished_tasks(job, self._statuses[job_id])
+
+    @staticmethod
+    def _has_workers(booking: Booking) -> bool:
+        return booking.started_at is not None and booking.job.spec.kind is JobKind.COMPUTE
+
+    def release_booking(self, now: float, job_id: int) -> None:
+        job_input = self._bookings[job_id].proposal.job_input
+        is_retryable = self.table.find_needed_files(job_input) & bool(job_input.job.spec.files_per_task)
+        self._index.use_times[job_input.file_ids] = now + is_retryable * self._context.config.recall_window
+        self.table.remove_booking(job_id)
+        self.table.inputs.discard_input(job_id)
+
+    def requeue_job(self, job_id: int, reason: Reason, **fields: object) -> None:
+        """Begin the next attempt, which runs only the unfinished tasks."""
+        job, status = self._context.state.jobs[job_id], self._statuses[job_id]
+        indexes = tuple(list_unfinished_tasks(job, status))
+        fields |= {
+            "attempt": status.attempt + 1,
+            "worker_indexes": indexes if len(indexes) < count_tasks(job) and not job.spec.files_per_task else None,
+        }
+        fields |= {"site": None, "started_at": None, "ended_at": None, "is_launched": False}
+        self._set_state(job_id, JobState.QUEUED, reason, failed_worker_indexes=(), **fields)
+
+    def get_revocation(self, job_id: int) -> Notice | None:
+        notices = reversed(self._statuses[job_id].notices)
+        return next((notice for notice in notices if notice.kind is NoticeKind.REVOKED), None)
+
+    def is_stopping(self, booking: Booking) -> bool:
+        """Return whether the workers of a launched job have been told to stop."""
+        status = self._statuses[booking.job.job_id]
+        return status.state.is_final or find_stop_notice(status.notices, booking.job.spec.on_revoke) is not None
+
+    def add_notices(self, now: float, job_id: int, notices: Iterable[Notice]) -> None:
+        for notice in notices:
+            status = self._statuses[job_id]
+            # Each worker may report its own revocation, and the first one counts.
+            is_revoked = status.state is JobState.RUNNING and self.get_revocation(job_id) is not None
+            has_room = len(status.notices) < MAX_NOTICE_COUNT or notice.kind is NoticeKind.REVOKED
+            if notice not in status.notices and has_room and (not is_revoked or notice.reason_code == OVERRUN_CODE):
+                reason = Reason(notice.reason_code, notice.reason)
+                self._set_state(job_id, status.state, reason, notices=(*status.notices, notice))
+                for observe_notice in self.notice_observers:
+                    observe_notice(now, self._bookings[job_id], notice)
+
+    def revoke_job(self, now: float, job_id: int, reason: Reason) -> None:
+        self.add_notices(now, job_id, [Notice(NoticeKind.REVOKED, *reason)])
+        self._apply_notices(now, self._bookings[job_id])
+
+    def _apply_notices(self, now: float, booking: Booking) -> None:
+        job_id = booking.job.job_id
+        notice = self.get_revocation(job_id)
+        if notice is None:
+            self._reduce_rate(booking, min([booking.job.rate, *(item.rate for item in self._statuses[job_id].notices)]))
+            return
+        reason = Reason(notice.reason_code, notice.reason)
+        if booking.started_at is not None and not self.is_stopping(booking):
+            self._reduce_rate(booking, 0.0)
+        elif not self._has_workers(booking):
+            self.end_attempt(now, booking, JobState.REVOKED, reason)
+
+    def _reduce_rate(self, booking: Booking, rate: float) -> None:
+        """The next planning round lowers the plan's rates from each source to match."""
+        if rate < booking.plan.rate:
+            self.table.commit_plan(booking, replace(booking.plan, rate=rate))
+
+    def end_attempt(self, now: float, booking: Booking, state: JobState, reason: Reason) -> None:
+        """Release a booking that has no workers any more, and requeue or end its job."""
+        job, status = booking.job, self._statuses[booking.job.job_id]
+        self.release_booking(now, job.job_id)
+        should_requeue = (
+            (
+                reason.code == TASKS_LOST_CODE
+                or (state is JobState.REVOKED and job.spec.on_revoke is RevokePolicy.REQUEUE)
+            )
+            and reason.code != OVERRUN_CODE
+            and not status.state.is_final
+            and status.attempt + 1 < MAX_ATTEMPT_COUNT
+            and not self._has_finished_all_tasks(job.job_id)
+        )
+        if should_requeue:
+            self.requeue_job(job.job_id, reason)
+        else:
+            self.end_job(now, job.job_id, state, reason)
+
+    def handle_job_report(self, now: float, site: str, report: JobReport) -> None:
+        booking, job_id = self._bookings.get(report.job_id), report.job_id
+        if booking is None or booking.started_at is None or report.attempt != self._statuses[job_id].attempt:
+            return
+        # A worker whose own agent is down reports its notices through another site.
+        is_owner = site == booking.plan.site or booking.job.spec.kind is JobKind.RESERVE
+        is_running = self._statuses[job_id].state is JobState.RUNNING
+        if is_running:
+            self.add_notices(now, job_id, report.notices)
+        status = self._statuses[job_id]
+        if (
+            is_owner
+            and (is_running or report.state.is_final)
+            and (merged := merge_task_results(booking.job, status, report)) != status
+        ):
+            self._context.apply(merged)
+        if is_owner and report.state.is_final:
+            self._record_end(now, booking, report, now - booking.started_at)
+        elif is_running:
+            if site == booking.plan.site and not self._statuses[job_id].is_launched:
+                self._context.apply(replace(self._statuses[job_id], is_launched=True))
+            self._apply_notices(now, booking)
+
+    def _record_end(self, now: float, booking: Booking, report: JobReport, runtime: float) -> None:
+        state, reason = report.state, Reason(report.reason_code, report.reason)
+        status = self._statuses[report.job_id]
+        if state is JobState.COMPLETED and not status.attempt:
+            self.runtimes.record_runtime(booking.job, runtime - booking.excused_time)
+        if notice := find_stop_notice(status.notices, booking.job.spec.on_revoke):
+            state, reason = JobState.REVOKED, Reason(notice.reason_code, notice.reason)
+        self.end_attempt(now, booking, state, reason)
+
+    def find_input_failure(self, job_input: JobInput) -> Reason | None:
+        """Return why the job's input can never be staged."""
+        if missing_count := len(job_input.job.file_ids) - len(job_input.file_ids):
+            return Reason("input_removed", f"{missing_count} of its input files were removed or overwritten")
+        for file_id, failure in self._context.state.file_failures.items():
+            if (
+                file_id in job_input.file_ids
+                and not self._index.sealed[file_id]
+                and file_id in job_input.file_ids[self.table.find_needed_files(job_input)]
+            ):
+                return Reason("recall_failed", failure.message)
+        return None

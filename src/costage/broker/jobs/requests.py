@@ -1,0 +1,290 @@
+"""Users' requests about jobs."""
+
+import contextlib
+import posixpath
+from collections import deque
+from typing import Protocol
+
+from msgspec.structs import replace
+
+from costage.broker.cache.replica_index import ReplicaIndex
+from costage.broker.context import BrokerContext, Handlers
+from costage.broker.jobs.inputs import JobInput
+from costage.broker.jobs.lifecycle import JobLifecycle
+from costage.broker.jobs.reasons import Assessment, Reason, Wait, WaitReason
+from costage.broker.jobs.repetitions import check_repetition
+from costage.broker.jobs.specs import MAX_NAME_LENGTH, build_job, check_output_size, validate_spec
+from costage.broker.tape.catalog_changes import update_replaced_inputs
+from costage.model.errors import AccessDeniedError, ConflictError, JobNotFoundError, QuotaExceededError, UsageError
+from costage.model.identity import Identity
+from costage.model.jobs import Job, JobKind, JobState, JobStatus
+from costage.model.paths import is_output_path
+from costage.model.records import FileFailure
+from costage.model.segments import SegmentKind
+from costage.model.state import Change
+from costage.model.tasks import count_finished_tasks, count_tasks
+from costage.protocol.admin_api import SetJobPriority
+from costage.protocol.job_api import CancelJob, GetJob, JobView, ListJobs, ReleaseReservation, RetryJob, SubmitJob
+from costage.store.environments import RETRY_WINDOW, may_run_again
+
+MAX_QUEUED_JOB_COUNT = 20_000
+MAX_QUEUED_JOB_COUNT_PER_USER = 5_000
+MAX_LISTED_JOB_COUNT = 100_000
+LONG_QUEUE_JOB_COUNT = 200
+_BURST_RATE = 20
+"""Submissions a second."""
+_LONG_BURST_WINDOW = 3.0
+
+
+class Previewer(Protocol):
+    def get_total_rate(self, site: str, total_size: int) -> float: ...
+
+    def check_job(self, job_input: JobInput) -> None:
+        """Raise JobRefusedError if the job can never run."""
+
+    def preview_job(self, now: float, job_input: JobInput) -> Assessment: ...
+
+
+class JobRequests:
+    def __init__(
+        self, context: BrokerContext, index: ReplicaIndex, lifecycle: JobLifecycle, previewer: Previewer
+    ) -> None:
+        self._context, self._state, self._index = context, context.state, index
+        self._lifecycle, self._previewer = lifecycle, previewer
+        self._submission_times: deque[float] = deque(maxlen=_BURST_RATE)
+        self._ids_by_name: dict[tuple[str, str | None], int] = {}
+        for job in self._state.jobs.values():
+            self._observe_change(None, job)
+        self._state.observers.append(self._observe_change)
+        self.handlers: Handlers = {
+            SubmitJob: self._submit_job,
+            GetJob: self._get_job,
+            ListJobs: self._list_jobs,
+            CancelJob: self._cancel_job,
+            ReleaseReservation: self._release_reservation,
+            RetryJob: self._retry_job,
+            SetJobPriority: self._set_priority,
+        }
+
+    def _observe_change(self, old: Change | None, new: Change | None) -> None:
+        if isinstance(job := new or old, Job) and job.spec.name:
+            if new is None:
+                self._ids_by_name.pop((job.user, job.spec.name), None)
+            else:
+                self._ids_by_name[job.user, job.spec.name] = job.job_id
+
+    def _find_job(self, user: str, reference: str) -> tuple[Job, JobStatus] | None:
+        is_id = reference.isdecimal() and len(reference) <= MAX_NAME_LENGTH
+        job_id = int(reference) if is_id else self._ids_by_name.get((user, reference))
+        if job_id is not None:
+            return self._context.namespace.find_job(job_id)
+        self._context.namespace.require_segments(SegmentKind.JOBS)
+        return self._context.namespace.catalog.find_job(user, reference)
+
+    def _require_job(self, identity: Identity, reference: str) -> tuple[Job, JobStatus]:
+        if found := self._find_job(identity.user, reference):
+            return found
+        raise JobNotFoundError(f"no such job: {reference[:MAX_NAME_LENGTH]!r}")
+
+    def _check_access(self, identity: Identity, job: Job) -> None:
+        namespace, kind, end_ids = self._context.namespace, job.spec.kind, {job.file_ids[0], job.file_ids[-1]}
+        # A scope that covers the directory of all files covers each. Outputs may have been renamed or removed.
+        end_paths = [file.path for file in namespace.get_files(end_ids).values()]
+        directory = posixpath.commonpath(end_paths) if len(end_paths) == len(end_ids) else "/"
+        if directory != "/" and not is_output_path(directory):
+            with contextlib.suppress(AccessDeniedError):
+                identity.require_read(directory)
+                return identity.require_stage(directory)
+        sealed = self._index.sealed
+        for file in namespace.get_files(job.file_ids).values():
+            if kind is not JobKind.STAGE:
+                identity.require_read(file.path)
+            if kind is JobKind.STAGE or not sealed[file.file_id]:
+                identity.require_stage(file.path)
+
+    def _check_queue_length(self, user: str) -> None:
+        queued_ids = self._lifecycle.queued_ids
+        if len(queued_ids) >= MAX_QUEUED_JOB_COUNT:
+            raise QuotaExceededError(f"the queue is at its limit of {MAX_QUEUED_JOB_COUNT} jobs")
+        limit = MAX_QUEUED_JOB_COUNT_PER_USER
+        if len(queued_ids) >= limit and sum(self._state.jobs[job_id].user == user for job_id in queued_ids) >= limit:
+            raise QuotaExceededError(f"{user} is at the limit of {limit} queued jobs")
+
+    def _assess_submission(self, now: float, job_input: JobInput, is_dry_run: bool) -> Assessment:
+        """In a burst, check only that the job can ever run, and leave its estimate to the next planning round."""
+        self._previewer.check_job(job_input)
+        self._submission_times.append(now)
+        # An overloaded broker falls below the rate, and previews would then slow it further.
+        window = _LONG_BURST_WINDOW if len(self._lifecycle.queued_ids) > LONG_QUEUE_JOB_COUNT else 1.0
+        if is_dry_run or len(self._submission_times) < _BURST_RATE or now - self._submission_times[0] > window:
+            return self._previewer.preview_job(now, job_input)
+        return Assessment(
+            WaitReason(Wait.PLANNING, f"waits to be planned with {len(self._lifecycle.queued_ids)} queued jobs")
+        )
+
+    def _submit_job(self, now: float, identity: Identity, request: SubmitJob) -> JobView:
+        if request.spec.kind is not JobKind.STAGE:
+            identity.require_jobs("create")
+        validate_spec(request.spec)
+        if request.spec.name and (found := self._find_job(identity.user, request.spec.name)):
+            note = check_repetition(self._context, identity, request.spec, *found)
+            return replace(self._build_view(*found), repetition_note=note)
+        self._check_queue_length(identity.user)
+        files = self._context.namespace.resolve_columns(
+            request.spec.dataset, identity, allow_incomplete=request.spec.allow_incomplete
+        )
+        job = build_job(now, self._context, identity, request, files, self._previewer.get_total_rate)
+        self._index.extend_columns(max(job.file_ids))
+        self._check_access(identity, job)
+        check_output_size(self._context, job)
+        job, environment_entries = self._context.environment_cipher.detach_environment(job)
+        job_input = JobInput(job, files)
+        assessment = self._assess_submission(now, job_input, request.is_dry_run)
+        code, text = assessment.reason or ("", "")
+        status = JobStatus(job.job_id, JobState.QUEUED, str(code), text)
+        if not request.is_dry_run:
+            self._context.unsaved_environments |= environment_entries
+            self._context.apply(job)
+            self._context.apply(status)
+            self._lifecycle.table.inputs.add_input(job_input)
+            self._lifecycle.assessments[job.job_id] = assessment
+        return self._build_view(job, status, assessment)
+
+    @staticmethod
+    def _is_own_staging(identity: Identity, job: Job) -> bool:
+        """A token with only storage scopes may stage, and so may follow and cancel its staging."""
+        return job.spec.kind is JobKind.STAGE and job.user == identity.user
+
+    def _get_job(self, now: float, identity: Identity, request: GetJob) -> JobView:
+        job, status = self._require_job(identity, request.job)
+        if not self._is_own_staging(identity, job):
+            identity.require_jobs("read", job.user)
+        return self._build_view(job, status)
+
+    def _list_jobs(self, now: float, identity: Identity, request: ListJobs) -> list[JobView]:
+        """Return the newest `limit` jobs that match, oldest first. Other users' commands and datasets are hidden."""
+        identity.require_jobs("read")
+        if not 1 <= request.limit <= MAX_LISTED_JOB_COUNT:
+            raise UsageError(f"invalid limit {request.limit}: expected 1 to {MAX_LISTED_JOB_COUNT}")
+        states = request.states or [state for state in JobState if request.include_finished or not state.is_final]
+        matches = [
+            (job, status)
+            for job_id, status in self._state.job_statuses.items()
+            if status.state in states
+            and request.user in (None, (job := self._state.jobs[job_id]).user)
+            and request.label in (None, job.spec.label)
+        ]
+        if any(state.is_final for state in states):
+            self._context.namespace.require_segments(SegmentKind.JOBS)
+            archived = self._context.namespace.catalog.list_jobs(request.user, request.label, states, request.limit)
+            matches += [(job, status) for job, status in archived if job.job_id not in self._state.jobs]
+        views = [
+            self._build_view(*match) for match in sorted(matches, key=lambda match: match[0].job_id)[-request.limit :]
+        ]
+        return [view if identity.is_privileged or view.user == identity.user else _redact_view(view) for view in views]
+
+    def _cancel_job(self, now: float, identity: Identity, request: CancelJob) -> JobView:
+        job, status = self._require_job(identity, request.job)
+        if not self._is_own_staging(identity, job):
+            identity.require_jobs("cancel", job.user)
+        if not status.state.is_final:
+            self._lifecycle.end_job(
+                now, job.job_id, JobState.CANCELLED, Reason("cancelled", f"cancelled by {identity.user}")
+            )
+        return self._build_view(*self._require_job(identity, request.job))
+
+    def _release_reservation(self, now: float, identity: Identity, request: ReleaseReservation) -> JobView:
+        job, status = self._require_job(identity, request.job)
+        identity.require_jobs("cancel", job.user)
+        if job.spec.kind is not JobKind.RESERVE:
+            raise UsageError(f"job {job.job_id} is a {job.spec.kind} job, not a reservation")
+        if not status.state.is_final:
+            state = JobState.COMPLETED if status.state is JobState.RUNNING else JobState.CANCELLED
+            self._lifecycle.end_job(now, job.job_id, state)
+        return self._build_view(*self._require_job(identity, request.job))
+
+    def _retry_job(self, now: float, identity: Identity, request: RetryJob) -> JobView:
+        job, status = self._require_job(identity, request.job)
+        identity.require_jobs("create", job.user)
+        if not status.state.is_final or status.state is JobState.COMPLETED:
+            raise ConflictError(
+                f"job {job.job_id} is {status.state}: only a job that ended without success can be retried"
+            )
+        if job.job_id in self._state.job_plans:
+            raise ConflictError(f"the workers of job {job.job_id} are still stopping: retry it when they have exited")
+        if (job.has_environment or job.spec.environment) and not may_run_again(now, status):
+            raise ConflictError(
+                f"job {job.job_id} ended more than {RETRY_WINDOW / 86400:g} days ago, "
+                "so its environment is deleted: submit it again"
+            )
+        self._check_queue_length(job.user)
+        job, status = update_replaced_inputs(self._context.namespace, job, status)
+        self._index.extend_columns(max(job.file_ids))
+        self._check_access(identity, job)
+        if self._state.jobs.get(job.job_id) is not job:
+            self._context.apply(job)
+            self._context.apply(status)
+        for file_id in sorted(self._state.file_failures.keys() & job.file_ids):
+            self._context.remove_record(FileFailure, file_id)
+        self._lifecycle.requeue_job(
+            job.job_id,
+            Reason("retry", f"attempt {status.attempt + 2}, after the job was {status.state}"),
+            retry_id=request.condition.request_id,
+            notices=(),
+        )
+        return self._build_view(job, self._state.job_statuses[job.job_id])
+
+    def _set_priority(self, now: float, identity: Identity, request: SetJobPriority) -> JobView:
+        identity.require_admin()
+        job, status = self._require_job(identity, request.job)
+        if status.state.is_final:
+            raise ConflictError(f"job {job.job_id} is {status.state}: its priority has no effect")
+        self._context.apply(replace(status, priority=request.priority))
+        return self._build_view(job, self._state.job_statuses[job.job_id])
+
+    def _build_view(self, job: Job, status: JobStatus, assessment: Assessment | None = None) -> JobView:
+        booking = self._lifecycle.table.bookings.get(job.job_id)
+        if not (assessment := assessment or self._lifecycle.assessments.get(job.job_id)):
+            was_staged = status.started_at is not None or status.state is JobState.COMPLETED
+            assessment = Assessment(
+                None,
+                source_sizes={source: use.size for source, use in booking.proposal.uses.items()} if booking else None,
+                staged_size=job.total_size * was_staged,
+            )
+        code, text = assessment.reason or (status.reason_code, status.reason)
+        return JobView(
+            id=job.job_id,
+            name=job.spec.name,
+            label=job.spec.label,
+            user=job.user,
+            kind=job.spec.kind,
+            state=status.state,
+            reason_code=str(code),
+            reason=text,
+            dataset=job.spec.dataset[0] + (f" and {len(job.spec.dataset) - 1} more" * (len(job.spec.dataset) > 1)),
+            command=job.spec.command,
+            site=status.site or (job.site if job.job_id else assessment.site) or job.site,
+            worker_count=job.worker_count,
+            rate=job.rate,
+            time_limit=job.time_limit,
+            file_count=len(job.file_ids),
+            total_size=job.total_size,
+            staged_size=assessment.staged_size,
+            submitted_at=job.submitted_at,
+            estimated_start=assessment.estimated_start,
+            start_deadline=booking.plan.start_deadline if booking else None,
+            started_at=status.started_at,
+            ended_at=status.ended_at,
+            attempt=status.attempt,
+            task_count=count_tasks(job),
+            completed_task_count=count_finished_tasks(job, status),
+            source_sizes=assessment.source_sizes or {},
+            recall_size=assessment.recall_size,
+            notices=status.notices,
+            failed_worker_indexes=status.failed_worker_indexes,
+        )
+
+
+def _redact_view(view: JobView) -> JobView:
+    """A failure's reason may quote paths and the command's output."""
+    return replace(view, command=(), dataset="", reason="" if view.state is JobState.FAILED else view.reason)

@@ -1,0 +1,127 @@
+"""Validates a job's specification and chooses its defaults."""
+
+import math
+from collections.abc import Callable
+
+import msgspec
+
+from costage.broker.context import BrokerContext
+from costage.model.errors import JobRefusedError, UsageError
+from costage.model.identity import Identity
+from costage.model.jobs import ANY_SITE, Job, JobKind, JobSpec
+from costage.model.shares import list_placeholders
+from costage.model.units import format_size
+from costage.protocol.job_api import SubmitJob
+from costage.store.file_columns import FileColumns
+
+DEFAULT_WORKER_COUNT = 20
+DEFAULT_RATE = 50e6
+MIN_DEFAULT_TIME_LIMIT = 3600.0
+MAX_WORKER_COUNT = 100_000
+MAX_TIME_LIMIT = 365 * 86400.0
+MAX_NAME_LENGTH = 256
+MAX_COMMAND_SIZE = 512 * 1024
+"""The limit on everything in a specification but its dataset."""
+
+
+def validate_spec(spec: JobSpec) -> None:
+    for name, value, limit in (
+        ("worker count", spec.worker_count, MAX_WORKER_COUNT),
+        ("process count", spec.process_count, spec.worker_count or MAX_WORKER_COUNT),
+        ("number of files per task", spec.files_per_task, 2**31),
+        ("rate in bytes per second", spec.rate, 1e15),
+        ("time limit in seconds", spec.time_limit, MAX_TIME_LIMIT),
+        ("CPU count", spec.cpu_count, 2**16),
+        ("memory size in bytes", spec.memory_size, 2**60),
+        ("output size in bytes", spec.output_size or None, 2**60),
+    ):
+        if value is not None and not 1e-3 <= value <= limit:
+            raise UsageError(f"invalid {name} {value:g}: expected a positive number of at most {limit:g}")
+    if spec.files_per_task and (spec.process_count or spec.kind is not JobKind.COMPUTE):
+        raise UsageError("--files-per-task needs a command, and one process a worker: omit --processes")
+    for name, text in (("name", spec.name), ("label", spec.label)):
+        if text is not None and not (0 < len(text) <= MAX_NAME_LENGTH and text.isprintable()):
+            raise UsageError(f"invalid job {name} {text[:40]!r}: expected 1 to {MAX_NAME_LENGTH} printable characters")
+    if spec.name and spec.name.isdecimal():
+        raise UsageError(f"invalid job name {spec.name!r}: a number would be taken for a job id")
+    for pattern in spec.output_globs:
+        if not pattern or pattern.startswith("/") or ".." in pattern.split("/"):
+            raise UsageError(f"invalid output pattern {pattern!r}: expected a relative path without '..'")
+    if spec.kind is JobKind.COMPUTE and not spec.command:
+        raise UsageError("the job has no command")
+    if (size := len(msgspec.msgpack.encode(msgspec.structs.replace(spec, dataset=())))) > MAX_COMMAND_SIZE:
+        raise UsageError(f"the command and environment take {size} bytes, above the limit of {MAX_COMMAND_SIZE}")
+
+
+def _choose_site(context: BrokerContext, user: str, request: SubmitJob) -> str:
+    config, spec = context.config, request.spec
+    name = spec.site or config.get_user(user).site or request.client_site or ANY_SITE
+    if name == ANY_SITE:
+        return name
+    site = config.get_site(name)
+    lacks_slots = spec.kind is JobKind.COMPUTE and not site.slots
+    lacks_cache = spec.kind is JobKind.STAGE and all(server.site != name for server in config.servers)
+    return ANY_SITE if spec.site is None and (lacks_slots or lacks_cache) else name
+
+
+def build_job(
+    now: float,
+    context: BrokerContext,
+    identity: Identity,
+    request: SubmitJob,
+    files: FileColumns,
+    get_total_rate: Callable[[str, int], float],
+) -> Job:
+    """`get_total_rate` gives a rate that is feasible for a site and a dataset size."""
+    config, spec = context.config, request.spec
+    site = _choose_site(context, identity.user, request)
+    sites = [item for item in config.sites if site in (item.name, ANY_SITE)]
+    largest_site = max(sites, key=lambda item: item.slots)
+    slots_per_worker = max(
+        (item.count_slots(spec.cpu_count, spec.memory_size) for item in sites if item.slots), default=1
+    )
+    total_size = sum(files.rows["size"].tolist())
+    total_rate = get_total_rate(largest_site.name, total_size)
+    slot_count = largest_site.slots // slots_per_worker if spec.kind is JobKind.COMPUTE else math.inf
+    default_count = int(
+        min(DEFAULT_WORKER_COUNT, len(files.rows), slot_count, total_rate / (spec.rate or DEFAULT_RATE))
+    )
+    worker_count = spec.worker_count or max(default_count, spec.process_count or 1)
+    # Such a command does not run for an empty share, and `COSTAGE_WORKER_COUNT` must count the processes that do.
+    needs_files = {"file", "files"} & set(list_placeholders(spec.command))
+    if needs_files and (spec.process_count or worker_count) > len(files.rows):
+        worker_count = len(files.rows)
+    if spec.files_per_task:
+        worker_count = min(worker_count, -(-len(files.rows) // spec.files_per_task))
+    rate = spec.rate or float(max(int(min(DEFAULT_RATE, total_rate / worker_count)), 1))
+    return Job(
+        job_id=0 if request.is_dry_run else context.state.next_job_id,
+        user=identity.user,
+        scopes=identity.scopes,
+        spec=spec,
+        site=site,
+        worker_count=worker_count,
+        rate=rate,
+        time_limit=spec.time_limit or max(MIN_DEFAULT_TIME_LIMIT, 4 * total_size / (worker_count * rate)),
+        file_ids=tuple(files.rows["file_id"].tolist()),
+        total_size=total_size,
+        submitted_at=now,
+        slots_per_worker=slots_per_worker,
+    )
+
+
+def check_output_size(context: BrokerContext, job: Job) -> None:
+    """Raise JobRefusedError if the declared outputs can never be saved."""
+    size = job.spec.output_size
+    if not size:
+        return
+    capacities = sorted(context.space.get_data_capacity(site.name) for site in context.config.sites)
+    site_limit = context.config.output_fraction * capacities[-2:][0]
+    for limit, subject in (
+        (site_limit or None, "the space for outputs at two sites"),
+        (context.get_user_policy(job.user).output_quota, f"the output quota of {job.user}"),
+    ):
+        if isinstance(limit, int | float) and size > limit:
+            raise JobRefusedError(
+                f"job refused: its output size of {format_size(size)} exceeds {subject}, {format_size(limit)}"
+            )

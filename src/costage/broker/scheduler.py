@@ -1,0 +1,234 @@
+"""Joint scheduling of tape, cache space, disk time, bandwidth and slots. Sans-I/O; see docs/scheduling.md.
+
+Requests, reports and the time go in, and changes of the control state come out.
+"""
+
+import contextlib
+from collections.abc import Callable, Iterator
+from functools import partial
+from typing import Any
+
+from costage.broker.admission.best_effort import BestEffortStager
+from costage.broker.admission.booker import Booker
+from costage.broker.admission.calendars import Resource
+from costage.broker.admission.capacity import CapacityForecast
+from costage.broker.admission.costs import CostModel
+from costage.broker.admission.decisions import Decider
+from costage.broker.admission.estimates import StagingEstimator
+from costage.broker.admission.feasibility import FeasibilityCheck
+from costage.broker.admission.prefetch import Prefetcher
+from costage.broker.admission.proposer import Proposer
+from costage.broker.admission.recall_gate import RecallGate
+from costage.broker.admission.rounds import SLICE_WORK, PlanningRound
+from costage.broker.admission.space import SpacePlanner
+from costage.broker.admission.supervisor import Supervisor
+from costage.broker.admission.timeline import Timeline
+from costage.broker.cache.eviction import EvictionOrder
+from costage.broker.cache.space import CacheSpace
+from costage.broker.cache.staging import Stager
+from costage.broker.context import Handlers
+from costage.broker.indexes import StateIndexes
+from costage.broker.jobs.bookings import Booking, BookingTable
+from costage.broker.jobs.inputs import JobInput
+from costage.broker.jobs.lifecycle import JobLifecycle
+from costage.broker.jobs.reasons import Assessment, Reason, Wait
+from costage.broker.jobs.requests import JobRequests
+from costage.broker.tape.dispatch import RecallDispatcher
+from costage.broker.tape.quotas import RecallQuotas
+from costage.model.errors import JobRefusedError, UnavailableError
+from costage.model.identity import Identity
+from costage.model.jobs import STARVATION_CODE, JobPlan, JobState, JobStatus, Notice
+from costage.model.records import Replica, Server
+from costage.model.state import Change
+from costage.protocol.mover_api import MoverReport
+from costage.protocol.service_api import AgentReport
+from costage.protocol.stage_api import StageFiles
+
+PLANNING_INTERVAL = 0.5
+"""The longest time between two planning rounds. A job's arrival or end, or a sealed input, starts one at once."""
+STAGING_INTERVAL = 0.15
+"""The time between two steps of staging during a round, whose slices would otherwise each wait for one."""
+_BOOKED_STATES = (JobState.ADMITTED, JobState.RUNNING)
+
+
+class Scheduler:
+    def __init__(self, indexes: StateIndexes, now: float) -> None:
+        self._context, self.index, self._tape = context, index, tape = indexes.context, indexes.replicas, indexes.tape
+        self.cache = CacheSpace(context, index, EvictionOrder(index, tape.get_drives, tape.max_wait_time))
+        self.inputs = indexes.inputs
+        self.stager = Stager(context, index, self.cache)
+        self._quotas = RecallQuotas(context)
+        self._dispatcher = RecallDispatcher(context, index, tape, self.stager)
+        self._table = BookingTable(context, index, indexes.inputs)
+        self._lifecycle = JobLifecycle(context, index, self._table)
+        self._forecast = CapacityForecast(context)
+        self._costs = CostModel(context, self._forecast)
+        self._space = SpacePlanner(context, index, self.cache, self.stager, self._table)
+        self._feasibility = FeasibilityCheck(context, index, self._space, self._forecast)
+        self._proposer = Proposer(context.config, index, self._space, self._costs)
+        self._prefetcher = Prefetcher(context, index, tape, self._space, self.stager, self._quotas)
+        self._gate = RecallGate(context, index, tape, self._quotas, self._prefetcher)
+        self._supervisor = Supervisor(context, index, self._dispatcher, self._lifecycle, self._proposer)
+        self.best_effort = BestEffortStager(context, index, tape, self._space, self.stager, self._quotas)
+        handlers: Handlers = {
+            **JobRequests(context, index, self._lifecycle, self).handlers,
+            MoverReport: self._dispatcher.handle_mover_report,
+            StageFiles: self.best_effort.stage_files,
+        }
+        self.handlers: Handlers = {key: partial(self._call_handler, handler) for key, handler in handlers.items()}
+        self._active: tuple[PlanningRound, Iterator[float]] | None = None
+        self._complete_round: PlanningRound | None = None
+        self._plan_times: dict[int, float] = {}
+        self._next_round_time = self._next_staging_time = self._rest_end_time = self._round_start_time = now
+        context.state.observers.append(self._observe_change)
+        self._lifecycle.notice_observers.append(self._observe_notice)
+
+    @property
+    def is_planning(self) -> bool:
+        """Whether work waits for the next tick."""
+        return self._active is not None or self.stager.is_busy
+
+    def _call_handler(
+        self, handler: Callable[[float, Identity, Any], Any], now: float, identity: Identity, request: Any
+    ) -> Any:
+        self._table.load_plans()
+        return handler(now, identity, request)
+
+    def _observe_change(self, old: Change | None, new: Change | None) -> None:
+        if isinstance(new, JobStatus) and new.state not in _BOOKED_STATES:
+            self._next_round_time = 0.0
+            if new.state.is_final and isinstance(old, JobStatus) and not old.state.is_final:
+                self.stager.abandon_files(self._context.state.jobs[new.job_id].file_ids)
+        elif isinstance(old, JobPlan) and new is None:
+            self._next_round_time = 0.0
+            self._costs.record_end(job := self._context.state.jobs[old.job_id])
+            self.stager.abandon_files(job.file_ids)
+        elif isinstance(new, Server) or (
+            isinstance(new, Replica) and new.is_readable and self.index.pinned[new.file_id]
+        ):
+            self._next_round_time = 0.0
+
+    def _observe_notice(self, now: float, booking: Booking, notice: Notice) -> None:
+        if notice.reason_code in (STARVATION_CODE, Wait.LINK):
+            self._costs.record_starvation(booking.job)
+            for source in booking.plan.source_rates:
+                self._forecast.hold_observation(now, Resource(Wait.LINK, source, booking.plan.site))
+
+    def handle_agent_report(self, now: float, report: AgentReport) -> None:
+        self._forecast.handle_agent_report(now, report)
+        # The catalog may be loading. The agent repeats its job reports, and its heartbeats must still count.
+        with contextlib.suppress(UnavailableError):
+            self._table.load_plans()
+            for job_report in report.jobs:
+                booking = self._table.bookings.get(job_report.job_id)
+                if booking and (booking.plan.site, booking.plan.attempt) == (report.site, job_report.attempt):
+                    self._costs.measure_job(now, booking, job_report.read_size)
+                    if self._table.record_progress(booking, job_report):
+                        self._next_round_time = 0.0
+                self._lifecycle.handle_job_report(now, report.site, job_report)
+
+    def abandon_inputs(self, now: float, job_reasons: dict[int, str], file_ids: set[int]) -> None:
+        """Fail jobs, and create no further replicas of `file_ids`."""
+        self._table.load_plans()
+        for job_id, text in job_reasons.items():
+            self._lifecycle.end_job(now, job_id, JobState.FAILED, Reason("input_removed", text))
+        for file_id in sorted(file_ids.intersection(self.index.pending.nonzero()[0].tolist())):
+            self.stager.discard_incomplete_replicas(file_id)
+
+    def _create_round(self, now: float) -> PlanningRound:
+        context, index, lifecycle, forecast = self._context, self.index, self._lifecycle, self._forecast
+        timeline = Timeline(now, forecast.forecast_capacities(now))
+        estimator = StagingEstimator(context.config, index, self._tape, timeline, forecast.get_ceilings())
+        decider = Decider(
+            context,
+            index,
+            self._table,
+            self._space,
+            self._proposer,
+            self._gate,
+            self._costs,
+            lifecycle.runtimes,
+            timeline,
+            estimator,
+        )
+        booker = Booker(context, index, lifecycle, self._space, self._quotas, self._costs, timeline)
+        planning_round = PlanningRound(decider, booker, self._supervisor, self._feasibility)
+        planning_round.enter_bookings()
+        return planning_round
+
+    def get_total_rate(self, site: str, total_size: int) -> float:
+        return self._feasibility.get_total_rate(site, total_size)
+
+    def check_job(self, job_input: JobInput) -> None:
+        if reason := self._feasibility.find_refusal(job_input) or self._gate.find_refusal(
+            job_input, self._table.find_needed_files(job_input)
+        ):
+            raise JobRefusedError(f"job refused, as it can never fit: it {reason.text}")
+
+    def preview_job(self, now: float, job_input: JobInput) -> Assessment:
+        planning_round = self._complete_round or self._create_round(now)
+        planning_round.timeline.now = now
+        return planning_round.preview_job(job_input)
+
+    def handle_tick(self, now: float) -> None:
+        # Every step is level-triggered, so the next tick repeats one that a loading catalog interrupts.
+        with contextlib.suppress(UnavailableError):
+            self._table.load_plans()
+            self._release_pins()
+            if not self._active or now >= self._next_staging_time:
+                self._next_staging_time = now + STAGING_INTERVAL
+                self.cache.order.scan_chunk(now)
+                self.stager.handle_tick(now)
+                self._prefetcher.feed_drives(now)
+                if self._active and self.stager.is_busy:
+                    return
+            if not self._active and now >= max(self._next_round_time, self._rest_end_time):
+                self._start_round(now)
+            self._run_slice(now)
+
+    def _release_pins(self) -> None:
+        if self._table.release_pins():
+            self.cache.invalidate_candidates()
+
+    def _start_round(self, now: float) -> None:
+        self._round_start_time, self._next_round_time = now, now + PLANNING_INTERVAL
+        self._dispatcher.expire_records(now)
+        self._tape.measure_progress(now)
+        self._quotas.remove_expired_charges(now)
+        self.best_effort.redirect_recalls(now)
+        self._supervisor.overruns.account_time(now)
+        for site in sorted(self.stager.full_sites):
+            self._supervisor.overruns.revoke_for_space(
+                now, site, f"it pins cache space that outputs or lost replicas need at {site}"
+            )
+        self.stager.full_sites.clear()
+        self._space.update_output_sizes()
+        planning_round = self._create_round(now)
+        self._active = planning_round, planning_round.iterate_steps(self._plan_times)
+
+    def _run_slice(self, now: float) -> None:
+        if not self._active:
+            return
+        # A step that raises ends its round.
+        (planning_round, steps), self._active = self._active, None
+        planning_round.timeline.now, work = now, 0.0
+        for step_work in steps:
+            if (work := work + step_work) >= SLICE_WORK:
+                self._active = planning_round, steps
+                return
+        # Rounds over a large cluster leave at least as much time to requests.
+        self._complete_round, self._rest_end_time = (
+            planning_round,
+            now + min(now - self._round_start_time, PLANNING_INTERVAL / 2),
+        )
+        horizon, intervals = now + self._tape.max_wait_time, planning_round.timeline.expected_intervals
+        lasting_sizes = {
+            (booking.job.file_ids[0], booking.job.total_size): booking.job.total_size
+            for job_id, booking in self._table.bookings.items()
+            if booking.started_at is not None
+            and not booking.job.spec.files_per_task
+            and intervals[job_id].end > horizon
+        }
+        self._prefetcher.set_requests(now, planning_round.prefetch_requests, sum(lasting_sizes.values()))
+        self._release_pins()
+        self.stager.cancel_abandoned_transfers()

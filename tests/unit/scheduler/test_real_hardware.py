@@ -1,0 +1,98 @@
+"""Seeks, a shared library, hard disks and congested links."""
+
+import pytest
+
+from benchmarks.simulation.tape import MountPolicy
+from costage.model.jobs import JobKind
+from costage.protocol.job_api import CancelJob
+from costage.testbed.topology import Server, Site, Tape
+
+HOSTS = (Server(count=20, capacity=10**9, rate=200e6, disks_per_host=4),)
+
+
+def test_estimate_counts_a_seek_for_each_scattered_file(create_model):
+    model = create_model({"a": 60}, tape=Tape(drives=1, seek_time=5))
+    job_id = model.submit("/data/a/*[02468]")
+    estimated_start = model.get_job(job_id).estimated_start
+    view = model.wait_for_state(job_id, "completed")
+    assert view.started_at == pytest.approx(estimated_start, abs=5) and not view.notices
+
+
+def test_job_that_waits_for_a_busy_library_keeps_its_turn(create_model):
+    model = create_model({"a": 10}, mount_policy=MountPolicy(min_age=200))
+    job_id = model.submit("/data/a")
+    deadline = model.wait_for_state(job_id, "admitted").start_deadline
+    model.advance(deadline + 1 - model.now)
+    view = model.get_job(job_id)
+    assert (view.state, [notice.kind for notice in view.notices]) == ("admitted", ["warning"])
+    assert view.start_deadline > model.now
+    assert model.wait_for_state(job_id, "completed").attempt == 0
+
+
+def test_shared_library_gets_all_cartridges_at_once(create_model):
+    model = create_model({f"{name}{index}": 2 for name in "abc" for index in range(8)}, mount_policy=MountPolicy())
+    for name in "abc":
+        model.submit(f"/data/{name}*/*", worker_count=5)
+    model.advance(3)
+    assert sum(bool(recall.mover) for recall in model.state.recalls.values()) == 48
+
+
+@pytest.mark.parametrize("is_cached", [False, True])
+def test_transfers_stop_when_their_job_is_cancelled(create_model, is_cached):
+    model = create_model({"a": 40}, tape=Tape(drives=1, rate=50e6))
+    if is_cached:
+        model.run_job("/data/a", kind=JobKind.STAGE, site="west")
+        model.network.fill_rates["east"] = 50e6
+    job_id = model.submit("/data/a", kind=JobKind.STAGE)
+    model.advance_until(lambda: model.count_sealed("east") >= 5)
+    model.call(CancelJob(str(job_id)))
+    model.advance(40)
+    assert len(list(model.state.files.iterate_replicas("east"))) <= 8 and not model.state.recalls
+    model.run_job("/data/a")
+    assert model.summarize_tape().amplification == 1
+
+
+@pytest.fixture
+def disk_model(create_model):
+    """East's disks deliver 2 GB/s, of which 1.44 GB/s are bookable."""
+    model = create_model({"a": 60}, sites=(Site("archive", 0, (Server(capacity=10**6),)), Site("east", 100, HOSTS)))
+    model.sites["east"].disk_rate = 100e6
+    model.run_job("/data/a", kind=JobKind.STAGE)
+    return model
+
+
+def submit_reader(model, disk_factor, **fields):
+    job_id = model.submit("/data/a", rate=10e6, runtime=30, **fields)
+    model.profiles[job_id] = model.profiles[job_id]._replace(disk_factor=disk_factor, starvation_timeout=10)
+    return job_id
+
+
+def test_sparse_jobs_are_admitted_by_measured_disk_time_and_survive_a_host(disk_model):
+    job_ids = [submit_reader(disk_model, 4.5)]
+    disk_model.advance(10)
+    job_ids += [submit_reader(disk_model, 4.5) for _ in range(5)]
+    disk_model.advance(2)
+    assert [disk_model.get_job(job_id).reason_code for job_id in job_ids] == [""] * 3 + ["disk_time"] * 3
+    disk_model.sites["east"].stopped_servers = {f"server-east-{index}" for index in range(4)}
+    for job_id in job_ids:
+        disk_model.wait_for_state(job_id, "completed")
+        assert not any(task.wait_time for task in disk_model.runs[job_id].exited.values())
+
+
+def test_job_that_the_disks_starved_is_told_its_deliverable_rate(disk_model):
+    disk_model.wait_for_state(submit_reader(disk_model, 50), "revoked")
+    [notice] = disk_model.wait_for_state(submit_reader(disk_model, 50), "running").notices
+    assert (notice.kind, notice.rate) == ("rate_reduced", pytest.approx(1.44e9 / 50 / 10))
+
+
+def test_no_job_is_launched_onto_the_link_that_starved_another(create_model):
+    sites = (Site("archive", 0, HOSTS), Site("east", 10), Site("west", 0, (Server(capacity=10**6),)))
+    model = create_model({"a": 60}, sites=sites, server_lost_timeout=60)
+    first_id, second_id = submit_reader(model, 1), submit_reader(model, 1)
+    model.wait_for_state(first_id, "running")
+    model.network.congestion["archive", "east"] = 0.05
+    model.wait_for_state(first_id, "revoked")
+    model.advance(50)
+    assert (model.get_job(second_id).started_at, model.get_job(second_id).reason_code) == (None, "link")
+    model.network.congestion.clear()
+    model.wait_for_state(second_id, "completed")
