@@ -54,6 +54,8 @@ default settings now try too: the release gave 23 `unrequested_incomplete_output
 
 - The first history with paused agents did not reproduce A1. A request enters a paused agent only over an open connection, and the
   client's other threads seem to have used those first. That step now has its own process.
+- The gateway's planted defect went unnoticed twice: only the first write after the cut was committed late, and no other followed
+  it. The cut now starts just before a write that has successors.
 - The first rule for cut links reported none of eight reads that blocked for up to 54 s: it ignored copies that were
   completed after any fault had begun.
 - The slow-server test in `test_waiting.py` had been changed from 10% to 5% after a failure, which looked like a hidden fault. At 10%

@@ -39,9 +39,10 @@ def pause_agents(scenario):
 
 
 def isolate_site(scenario):
+    """It starts just before a write at east that writes at the other sites follow."""
     names = scenario.list_processes(site="east")
     other_names = [name for name in scenario.processes if name not in names]
-    return [Fault("partition", ["east"], names, other_names, offset=3, duration=20)]
+    return [Fault("partition", ["east"], names, other_names, offset=13, duration=10)]
 
 
 def cut_link(scenario):
