@@ -81,10 +81,11 @@ def test_interrupted_get_writes_nothing_when_its_recalls_finish(client, tmp_path
 
     def open_file(path, timeout):
         file = MagicMock(size=len(content), read_ranges=wait_for_recall, read=MagicMock(side_effect=[content, b""]))
+        file.content_id = 1
         file.__enter__.return_value = file
         return file
 
-    client.stat, client.open = lambda path: Entry(path, size=len(content)), open_file
+    client.stat, client.open = lambda path: Entry(path, size=len(content), content_id=1), open_file
     with pytest.raises(KeyboardInterrupt):
         filesystem.CostageFileSystem().get(
             ["/data/a", "/data/b"], [f"{tmp_path}/a", f"{tmp_path}/b"], callback=InterruptingCallback(barrier)
