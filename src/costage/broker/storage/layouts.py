@@ -75,10 +75,14 @@ class LayoutManager:
     def _list_servers(self, site: str) -> list[Server]:
         return [server for _, server in sorted(self._context.state.servers.items()) if server.site == site]
 
+    def _get_configured_data_count(self, site: str) -> int | None:
+        # The servers of a site that was removed from the configuration keep their records.
+        return next((item.data_count for item in self._context.config.sites if item.name == site), None)
+
     def _create_layouts(self, site: str) -> None:
         context = self._context
         capacities = {server.name: server.capacity for server in self._list_servers(site) if accepts_replicas(server)}
-        hosts, data_count = context.servers.hosts, context.config.get_site(site).data_count
+        hosts, data_count = context.servers.hosts, self._get_configured_data_count(site)
         groups = [layout.servers for layout in context.servers.list_active_layouts(site) if self._is_current(layout)]
         if uncovered := set(capacities).difference(*groups):
             # Joining the smallest group keeps a new server from forming a layout of its own, without parity.
@@ -101,7 +105,7 @@ class LayoutManager:
         context, hosts = self._context, self._context.servers.hosts
         capacities = {name: context.state.servers[name].capacity for name in layout.servers}
         if (inputs := (capacities, list(map(hosts.get, capacities)))) != self._current_inputs.get(layout.layout_id):
-            shape = choose_shape(capacities, hosts, context.config.get_site(layout.site).data_count)
+            shape = choose_shape(capacities, hosts, self._get_configured_data_count(layout.site))
             best = Protection(shape.parity_count, shape.host_limit <= shape.parity_count)
             if best.exceeds(assess_protection(layout, hosts)) or layout.stripes_per_row < choose_stripes_per_row(
                 capacities
