@@ -148,7 +148,9 @@ class Disk:
             self._operation_pool.submit_call(functools.partial(operation.function, operation), handler)
 
     def _finish_operation(self, operation: DiskOperation, outcome: Outcome) -> None:
-        self.scheduler.finish_operation(time.monotonic(), operation, outcome.duration, outcome.device_size)
+        self.scheduler.finish_operation(
+            time.monotonic(), operation, outcome.duration, outcome.device_size, outcome.cpu_time
+        )
         self._dispatch_operations()
         for callback in operation.callbacks:
             callback(outcome.error)

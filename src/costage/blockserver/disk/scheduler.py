@@ -98,7 +98,9 @@ class DiskScheduler:
         self.meter.record_start(now)
         return operation
 
-    def finish_operation(self, now: float, operation: DiskOperation, duration: float, device_size: int) -> None:
+    def finish_operation(
+        self, now: float, operation: DiskOperation, duration: float, device_size: int, cpu_time: float = 0.0
+    ) -> None:
         """`operation` took `duration` in its thread, which transferred `device_size` bytes to or from the device."""
         self._running.remove(operation)
         has_used_disk = operation.is_direct or device_size > 0
@@ -114,7 +116,9 @@ class DiskScheduler:
             # A short read after another of its piece may need no seek, which would make a hard disk look like flash.
             is_near = operation.piece.serial_number == self._last_serial_number and expected_time < 3 * SEEK_TIME
             if not is_near or service_time > expected_time:
-                self.meter.record_read(expected_time, service_time)
+                # The first use of a slot faults its pages in, which in a virtual machine takes as long as the read.
+                delay = max(service_time - expected_time / self.meter.speed, 0)
+                self.meter.record_read(expected_time, service_time - min(delay, cpu_time))
             self._last_serial_number = operation.piece.serial_number
 
     def charge_account(self, account: DiskAccount, service_time: float) -> None:

@@ -17,6 +17,7 @@ class Outcome(NamedTuple):
     duration: float
     device_size: int
     """The bytes that the call made the kernel read from a device, or write to one later."""
+    cpu_time: float
 
 
 _Handler = Callable[[Outcome], None]
@@ -61,12 +62,13 @@ class ThreadPool:
 
     def _run_call(self, function: Callable[[], Any], handler: _Handler) -> None:
         result = failure = None
-        start_time, start_size = time.monotonic(), _get_device_size()
+        start_time, start_size, start_cpu_time = time.monotonic(), _get_device_size(), time.thread_time()
         try:
             result = function()
         except Exception as error:
             failure = error
-        outcome = Outcome(result, failure, time.monotonic() - start_time, _get_device_size() - start_size)
+        duration, cpu_time = time.monotonic() - start_time, time.thread_time() - start_cpu_time
+        outcome = Outcome(result, failure, duration, _get_device_size() - start_size, cpu_time)
         self._loop.call_soon_threadsafe(self._finish_call, handler, outcome)
 
     def _finish_call(self, handler: _Handler, outcome: Outcome) -> None:
