@@ -10,6 +10,7 @@ _PR_SET_PDEATHSIG = 1
 _PR_SET_CHILD_SUBREAPER = 36
 _SYNC_FILE_RANGE_WRITE_AND_WAIT = 7
 _FALLOC_FL_KEEP_SIZE = 1
+_MADV_POPULATE_READ = 22
 _AT_FDCWD = -100
 _AT_STATX_DONT_SYNC = 0x4000
 _STATX_INO = 0x100
@@ -58,6 +59,16 @@ def write_back_range(descriptor: int, offset: int, length: int) -> None:
     """Write a range's dirty pages and wait for them. Unlike fsync, this makes nothing durable."""
     arguments = ctypes.c_int64(offset), ctypes.c_int64(length), _SYNC_FILE_RANGE_WRITE_AND_WAIT
     call_libc("sync_file_range", descriptor, *arguments)
+
+
+def populate_page_cache(descriptor: int, offset: int, length: int) -> None:
+    """Allocate the pages of a range, also of a hole, without changing the file. It needs Linux 5.14."""
+    arguments = ctypes.c_size_t(length), mmap.PROT_READ, mmap.MAP_SHARED, descriptor, ctypes.c_int64(offset)
+    mapping = ctypes.c_ssize_t(call_libc("mmap", None, *arguments)), ctypes.c_size_t(length)
+    try:
+        call_libc("madvise", *mapping, _MADV_POPULATE_READ)
+    finally:
+        call_libc("munmap", *mapping)
 
 
 class PageCacheProbe:

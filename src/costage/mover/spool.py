@@ -16,12 +16,14 @@ import threading
 import time
 import weakref
 from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import BinaryIO, NamedTuple
 
 from costage.model.checksums import Hasher, get_algorithm
 from costage.model.durable import sync_directory
 from costage.model.errors import IntegrityError
+from costage.model.linux import populate_page_cache
 from costage.model.records import FileInfo
 from costage.model.striping.geometry import BLOCK_SIZE, count_blocks, get_block_extent, get_block_size
 from costage.model.striping.tags import TAGS_SIZE, TaggedBlock, tag_block, verify_block
@@ -35,6 +37,8 @@ MAX_SPARE_COUNT = 256
 """Delivered data files are kept to be overwritten, which allocates no page cache (journal/staging-rate.md)."""
 MAX_TRUNCATION_SIZE = 256 * BLOCK_SIZE
 """Freeing page cache takes about 0.2 s/GB, during which the drive's buffer fills."""
+_ALLOCATION_SIZE, _ALLOCATION_DISTANCE = 8 * BLOCK_SIZE, 256 * BLOCK_SIZE
+"""Threads allocate new page cache ahead of the drive, because that takes up to 4 s/GB in a virtual machine."""
 SHORTAGE_TIMEOUT = 60.0
 """After a file did not fit on the disk, the spool is out of service until it would fit, but at most this long."""
 
@@ -130,6 +134,12 @@ class SpoolReader:
         return block
 
 
+def _allocate_pages(path: Path, offset: int) -> None:
+    # It is only a hint, and the last range extends past the end of the file.
+    with contextlib.suppress(OSError), path.open("rb", buffering=0) as file:
+        populate_page_cache(file.fileno(), offset, _ALLOCATION_SIZE)
+
+
 class _Spare(NamedTuple):
     path: Path
     size: int
@@ -145,6 +155,7 @@ class Spool:
             path.unlink()
         self._spare_lock = threading.Lock()
         self._trim_lock = threading.Lock()
+        self._allocator = ThreadPoolExecutor(3, "spool-allocator")
         self._spares: list[_Spare] = []
         """The oldest first."""
         self._spare_numbers = itertools.count()
@@ -213,23 +224,28 @@ class Spool:
         """
         data_path, tags_path = self._get_paths(file.content_id)
         is_resumed = data_path.exists() and tags_path.exists()
-        offset, block_size = 0, get_block_size(file.size)
+        offset, allocated_size, block_size = 0, file.size, get_block_size(file.size)
 
         # A new file is created at its first chunk, while the drive streams.
         @functools.cache
         def open_files() -> tuple[BinaryIO, _Digester]:
+            nonlocal allocated_size
             tags_file = stack.enter_context(tags_path.open("r+b" if is_resumed else "wb"))
             if not is_resumed:
                 self._create_data_file(data_path, file.size)
+                allocated_size = (data_path.stat().st_size // _ALLOCATION_SIZE + 1) * _ALLOCATION_SIZE
             data_file = stack.enter_context(data_path.open("r+b"))
             data_file.truncate(file.size)
             self._is_directory_synced = False
             return data_file, _Digester(file, tags_file, handle_block)
 
         def write_chunk(chunk: bytes) -> None:
-            nonlocal offset
+            nonlocal offset, allocated_size
             report_progress()
             data_file, digester = open_files()
+            while allocated_size < min(offset + _ALLOCATION_DISTANCE, file.size):
+                self._allocator.submit(_allocate_pages, data_path, allocated_size)
+                allocated_size += _ALLOCATION_SIZE
             data_file.write(chunk)
             data_file.flush()
             digester.update(chunk)
