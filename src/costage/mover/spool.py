@@ -33,6 +33,7 @@ from costage.transfer.buffers import allocate_bytes
 
 MAX_DISK_FRACTION = 0.9
 SPARE_FRACTION = 0.05
+SPARE_LIFETIME = 10.0
 MAX_SPARE_COUNT = 256
 """Delivered data files are kept to be overwritten, which allocates no page cache (journal/staging-rate.md)."""
 MAX_TRUNCATION_SIZE = 256 * BLOCK_SIZE
@@ -144,6 +145,7 @@ class _Spare(NamedTuple):
     path: Path
     size: int
     content_id: int
+    expiry_time: float
 
 
 class Spool:
@@ -300,7 +302,9 @@ class Spool:
         data_path, tags_path = self._get_paths(content_id)
         with self._spare_lock, contextlib.suppress(OSError):
             size, spare_path = data_path.stat().st_size, self._directory / f"{next(self._spare_numbers)}.spare"
-            self._spares.append(_Spare(data_path.rename(spare_path), size, content_id))
+            self._spares.append(
+                _Spare(data_path.rename(spare_path), size, content_id, time.monotonic() + SPARE_LIFETIME)
+            )
         data_path.unlink(missing_ok=True)
         tags_path.unlink(missing_ok=True)
 
@@ -312,7 +316,8 @@ class Spool:
     def _take_excess_spare(self, max_count: int) -> _Spare | None:
         with self._spare_lock:
             spares = self._list_unused_spares()
-            if len(spares) <= max_count and sum(spare.size for spare in spares) <= SPARE_FRACTION * self.capacity:
+            has_room = sum(spare.size for spare in spares) <= SPARE_FRACTION * self.capacity
+            if not spares or (has_room and len(spares) <= max_count and time.monotonic() < spares[0].expiry_time):
                 return None
             self._spares.remove(spares[0])
             return spares[0]
