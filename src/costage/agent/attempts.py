@@ -46,10 +46,14 @@ class AttemptGate:
             with contextlib.suppress(UnavailableError):
                 await self._follower.synchronize(PEER_TIMEOUT)
 
-    async def _handle_local_request(self, identity: Identity, request: Request[Any]) -> Any:
-        if not (is_attempt_running(self._state, identity) or self._has_seen_end(identity)):
+    async def check_attempt(self, identity: Identity) -> None:
+        """Raise if `identity` is that of an ended attempt."""
+        if not (identity.job_id is None or is_attempt_running(self._state, identity) or self._has_seen_end(identity)):
             await self._follower.synchronize(PEER_TIMEOUT)
         require_running_attempt(self._state, identity)
+
+    async def _handle_local_request(self, identity: Identity, request: Request[Any]) -> Any:
+        await self.check_attempt(identity)
         if not identity.scopes and isinstance(request, StatPath | LocateFiles) and self._is_reserved(identity, request):
             identity = replace(identity, scopes=self._state.jobs[identity.job_id or 0].scopes)
             # The broker restages a job's dataset by itself, and would refuse the token.

@@ -80,7 +80,10 @@ class AgentService:
             config, follower, self._broker, authority, self._jobs.reservations, self._reconciler.get_observed_rates
         )
         uploads = self._uploads = UploadIssuer(config, follower, self._output_pool)
-        self._monitor = Monitor(config, follower.peers.client, self._broker, self._reconciler, self._jobs.job_rates)
+        gate = AttemptGate(follower, self._jobs, self._handle_request)
+        self._monitor = Monitor(
+            config, follower.peers.client, self._broker, self._reconciler, self._jobs.job_rates, gate
+        )
         self._follower = follower
         self._handlers: dict[type, RequestHandler] = {
             **dict.fromkeys(_list_broker_requests(), lambda identity, request: self._forward_request(request)),
@@ -100,7 +103,6 @@ class AgentService:
             upload_api.WriteSmallOutput: uploads.write_small_output,
             upload_api.OpenUpload: functools.partial(uploads.open_upload, forward=self._forward_request),
         }
-        gate = AttemptGate(follower, self._jobs, self._handle_request)
         self._server = RpcServer(security_directory, self._handlers, gate.handle_request, self._get_revision)
         self._server.application.add_routes([*self._monitor.routes, *follower.routes])
 

@@ -193,6 +193,8 @@ async def restore_backup(
         is_used = current.segments or current.jobs if current.sequence else any(each.sequence for each in positions)
         if is_used and not may_replace:
             raise ConflictError("the cluster still has a catalog or jobs: --force replaces them with the backup's")
+        # An earlier restore of this backup has used the ids that follow the skipped ones.
+        logged.state.next_job_id = max(logged.state.next_job_id, current.next_job_id)
         segments = _RemoteSegments(peers, statuses)
         with zipfile.ZipFile(path) as archive:
             environments = _read_environments(archive)

@@ -39,6 +39,8 @@ from costage.transfer.detour import ServerEndpoint as ServerEndpoint
 SILENCE_TIMEOUT = 6.0
 """A connection with pending requests fails after this long without a byte. A live server sends keepalives."""
 
+_PROBE_SILENCE = 2 * KEEPALIVE_INTERVAL
+"""Finds a cut link early enough to forward its connections before a worker has waited for half of 10 s."""
 _SO_MAX_PACING_RATE = 47
 _TCP_INFO_ROUND_TRIP = struct.Struct("68xI")
 _HEADER_BUFFER_SIZE = 16384
@@ -88,6 +90,7 @@ class BlockConnection(asyncio.BufferedProtocol):
         capability: Capability,
         tls_context: ssl.SSLContext | None,
         forwarders: Sequence[ServerEndpoint] = (),
+        skips_direct_link: bool = False,
     ) -> None:
         self.server = server
         self.error: CostageError | None = None
@@ -97,6 +100,8 @@ class BlockConnection(asyncio.BufferedProtocol):
         """From the latest reply: the server's send rate over all clients while it is busy."""
         self.is_superseded = False
         """Set when a forwarded connection's direct link works again. It closes once it is idle."""
+        self.is_link_cut = False
+        """Set if the connection failed because the direct link did, so its successor need not probe that again."""
         self._forwarders = forwarders
         self._forwarder: ServerEndpoint | None = None
         self._loop = asyncio.get_running_loop()
@@ -116,7 +121,7 @@ class BlockConnection(asyncio.BufferedProtocol):
         self._low_water_mark = 1
         self._silent_time = 0.0
         self._silence_timer: asyncio.TimerHandle | None = None
-        self._connect_task = self._loop.create_task(self._open_socket())
+        self._connect_task = self._loop.create_task(self._open_socket(skips_direct_link))
 
     @property
     def pending_count(self) -> int:
@@ -376,13 +381,15 @@ class BlockConnection(asyncio.BufferedProtocol):
         unsent, self._unsent = self._unsent, []
         self._send_parts(encode_authentication(self._capability, self.server.name, challenge), *unsent)
 
-    async def _open_socket(self) -> None:
+    async def _open_socket(self, skips_direct_link: bool) -> None:
+        if skips_direct_link and (forwarder := self._choose_forwarder()):
+            return await self._use_forwarder(forwarder)
         attempt = self._loop.create_task(self._connect_server(self.server))
         try:
             await asyncio.wait([attempt], timeout=PROBE_DELAY)
             if (
                 self._transport is None
-                and (forwarder := choose_forwarder(self._forwarders, self._client_site, self.server.site))
+                and (forwarder := self._choose_forwarder())
                 and not (attempt.done() and isinstance(attempt.result(), ConnectionError))
                 and not await is_host_reachable(self.server)
                 and self._transport is None
@@ -394,6 +401,14 @@ class BlockConnection(asyncio.BufferedProtocol):
                 self.abort(f"cannot connect: {error}")
         finally:
             attempt.cancel()
+
+    def _choose_forwarder(self) -> ServerEndpoint | None:
+        return choose_forwarder(self._forwarders, self._client_site, self.server.site)
+
+    async def _probe_link(self) -> None:
+        if not await is_host_reachable(self.server) and self._silent_time >= _PROBE_SILENCE:
+            self.is_link_cut = True
+            self.abort("the direct link is cut")
 
     async def _connect_server(self, server: ServerEndpoint) -> OSError | None:
         try:
@@ -420,6 +435,8 @@ class BlockConnection(asyncio.BufferedProtocol):
         if not self._pending:
             return
         self._silent_time += KEEPALIVE_INTERVAL
+        if self._silent_time == _PROBE_SILENCE and self._connect_task.done() and self._choose_forwarder():
+            self._connect_task = self._loop.create_task(self._probe_link())
         if self._silent_time >= SILENCE_TIMEOUT:
             self.abort(f"no reply to {len(self._pending)} requests within the timeout of {SILENCE_TIMEOUT:g} s")
         else:

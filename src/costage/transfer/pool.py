@@ -32,7 +32,8 @@ class ConnectionPool:
             connection.abort(f"the server moved to {server.address}")
         if connection is None or connection.error is not None or connection.is_superseded:
             tls_context = None if server.site == self.site else self._tls_context
-            connection = BlockConnection(server, self.site, self.capability, tls_context, self._forwarders)
+            is_link_cut = connection is not None and connection.is_link_cut
+            connection = BlockConnection(server, self.site, self.capability, tls_context, self._forwarders, is_link_cut)
             self._connections[server.name, stream_index] = connection
         return connection
 

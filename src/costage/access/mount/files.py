@@ -15,7 +15,7 @@ from costage.access.mount.page_cache import PageCacheSink
 from costage.access.mount.spool import Spool
 from costage.access.mount.tree import Tree, require_output_path
 from costage.client.read.file import InputFile, open_input
-from costage.client.reservation_monitor import get_monitor
+from costage.client.reservation_monitor import get_monitor, refuse_read
 from costage.client.session import Session
 from costage.client.worker_share import WorkerId, current_worker, get_task_index, get_worker_id
 from costage.model.errors import CostageError, PathNotFoundError
@@ -53,6 +53,8 @@ class OpenFiles:
         return self.open_node(request, self._nodes.get_node(request.node_id), *abi.OPEN_IN.unpack_from(request.body))
 
     def open_node(self, request: Request, node: Node, flags: int) -> Reply:
+        if refusal := self._tree.aliases.resolve_path(node.path)[1]:
+            refuse_read(self._session, node.path, refusal)
         is_writable = bool(flags & (os.O_ACCMODE | os.O_TRUNC | os.O_CREAT))
         worker_id = get_worker_id()
         is_direct = self.cache_policy.should_bypass_cache(request.thread_id, is_reserved=bool(self._monitor.rate))

@@ -24,6 +24,7 @@ from costage.access.mount.tree import Tree
 from costage.client.client import Client
 from costage.client.queries import run_query
 from costage.client.reservation_monitor import get_monitor
+from costage.model.errors import ConflictError
 from costage.model.linux import get_cached_file_identity
 from costage.model.paths import OUTPUT_ROOT, normalize_path
 from costage.protocol.rpc_base import GetIdentity
@@ -40,6 +41,8 @@ class _Listing(NamedTuple):
     entries: list[Entry]
     thread_id: int | None
     """The thread whose lookups `entries` may answer."""
+    refusal: ConflictError | None
+    """Raised after the last entry."""
 
 
 def serve_mount(
@@ -177,10 +180,13 @@ class _Operations:
         directory = self._nodes.get_node(request.node_id)
         if first_index == 0 or handle_id not in self._listings:
             is_listing_program = (program := get_program_name(request.thread_id)) in _LISTING_PROGRAMS
-            children = self._tree.list_directory(directory.path, allow_incomplete=is_listing_program or program == "rm")
+            allow_incomplete = is_listing_program or program == "rm"
+            children, refusal = self._tree.list_with_aliases(directory.path, allow_incomplete=allow_incomplete)
             entries = [Entry("."), Entry(".."), *children]
-            self._listings[handle_id] = _Listing(entries, request.thread_id if is_listing_program else None)
-        entries, records = self._listings[handle_id].entries, []
+            self._listings[handle_id] = _Listing(entries, request.thread_id if is_listing_program else None, refusal)
+        (entries, _, refusal), records = self._listings[handle_id], []
+        if refusal and first_index >= len(entries):
+            raise refusal
         for index in range(first_index, len(entries)):
             name = posixpath.basename(entries[index].path).encode()
             padded_name = name + bytes(-len(name) % 8)

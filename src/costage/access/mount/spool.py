@@ -11,10 +11,12 @@ from contextlib import contextmanager
 from costage.access.mount.writers import CloseAction, Writers
 from costage.client.read.file import InputFile
 from costage.client.session import Session
+from costage.client.worker_share import get_task_index, get_worker_id
 from costage.client.write.updates import UpdateUploader
 from costage.model.errors import PathNotFoundError
 from costage.model.records import Output
 from costage.model.striping.geometry import BLOCK_SIZE
+from costage.protocol.unfinished_outputs import mark_output, unmark_output
 from costage.protocol.user_api import ABSENT_CONTENT_ID
 
 
@@ -31,6 +33,7 @@ class Spool:
         self.incomplete_source_size: int | None = None
         """The size of an incomplete output that a writer was reading. Content of this size counts as its copy."""
         self._session = session
+        self._task_index = get_task_index(get_worker_id())
         self._may_overwrite = overwrite
         self._on_save = on_save
         self._uploader = UpdateUploader(session, path, overwrite=overwrite)
@@ -56,6 +59,11 @@ class Spool:
         """Start an output that did not exist at its lookup. An exclusive creation has a check of its own."""
         if self._may_overwrite:
             self._uploader.set_base(ABSENT_CONTENT_ID)
+        self._record_change()
+
+    def _record_change(self) -> None:
+        if not (self.is_unfinished or self.is_unlinked):
+            mark_output(self._uploader.path, self._task_index)
         self.is_unfinished = self._has_unsaved_changes = True
 
     def replace_content(self) -> None:
@@ -93,7 +101,7 @@ class Spool:
         with self._lock, self._discard_on_error():
             if self._looks_complete:
                 self._save_version(is_complete=False)
-            self.is_unfinished = self._has_unsaved_changes = True
+            self._record_change()
             yield
 
     @contextmanager
@@ -133,6 +141,8 @@ class Spool:
                         is_copy = self.get_size() == self.incomplete_source_size
                         self._save_version(is_complete=action is CloseAction.COMPLETE and not is_copy)
                         self.is_unfinished = False
+                        if action is CloseAction.COMPLETE and is_copy:
+                            unmark_output(self._uploader.path)
 
     def change_name(self, new_path: str | None, change_saved_name: Callable[[], None], overwrite: bool = True) -> None:
         """Rename or, without `new_path`, unlink the output. `change_saved_name` does so for its saved version."""
@@ -146,5 +156,9 @@ class Spool:
                 if new_path:
                     uploader = UpdateUploader(self._session, new_path, overwrite=overwrite)
                     uploader.prepare_upload()
+            if self.is_unfinished:
+                unmark_output(self._uploader.path)
+                if new_path:
+                    mark_output(new_path, self._task_index)
             uploader.path = new_path or uploader.path
             self._uploader, self.is_unlinked = uploader, new_path is None

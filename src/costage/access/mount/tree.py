@@ -8,14 +8,18 @@ from collections.abc import Callable
 from functools import partial
 from typing import TypeVar
 
+from msgspec.structs import replace
+
+from costage.access.mount.aliases import Aliases
 from costage.access.mount.nodes import NodeTable
 from costage.access.mount.recall_ahead import RecallPredictor
 from costage.client.client import Client
 from costage.client.queries import run_query
 from costage.client.session import LOOKUP_ATTEMPT_TIMEOUT
-from costage.model.errors import CostageError, PathNotFoundError, UnavailableError
-from costage.model.paths import is_output_path, is_within
+from costage.model.errors import ConflictError, CostageError, PathNotFoundError, UnavailableError
+from costage.model.paths import EARLIER_ATTEMPTS_NAME, is_output_path, is_within
 from costage.protocol.rpc_base import Request
+from costage.protocol.unfinished_outputs import unmark_output
 from costage.protocol.upload_api import CheckOutputName
 from costage.protocol.user_api import MAX_LOCATE_PATH_COUNT, Entry, LocateFiles, RemoveOutput, RenameOutput
 
@@ -31,6 +35,7 @@ def require_output_path(path: str) -> None:
 
 class Tree:
     def __init__(self, client: Client, nodes: NodeTable) -> None:
+        self.aliases = Aliases()
         self._client = client
         self._nodes = nodes
         self._local_directories: set[str] = set()
@@ -60,7 +65,7 @@ class Tree:
                 _logger.warning("costage: still waiting: %s", error)
 
     def fetch_entry(self, path: str) -> Entry:
-        return self._client.stat(path)
+        return replace(self._client.stat(self.aliases.resolve_path(path)[0]), path=path)
 
     def stat_path(self, path: str) -> Entry:
         if (node := self._nodes.find_node(path)) and node.is_being_written:
@@ -77,13 +82,24 @@ class Tree:
         # Collected first: an output that is saved meanwhile would be in neither list.
         nodes = self._nodes.list_nodes(path) if is_output_path(path) else []
         unsaved_entries = [node.entry for node in nodes if node.is_being_written]
+        true_path, refusal = self.aliases.resolve_path(path)
         with contextlib.suppress(PathNotFoundError):
-            entries += list(self._client.list_directory(path))
-        if not allow_incomplete:
-            self._client.check_selection(path, entries)
+            saved_entries = self._client.list_directory(true_path)
+            entries += [replace(entry, path=path + entry.path.removeprefix(true_path)) for entry in saved_entries]
+        if not (allow_incomplete or refusal):
+            # The mount cannot tell where a search began, and one of the user's directory must not enter this one.
+            self._client.check_selection(path.removesuffix(f"/{EARLIER_ATTEMPTS_NAME}"), entries)
         self._recall_predictor.record_listing(path, entries)
         children = {entry.path: entry for entry in entries + unsaved_entries if posixpath.dirname(entry.path) == path}
         return [self._input_entries.get(entry.path, entry) for entry in children.values()]
+
+    def list_with_aliases(self, path: str, *, allow_incomplete: bool) -> tuple[list[Entry], ConflictError | None]:
+        """Return the entries of `path` or, if their selection is refused, their aliases and the refusal."""
+        try:
+            return self.list_directory(path, allow_incomplete=allow_incomplete), None
+        except ConflictError as refusal:
+            entries = self.list_directory(path, allow_incomplete=True)
+            return [self.aliases.add_alias(entry, refusal) for entry in entries], refusal
 
     def recall_next_files(self, opened_path: str) -> None:
         if paths := self._recall_predictor.record_open(opened_path):
@@ -116,7 +132,8 @@ class Tree:
 
     def remove_file(self, path: str) -> None:
         require_output_path(path)
-        self._change_name(path, None, partial(self._send_request, RemoveOutput(path)))
+        self._change_name(path, None, partial(self._send_request, RemoveOutput(self.aliases.resolve_path(path)[0])))
+        unmark_output(path)
         self._nodes.remove_path(path)
 
     def rename_path(self, path: str, new_path: str, overwrite: bool) -> None:

@@ -8,13 +8,14 @@ from collections.abc import Awaitable
 from aiohttp import BasicAuth, web
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
 
+from costage.agent.attempts import AttemptGate
 from costage.agent.monitoring.job_rates import SAMPLE_INTERVAL, JobRates
 from costage.agent.monitoring.metrics import format_metrics
 from costage.agent.monitoring.page import MAX_JOB_COUNT, render_page
 from costage.agent.monitoring.snapshot import Snapshot
 from costage.agent.storage.reconciler import StorageReconciler
 from costage.model.config import ClusterConfig
-from costage.model.errors import AccessDeniedError, AuthenticationError, UnavailableError
+from costage.model.errors import AccessDeniedError, AuthenticationError, ReservationRevokedError, UnavailableError
 from costage.model.identity import Identity
 from costage.model.jobs import JobState
 from costage.protocol.job_api import ListJobs
@@ -46,7 +47,9 @@ class Monitor:
         broker: BrokerClient,
         reconciler: StorageReconciler,
         job_rates: JobRates,
+        gate: AttemptGate,
     ) -> None:
+        self._gate = gate
         self._agents = config.agents
         self._verifier = TokenVerifier(config.security_directory)
         self._client = client
@@ -76,13 +79,16 @@ class Monitor:
             self._reconciler.get_busy_times(),
         )
 
-    def _authenticate_request(self, request: web.Request) -> str:
+    async def _authenticate_request(self, request: web.Request) -> str:
         """Return the caller's token: a bearer token or, since browsers send no other kind, a Basic password."""
         header = request.headers.get("Authorization", "")
         try:
             token = BasicAuth.decode(header).password if header.startswith("Basic ") else parse_bearer_header(header)
-            self._verifier.verify_token(token).require_jobs("read")
-        except (AuthenticationError, ValueError) as error:
+            (identity := self._verifier.verify_token(token)).require_jobs("read")
+            await self._gate.check_attempt(identity)
+        except UnavailableError as error:
+            raise web.HTTPServiceUnavailable(text=str(error)) from None
+        except (AuthenticationError, ReservationRevokedError, ValueError) as error:
             challenge = {"WWW-Authenticate": 'Basic realm="costage: any user name, and a token as the password"'}
             raise web.HTTPUnauthorized(text=str(error), headers=challenge) from None
         except AccessDeniedError as error:
@@ -100,12 +106,12 @@ class Monitor:
         return Snapshot(overview, dict(zip((agent.site for agent in self._agents), telemetry, strict=True)))
 
     async def _serve_metrics(self, request: web.Request) -> web.Response:
-        self._authenticate_request(request)
+        await self._authenticate_request(request)
         body = format_metrics(await self._collect_snapshot())
         return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_PLAIN_0_0_4})
 
     async def _serve_page(self, request: web.Request) -> web.Response:
-        token = self._authenticate_request(request)
+        token = await self._authenticate_request(request)
         listings = [
             ListJobs(states=(JobState.ADMITTED, JobState.RUNNING), limit=MAX_JOB_COUNT),
             ListJobs(states=(JobState.QUEUED,), limit=MAX_JOB_COUNT),

@@ -1,6 +1,7 @@
 """Users' requests about jobs."""
 
 import contextlib
+import itertools
 import posixpath
 from collections import deque
 from typing import Protocol
@@ -18,7 +19,7 @@ from costage.broker.tape.catalog_changes import update_replaced_inputs
 from costage.model.errors import AccessDeniedError, ConflictError, JobNotFoundError, QuotaExceededError, UsageError
 from costage.model.identity import Identity
 from costage.model.jobs import Job, JobKind, JobState, JobStatus
-from costage.model.paths import is_output_path
+from costage.model.paths import get_job_output_directory, is_output_path
 from costage.model.records import FileFailure
 from costage.model.segments import SegmentKind
 from costage.model.state import Change
@@ -26,6 +27,7 @@ from costage.model.tasks import count_finished_tasks, count_tasks
 from costage.protocol.admin_api import SetJobPriority
 from costage.protocol.job_api import CancelJob, GetJob, JobView, ListJobs, ReleaseReservation, RetryJob, SubmitJob
 from costage.store.environments import RETRY_WINDOW, may_run_again
+from costage.store.namespace import MAX_SCANNED_ENTRY_COUNT
 
 MAX_QUEUED_JOB_COUNT = 20_000
 MAX_QUEUED_JOB_COUNT_PER_USER = 5_000
@@ -218,6 +220,7 @@ class JobRequests:
                 "so its environment is deleted: submit it again"
             )
         self._check_queue_length(job.user)
+        last_attempt = self._find_last_saving_attempt(job)
         job, status = update_replaced_inputs(self._context.namespace, job, status)
         self._index.extend_columns(max(job.file_ids))
         self._check_access(identity, job)
@@ -226,6 +229,8 @@ class JobRequests:
             self._context.apply(status)
         for file_id in sorted(self._state.file_failures.keys() & job.file_ids):
             self._context.remove_record(FileFailure, file_id)
+        if last_attempt > status.attempt:
+            self._context.apply(status := replace(status, attempt=last_attempt))
         self._lifecycle.requeue_job(
             job.job_id,
             Reason("retry", f"attempt {status.attempt + 2}, after the job was {status.state}"),
@@ -233,6 +238,12 @@ class JobRequests:
             notices=(),
         )
         return self._build_view(job, self._state.job_statuses[job.job_id])
+
+    def _find_last_saving_attempt(self, job: Job) -> int:
+        """After a restore, only the job's outputs tell of the attempts that followed the backup."""
+        outputs = self._context.namespace.iterate_outputs(get_job_output_directory(job.user, job.job_id))
+        outputs = itertools.islice(outputs, MAX_SCANNED_ENTRY_COUNT)
+        return max((output.attempt for output in outputs if output.job_id == job.job_id), default=0)
 
     def _set_priority(self, now: float, identity: Identity, request: SetJobPriority) -> JobView:
         identity.require_admin()

@@ -9,6 +9,7 @@ from costage.broker.context import BrokerContext
 from costage.model.errors import JobRefusedError, UsageError
 from costage.model.identity import Identity
 from costage.model.jobs import ANY_SITE, Job, JobKind, JobSpec
+from costage.model.paths import get_job_output_directory
 from costage.model.shares import list_placeholders
 from costage.model.units import format_size
 from costage.protocol.job_api import SubmitJob
@@ -64,6 +65,14 @@ def _choose_site(context: BrokerContext, user: str, request: SubmitJob) -> str:
     return ANY_SITE if spec.site is None and (lacks_slots or lacks_cache) else name
 
 
+def _choose_job_id(context: BrokerContext, user: str) -> int:
+    """Skip the ids whose output directory exists, since its files would pass as a part of the job's result."""
+    namespace, job_id = context.namespace, context.state.next_job_id
+    while namespace.is_directory(path := get_job_output_directory(user, job_id)) or namespace.get_output(path):
+        job_id += 1
+    return job_id
+
+
 def build_job(
     now: float,
     context: BrokerContext,
@@ -95,7 +104,7 @@ def build_job(
         worker_count = min(worker_count, -(-len(files.rows) // spec.files_per_task))
     rate = spec.rate or float(max(int(min(DEFAULT_RATE, total_rate / worker_count)), 1))
     return Job(
-        job_id=0 if request.is_dry_run else context.state.next_job_id,
+        job_id=0 if request.is_dry_run else _choose_job_id(context, identity.user),
         user=identity.user,
         scopes=identity.scopes,
         spec=spec,

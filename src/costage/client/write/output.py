@@ -15,11 +15,13 @@ from types import TracebackType
 from typing import Any
 
 from costage.client.session import Session
+from costage.client.worker_share import get_task_index, get_worker_id
 from costage.client.write.updates import UpdateUploader
 from costage.client.write.upload import Uploader
-from costage.model.errors import PathNotFoundError, UsageError
+from costage.model.errors import PathExistsError, PathNotFoundError, UsageError
 from costage.model.paths import normalize_path
 from costage.model.records import Output
+from costage.protocol.unfinished_outputs import mark_output, unmark_output
 from costage.protocol.user_api import ABSENT_CONTENT_ID
 
 OUTPUT_MODES = ("wb", "w+b", "wb+", "xb", "x+b", "xb+", "ab", "a+b", "ab+", "r+b", "rb+")
@@ -49,6 +51,7 @@ class OutputFile(io.BufferedIOBase):
         self._uploader = uploader
         self.name = uploader.path
         self.mode = mode
+        self._is_marked = False
         self._error_at_open = _find_unwinding_error()
 
     def readable(self) -> bool:
@@ -79,11 +82,14 @@ class OutputFile(io.BufferedIOBase):
         return self._modify_spool(self._spool.truncate, size)
 
     def _modify_spool(self, operation: Callable[[Any], int], argument: Any) -> int:
+        if not self._is_marked and not self.closed:
+            self._is_marked = True
+            mark_output(self.name, get_task_index(get_worker_id()))
         try:
             return operation(argument)
         except OSError:
             # After a partial write, such as on a full scratch disk, a `close` in a `finally` must save nothing.
-            self.abort()
+            self._discard_spool()
             raise
 
     def fsync(self) -> None:
@@ -101,14 +107,23 @@ class OutputFile(io.BufferedIOBase):
     def _complete_output(self) -> None:
         if not self.closed:
             self._save_version(is_complete=True)
-            self.abort()
+            self._discard_spool()
 
     def _save_version(self, *, is_complete: bool) -> None:
         self._spool.flush()
-        self._uploader.save_file(self._spool.fileno(), is_complete=is_complete)
+        try:
+            self._uploader.save_file(self._spool.fileno(), is_complete=is_complete)
+        except PathExistsError:
+            unmark_output(self.name)  # Another writer has won an exclusive creation.
+            raise
 
     def abort(self) -> None:
         """Close the file, and discard what was written since the latest `fsync`."""
+        if self._is_marked and not self.closed:
+            unmark_output(self.name)
+        self._discard_spool()
+
+    def _discard_spool(self) -> None:
         super().close()
         # Closing the raw file first drops the buffered bytes, whose write may fail again.
         self._spool.raw.close()
@@ -124,7 +139,7 @@ class OutputFile(io.BufferedIOBase):
     def _dealloc_warn(self, source: object) -> None:
         # The io module's wrappers call this when they are garbage collected, just before they call `close`.
         if hasattr(self, "_spool") and not self.closed:
-            self.abort()
+            self._discard_spool()
             warnings.warn(f"{self.name} was not closed, so it was not saved", RuntimeWarning, stacklevel=1)
 
     def __del__(self) -> None:

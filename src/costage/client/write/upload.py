@@ -33,6 +33,7 @@ from costage.model.striping.tags import TaggedBlock, tag_block
 from costage.protocol.block import PieceKey
 from costage.protocol.conditions import Condition
 from costage.protocol.rpc_base import ReplyT, Request
+from costage.protocol.unfinished_outputs import unmark_output
 from costage.protocol.upload_api import (
     MAX_PROVISIONAL_UPLOAD_SIZE,
     AbortUpload,
@@ -188,6 +189,8 @@ class Uploader:
         return output
 
     def _record_commit(self, output: Output) -> None:
+        if output.is_complete:
+            unmark_output(output.path)
         self._overwrite = True
         if self.expected_content_id is not None:
             self.expected_content_id = output.content_id

@@ -1,0 +1,170 @@
+"""A job's directory holds its whole result and nothing else, or its use fails."""
+
+import glob
+import subprocess
+import sys
+import urllib.error
+import urllib.request
+from pathlib import Path
+
+import pytest
+
+import costage
+from costage.testbed import ArchiveFile, LinkConditions, Server, Site, Tape, Topology, wait_until
+from costage.testbed.interfaces import run_mount
+from tests.programs import require_programs
+
+pytestmark = require_programs("fusermount3")
+
+PATHS = [f"/data/run/{index}" for index in range(2)]
+TIMEOUT = 40
+OPEN_OUTPUT = "import os, costage; file = costage.open(os.environ['COSTAGE_OUTPUT_DIRECTORY'] + '/a', 'wb'); "
+
+
+@pytest.fixture(scope="module")
+def topology():
+    servers = (Server(2),)
+    return Topology(
+        (Site("archive", 0, servers), Site("east", 4, servers)),
+        default_link=LinkConditions(round_trip=0.004),
+        tape=Tape(drives=1, mount_time=0.1, seek_time=0.01),
+        grace_period=2.0,
+    )
+
+
+@pytest.fixture(scope="module", autouse=True)
+def mount(testbed):
+    testbed.archive_files(ArchiveFile(path, 1000) for path in PATHS)
+    with run_mount(testbed, "east", testbed.directory / "mount"):
+        yield testbed.directory / "mount"
+
+
+def submit_command(command, directory, dataset=PATHS, **options):
+    options = {"site": "east", "workers": 2, "rate": "1MB/s", "directory": directory} | options
+    command = ["sh", "-ec", f"shared={directory}; {command}"] if isinstance(command, str) else command
+    return costage.Client().submit(dataset, command, **options)
+
+
+def save_output(path, data=b"data"):
+    with costage.open(path, "wb") as file:
+        file.write(data)
+
+
+def read_outputs(job_id):
+    entries = costage.Client().list_complete_directory(f"/outputs/demo/{job_id}", recursive=True)
+    return [costage.open(entry.path).read() for entry in entries]
+
+
+def run_admin_command(testbed, *arguments):
+    result = testbed.run_command("east", ["costage", "admin", *arguments], user="admin", timeout=90)
+    assert result.returncode == 0, result.stderr
+
+
+def test_output_that_is_aborted_or_saved_again_fails_no_job(testbed, tmp_path):
+    def run_job():
+        (tmp_path / "abort.py").write_text(OPEN_OUTPUT + "file.write(b'half'); file.abort()")
+        script = f"""
+            {sys.executable} abort.py {{files}}; cd $COSTAGE_MOUNT$COSTAGE_OUTPUT_DIRECTORY
+            sh -c 'exec > b; echo half; kill -9 $$' || echo whole > b
+            sh -c 'exec > c; echo half; exit 1' || rm c
+            exec 3> d; echo renamed >&3; mv d e
+        """
+        status = submit_command(script, tmp_path, workers=1).wait(TIMEOUT)
+        assert status.state == "completed", status.reason
+        assert read_outputs(status.id) == [b"whole\n", b"renamed\n"]
+
+    testbed.run_function("east", run_job)
+
+
+def test_glob_on_the_mount_fails_instead_of_skipping_an_unfinished_job(testbed, mount, tmp_path):
+    def run_jobs():
+        script = "echo {index} > part-{index}.txt; "
+        jobs = [submit_command(script + ending, tmp_path, output="*.txt") for ending in ("true", "exit {index}")]
+        assert [job.wait(TIMEOUT).state for job in jobs] == ["completed", "failed"]
+        pattern = f"{mount}/outputs/demo/*/*/part-*.txt"
+        for shell in ("sh", "bash"):
+            assert subprocess.run([shell, "-c", f"cat {pattern}"], capture_output=True).returncode
+        with pytest.raises(OSError):
+            [Path(path).read_bytes() for path in glob.glob(pattern)]
+        root = f"{mount}/outputs/demo/{jobs[1].id}"
+        assert Path(root, "0/part-0.txt").read_text() == "0\n"
+        subprocess.run(f"rm -r {root}/*", shell=True, check=True)
+        assert not Path(root, "0/part-0.txt").exists()
+
+    testbed.run_function("east", run_jobs)
+
+
+def test_search_of_the_users_directory_on_the_mount_finds_no_earlier_attempt(testbed, mount):
+    testbed.run_function("east", save_output, "/outputs/demo/earlier-attempts/1/0/0/superseded")
+    with pytest.raises(OSError):
+        [Path(path).read_bytes() for path in glob.glob(f"{mount}/outputs/demo/**/superseded", recursive=True)]
+    assert Path(f"{mount}/outputs/demo/earlier-attempts/1/0/0/superseded").read_bytes() == b"data"
+
+
+def test_job_never_gets_a_directory_that_has_other_files(testbed, tmp_path):
+    def run_jobs():
+        next_id = submit_command("true", tmp_path).wait(TIMEOUT).id + 1
+        paths = [f"/outputs/demo/{next_id}/{name}" for name in ("0/result", "7/result")]
+        for path in paths:
+            save_output(path)
+        job = submit_command("echo {index} > result", tmp_path, output="result")
+        assert read_outputs(job.wait(TIMEOUT).id) == [b"0\n", b"1\n"]
+        assert [costage.open(path).read() for path in paths] == [b"data"] * 2
+
+    testbed.run_function("east", run_jobs)
+
+
+def test_monitoring_refuses_the_token_of_an_ended_job(testbed, tmp_path):
+    def run_job():
+        submit_command("cp $BEARER_TOKEN_FILE token", tmp_path, workers=1).wait(TIMEOUT)
+        session = costage.Client().session
+        [address] = (agent.address for agent in session.config.agents if agent.site == "east")
+        headers = {"Authorization": f"Bearer {(tmp_path / 'token').read_text()}"}
+        for route in ("metrics", "status"):
+            request = urllib.request.Request(f"https://{address}/{route}", headers=headers)
+            with pytest.raises(urllib.error.HTTPError, match="401"):
+                urllib.request.urlopen(request, context=session.get_ssl_context())
+
+    testbed.run_function("east", run_job)
+
+
+@pytest.mark.parametrize("is_running_at_backup", [False, True])
+def test_retry_after_a_restore_counts_each_task_once(testbed, tmp_path, is_running_at_backup):
+    def start_job():
+        script = "until [ -s $shared/status ]; do sleep 0.1; done; echo {index} > part-$$; exit $(cat $shared/status)"
+        job = submit_command(script, tmp_path, output="part-*")
+        wait_until(lambda: job.get_status().state == "running", TIMEOUT)
+        if not is_running_at_backup:
+            (tmp_path / "status").write_text("1")
+            assert job.wait(TIMEOUT).state == "failed"
+        return job.id
+
+    def finish_job():
+        job = costage.Client().get_job(job_id)
+        (tmp_path / "status").write_text("0")
+        if job.last_status.state == "failed":
+            job.retry()
+        assert job.wait(TIMEOUT).state == "completed", job.last_status.reason
+        assert read_outputs(job_id) == [b"0\n", b"1\n"]
+
+    job_id = testbed.run_function("east", start_job)
+    run_admin_command(testbed, "backup", tmp_path / "backup")
+    testbed.run_function("east", finish_job)
+    # The job directories would tell the agent that the attempt has run already.
+    for action in (testbed.faults.kill_process, testbed.faults.erase_disk, testbed.faults.restart_process):
+        action("agent-east")
+    testbed.wait_until_ready()
+    run_admin_command(testbed, "restore", "--force", tmp_path / "backup")
+    testbed.run_function("east", finish_job)
+
+
+def test_second_restore_of_one_backup_mixes_no_two_jobs(testbed, tmp_path):
+    def run_job(name):
+        job = submit_command(f"echo {name} > {name}", tmp_path, output=name, workers=1)
+        assert job.wait(TIMEOUT).state == "completed", job.last_status.reason
+        assert read_outputs(job.id) == [f"{name}\n".encode()]
+
+    run_admin_command(testbed, "backup", tmp_path / "backup")
+    for name in ("first", "second"):
+        run_admin_command(testbed, "restore", "--force", tmp_path / "backup")
+        testbed.run_function("east", run_job, name)
