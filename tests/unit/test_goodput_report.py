@@ -70,12 +70,31 @@ def test_report_detects_each_shortfall(record, job_changes, worker_changes, on_r
     assert (report.on_rate_count, len(report.violations)) == (on_rate_count, violation_count)
 
 
+@pytest.mark.parametrize(("slots", "on_rate_count"), [(("", ""), 2), (("1.0", "2.0"), 2), (("1.0", "1.0"), 1)])
+def test_tasks_are_merged_into_workers_and_a_held_slot_counts_as_waiting(record, slots, on_rate_count):
+    record.workload.jobs[0] = replace(record.workload.jobs[0], files_per_task=1)
+    record.jobs[0].workers = [
+        WorkerResult(110, 10, 0.8, verified_size=10**7, first_path="/a", slot=slots[0]),
+        WorkerResult(125, 10, 0.0, verified_size=10**7, first_path="/b", slot=slots[1]),
+        WorkerResult(135, 10, 0.0, verified_size=10**7, first_path="/b", slot=slots[1]),
+    ]
+    report = build_report(record)
+    assert (report.on_rate_count, report.violations) == (on_rate_count, [])
+
+
+def test_idle_time_excludes_the_time_of_drives_and_workers(record):
+    assert build_report(record).idle_fraction == pytest.approx((5 + 10) / 50, abs=0.01)
+
+
 def test_report_detects_a_repeated_recall(record):
     record.tape_events.append(record.tape_events[0] | {"time": 140})
     assert "/a" in build_report(record).violations[0]
 
 
-def test_worker_counts_wrong_and_short_reads_and_only_the_wait_that_processing_does_not_hide(monkeypatch):
+@pytest.mark.parametrize(("reads_in_turn", "wait_time"), [(False, 0.75), (True, 2.25)])
+def test_worker_counts_wrong_and_short_reads_and_only_the_wait_that_processing_does_not_hide(
+    monkeypatch, reads_in_turn, wait_time
+):
     clock = SimpleNamespace(now=0.0, time=lambda: 0.0, monotonic=lambda: clock.now)
     clock.sleep = lambda duration: setattr(clock, "now", clock.now + duration)
     monkeypatch.setattr("benchmarks.goodput.worker.time", clock)
@@ -87,5 +106,9 @@ def test_worker_counts_wrong_and_short_reads_and_only_the_wait_that_processing_d
             return super().read(length)
 
     content = generate_content("/b", 0, 100) + generate_content("/a", 100, 2**20 - 101)
-    result = run_worker(JobFile("sequential", 2**18, {"/a": 2**20}), lambda _: SlowFile(content), ["/a"])
-    assert result == WorkerResult(0.0, 4.75, 0.75, 0.25, verified_size=2**19, wrong_range_count=2, first_path="/a")
+    result = run_worker(
+        JobFile("sequential", 2**18, {"/a": 2**20}, reads_in_turn=reads_in_turn), lambda _: SlowFile(content), ["/a"]
+    )
+    assert result == WorkerResult(
+        0.0, 4 + wait_time, wait_time, 0.25, verified_size=2**19, wrong_range_count=2, first_path="/a"
+    )
