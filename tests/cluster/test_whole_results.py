@@ -114,6 +114,35 @@ def test_job_never_gets_a_directory_that_has_other_files(testbed, tmp_path):
     testbed.run_function("east", run_jobs)
 
 
+@pytest.mark.parametrize(("name", "expected_state"), [(".git", "completed"), ("admin/private", "failed")])
+def test_denied_lookup_fails_a_job_only_if_the_directory_exists(testbed, tmp_path, name, expected_state):
+    command = ["costage", "put", "--overwrite", __file__, "/outputs/admin/private"]
+    assert testbed.run_command("east", command, user="admin").returncode == 0
+    script = f": {{files}}; [ ! -e $COSTAGE_MOUNT/outputs/{name} ]"
+    status = testbed.run_function("east", lambda: submit_command(script, tmp_path).wait(TIMEOUT))
+    assert status.state == expected_state, status.reason
+
+
+def test_tasks_read_earlier_outputs_without_etcd(testbed, tmp_path):
+    def start_job():
+        for index in range(6):
+            save_output(f"/outputs/demo/inputs/{index}", b"x")
+        script = "touch copies; until [ -e proceed ]; do sleep 0.1; done; cat {files} >> copies"
+        return submit_command(script, tmp_path, "/outputs/demo/inputs", files_per_task=1).id
+
+    job_id = testbed.run_function("east", start_job)
+    wait_until((tmp_path / "copies").exists, TIMEOUT)
+    for member in testbed.config.etcd:
+        testbed.faults.pause_process(member.name)
+    try:
+        (tmp_path / "proceed").touch()
+        wait_until(lambda: (tmp_path / "copies").read_text() == "x" * 6, 20)
+    finally:
+        for member in testbed.config.etcd:
+            testbed.faults.resume_process(member.name)
+    assert testbed.run_function("east", lambda: costage.Client().get_job(job_id).wait(TIMEOUT)).state == "completed"
+
+
 def test_monitoring_refuses_the_token_of_an_ended_job(testbed, tmp_path):
     def run_job():
         submit_command("cp $BEARER_TOKEN_FILE token", tmp_path, workers=1).wait(TIMEOUT)

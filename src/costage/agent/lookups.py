@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import posixpath
 from collections.abc import Callable
 from typing import TypeVar
 
@@ -101,6 +102,9 @@ class LookupService:
         if request.is_locality_only and identity.can_poll(path):
             entry = await self.stat_path(replace(identity, is_admin=True), StatPath(path))
             return Entry(path, entry.is_directory, sites=entry.sites, is_on_tape=entry.is_on_tape)
+        if identity.job_id is not None and posixpath.dirname(path) == OUTPUT_ROOT and not identity.can_stat(path):
+            # Programs search their directory's ancestors for names such as `.git`, and a denial would fail the job.
+            await self._look_up([path], lambda: self._namespace.stat_path(path), lambda _: True)
         identity.require_stat(path)
         if path in (OUTPUT_ROOT, f"{OUTPUT_ROOT}/{identity.user}"):
             return Entry(path, is_directory=True)

@@ -8,6 +8,7 @@ from costage.access.mount.tree import Tree
 from costage.client.read.file import announce_files
 from costage.client.session import Session
 from costage.client.worker_share import assign_task
+from costage.model.paths import is_output_path
 from costage.protocol.worker_api import TaskStart
 
 
@@ -21,6 +22,8 @@ def follow_task_starts(session: Session, tree: Tree) -> None:
                 start = msgspec.json.decode(line, type=TaskStart)
                 assign_task(start.worker_index, start.task_index, start.paths)
                 tree.keep_directory(start.output_directory)
+                # Otherwise the lookup of an output would need an etcd quorum.
+                tree.load_inputs(list(filter(is_output_path, start.paths)))
                 announce_files(session, start.paths + start.next_paths)
                 replies.write(b"\n")
 
