@@ -32,6 +32,7 @@ from costage.protocol.tls import create_client_context
 from costage.protocol.tokens import TokenIssuer
 from costage.tape.drive import open_drive
 from costage.transfer.pool import ConnectionPool
+from costage.transfer.write.transport import open_threaded_transport
 
 TICK_INTERVAL = 0.1
 BUSY_REPORT_INTERVAL = 0.25
@@ -239,7 +240,13 @@ async def run_service(config_path: Path, name: str) -> None:
     if mover is None:
         raise UsageError(f"{config_path} has no mover named {name!r}")
     capability = load_authority(config.security_directory).issue_service_capability(name)
-    pool = ConnectionPool(mover.site, capability, create_client_context(config.security_directory), config.servers)
+    pool = ConnectionPool(
+        mover.site,
+        capability,
+        create_client_context(config.security_directory),
+        config.servers,
+        open_threaded_transport,
+    )
     issuer = TokenIssuer(config.security_directory)
     client = AsyncRpcClient(config.security_directory, lambda: issuer.get_service_token(name))
     broker = BrokerClient(client, [broker.address for broker in config.brokers])

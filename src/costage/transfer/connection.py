@@ -5,7 +5,7 @@ import itertools
 import socket
 import ssl
 import struct
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from typing import Any, cast
 
 from costage.model.config import split_address
@@ -51,6 +51,15 @@ _DISCARD_BUFFER = memoryview(bytearray(1 << 18))
 _NO_DATA = b"", memoryview(b"")
 
 
+TransportOpener = Callable[[asyncio.BufferedProtocol, str, int, ssl.SSLContext | None], Awaitable[None]]
+
+
+async def open_loop_transport(
+    protocol: asyncio.BufferedProtocol, host: str, port: int, tls_context: ssl.SSLContext | None
+) -> None:
+    await asyncio.get_running_loop().create_connection(lambda: protocol, host, port, ssl=tls_context)
+
+
 class PendingRequest:
     """A request in flight. Unless it is cancelled, `callback` runs once, and never inside the call that sent it."""
 
@@ -91,6 +100,7 @@ class BlockConnection(asyncio.BufferedProtocol):
         tls_context: ssl.SSLContext | None,
         forwarders: Sequence[ServerEndpoint] = (),
         skips_direct_link: bool = False,
+        open_transport: TransportOpener = open_loop_transport,
     ) -> None:
         self.server = server
         self.error: CostageError | None = None
@@ -103,6 +113,7 @@ class BlockConnection(asyncio.BufferedProtocol):
         self.is_link_cut = False
         """Set if the connection failed because the direct link did, so its successor need not probe that again."""
         self._forwarders = forwarders
+        self._open_transport = open_transport
         self._forwarder: ServerEndpoint | None = None
         self._loop = asyncio.get_running_loop()
         self._client_site = client_site
@@ -412,7 +423,7 @@ class BlockConnection(asyncio.BufferedProtocol):
 
     async def _connect_server(self, server: ServerEndpoint) -> OSError | None:
         try:
-            await self._loop.create_connection(lambda: self, *split_address(server.address), ssl=self._tls_context)
+            await self._open_transport(self, *split_address(server.address), self._tls_context)
         except OSError as error:
             return error
         return None

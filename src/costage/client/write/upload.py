@@ -46,6 +46,7 @@ from costage.protocol.upload_api import (
     WriteSmallOutput,
 )
 from costage.transfer.pool import ConnectionPool
+from costage.transfer.write.transport import open_threaded_transport
 from costage.transfer.write.writer import ReplicaWriter, StragglerSet
 
 _NOTICE_DELAY = 10.0
@@ -281,6 +282,7 @@ class Uploader:
                 ticket.capability,
                 self._session.get_ssl_context(),
                 self._session.config.servers,
+                open_threaded_transport,
             )
             _pools[key] = pool, StragglerSet()
         _pools[key][0].set_capability(ticket.capability)
