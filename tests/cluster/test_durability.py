@@ -6,8 +6,8 @@ import signal
 import pytest
 
 import costage
-from costage.client import upload
 from costage.client.session import Session
+from costage.client.write import upload
 from costage.model.errors import ConflictError, CostageTimeoutError, PathExistsError, UnavailableError
 from costage.protocol.upload_api import CheckOutputName, CommitUpload
 from costage.testbed import ArchiveFile, Server, Site, Tape, Topology, wait_until
