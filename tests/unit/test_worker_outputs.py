@@ -7,7 +7,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from costage.client import output
+from costage.client.write import output
 from costage.model.errors import QuotaExceededError
 from costage.worker.errors import ShareError
 from costage.worker.outputs import find_outputs

@@ -7,6 +7,7 @@ import math
 from msgspec.structs import replace
 
 from costage.broker.core_runner import CoreRunner
+from costage.broker.snapshots import remove_unused_snapshots
 from costage.model.errors import IntegrityError, UnavailableError
 from costage.model.jobs import Job, JobState, JobStatus
 from costage.model.segments import Archival, CatalogSegment, Purge, Segment, SegmentKind
@@ -51,6 +52,7 @@ class EnvironmentCollector:
                 if (now := self._runner.get_time()) - scanned_at > _FULL_CHECK_INTERVAL:
                     await self._migrate_environments()
                     self._unchecked_keys.update(await scan_environments(self._follower.etcd, keys_only=True))
+                    await remove_unused_snapshots(self._runner)
                     scanned_at = now
                 await self._delete_environments()
             except (UnavailableError, IntegrityError, CompactedError) as error:

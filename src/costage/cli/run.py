@@ -63,8 +63,6 @@ def command(prefix: bool, **options: Any) -> int:
         raise UnavailableError(f"the output of job {job.id} is incomplete: {error}") from None
     finally:
         reporter.bars.close()
-    if status.state == JobState.FAILED and options["output"]:
-        print_message("note: with --output, workers run in private directories; yours is $COSTAGE_SUBMIT_DIRECTORY")
     reporter.report_status(status)
     if status.state == JobState.COMPLETED and options["output"]:
         print_message(f"outputs are saved under /outputs/{status.user}/{status.id}/")

@@ -20,6 +20,7 @@ from costage.client.jobs import Job, Reservation
 from costage.client.queries import run_query
 from costage.client.reservation_monitor import get_monitor
 from costage.client.session import Session
+from costage.client.snapshots import attach_snapshot
 from costage.model.errors import ConflictError, UsageError
 from costage.model.identity import Identity
 from costage.model.jobs import ANY_SITE, JobKind, JobSpec, JobState
@@ -189,6 +190,8 @@ class Client:
     def _submit_spec(self, spec: JobSpec, dry_run: bool = False) -> job_api.JobView:
         if spec.site is not None and spec.site != ANY_SITE:
             self.session.config.get_site(spec.site)
+        if spec.output_globs:
+            spec = attach_snapshot(self, spec, is_dry_run=dry_run)
         status = self.session.call(job_api.SubmitJob(spec, self.session.site, dry_run))
         if status.repetition_note:
             logging.getLogger(__name__).warning("costage: %s", status.repetition_note)

@@ -7,6 +7,7 @@ from urllib.parse import quote, unquote
 import msgspec
 
 from costage.model.errors import AccessDeniedError, UsageError
+from costage.model.paths import SNAPSHOT_ROOT
 
 DEFAULT_SCOPES = (
     "storage.read:/",
@@ -83,6 +84,8 @@ class Identity(msgspec.Struct, frozen=True):
     def require_write(self, path: str, *, modify: bool = False) -> None:
         """Check the creation of an output; `modify` is for overwriting and removing."""
         components = _split_components(path)
+        if self._is_own_snapshot(components):
+            return
         if components[:1] != ["outputs"] or not (self.is_privileged or components[1:2] == [self.user]):
             self._raise_denial(f"only paths under /outputs/{self.user}/ are writable", path)
         actions = ("storage.modify",) if modify else ("storage.create", "storage.modify")
@@ -105,6 +108,10 @@ class Identity(msgspec.Struct, frozen=True):
         if not self.is_service:
             raise AccessDeniedError(f"access denied: {self.user} is not a costage service")
 
+    def _is_own_snapshot(self, components: list[str]) -> bool:
+        is_own = components[:3] == _split_components(f"{SNAPSHOT_ROOT}/{self.user}") and ".." not in components
+        return is_own and "compute.create" in self.scopes
+
     def _raise_denial(self, reason: str | None, path: str) -> None:
         if reason is not None:
             raise AccessDeniedError(f"{path}: access denied to {self.user}: {reason}")
@@ -115,7 +122,7 @@ class Identity(msgspec.Struct, frozen=True):
         components = _split_components(path)
         if ".." in components:
             return "the path contains '..'"
-        if self.is_privileged:
+        if self.is_privileged or self._is_own_snapshot(components):
             return None
         is_foreign_output = len(components) > 1 and components[0] == "outputs" and components[1] != self.user
         for scope in self.scopes:

@@ -7,6 +7,10 @@ from costage.model.errors import UsageError
 OUTPUT_ROOT = "/outputs"
 EARLIER_ATTEMPTS_NAME = "earlier-attempts"
 """The directory in `/outputs/USER` to which a retry moves the files of unfinished tasks."""
+SNAPSHOT_ROOT = f"{OUTPUT_ROOT}/.snapshots"
+"""Has a directory for each user, with the copies of submit directories. No user's name starts with a dot."""
+SNAPSHOT_VARIABLE = "COSTAGE_SUBMIT_DIRECTORY_CONTENT"
+"""In a job's stored environment: its snapshot, or the path of that."""
 URL_PREFIX = "costage://"
 MAX_PATH_LENGTH = 4096
 
@@ -29,6 +33,11 @@ def normalize_path(path: str) -> str:
     if ".." in components:
         raise UsageError(f"invalid path {path!r}: '..' is not allowed")
     return "/" + "/".join(components)
+
+
+def escape_local_name(name: str) -> str:
+    """Replace each byte that a path may not contain with `%XX`."""
+    return _INVALID_CHARACTER.sub(lambda match: f"%{ord(match[0]) & 0xFF:02X}", name)
 
 
 def is_within(path: str, directory: str) -> bool:

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from costage.model.errors import IntegrityError
 from costage.model.jobs import Job, JobState, JobStatus
+from costage.model.paths import SNAPSHOT_VARIABLE
 from costage.protocol.tls import CAPABILITY_KEY_FILE
 from costage.store.codec import decode_value, encode_value
 from costage.store.etcd import EtcdClient, RangeReply, get_prefix_end
@@ -55,6 +56,8 @@ class EnvironmentCipher:
         key, nonce = get_environment_key(job), os.urandom(_NONCE_SIZE)
         digests = self.compute_digests(environment) if job.spec.name else {}
         job = replace(job, spec=replace(job.spec, environment={}), has_environment=True, environment_digests=digests)
+        if (reference := environment.get(SNAPSHOT_VARIABLE, "")).startswith("/"):
+            job = replace(job, snapshot_path=reference)
         return job, {key: nonce + self._cipher.encrypt(nonce, encode_value(environment), key)}
 
     def attach_environment(self, job: Job, value: bytes) -> Job:

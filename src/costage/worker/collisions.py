@@ -38,7 +38,9 @@ def _read_sample(descriptor: int, size: int) -> bytes:
 
 
 class CollisionWatcher:
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, job_root: Path) -> None:
+        """`job_root` holds the supervisors' own files, and may be below `directory`."""
+        self._job_root = job_root.resolve()
         self._root = directory
         self._histories: dict[Path, _FileHistory] = {}
         self._lock = threading.Lock()
@@ -50,7 +52,8 @@ class CollisionWatcher:
             threading.Thread(target=self._watch_forever, args=[self._inotify.descriptor], daemon=True).start()
 
     def _watch_directory(self, directory: Path) -> None:
-        if self._inotify and self._inotify.count_watches() < MAX_DIRECTORY_COUNT:
+        is_own = directory.resolve().is_relative_to(self._job_root)
+        if self._inotify and not is_own and self._inotify.count_watches() < MAX_DIRECTORY_COUNT:
             self._inotify.add_watch(directory)
 
     def _watch_forever(self, descriptor: int) -> None:

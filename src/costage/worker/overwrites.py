@@ -4,12 +4,12 @@ import contextlib
 import hashlib
 import os
 from collections.abc import Iterator, Sequence
-from fnmatch import fnmatchcase
 from pathlib import Path
 
+from costage.client.snapshots import may_match
 from costage.worker.errors import ShareError
 from costage.worker.inotify import IN_CLOSE_WRITE, IN_CREATE, IN_MODIFY, IN_MOVED_TO, Inotify
-from costage.worker.outputs import match_files
+from costage.worker.outputs import PathFilter, match_files
 
 _HASH_CHUNK_SIZE = 2**20
 
@@ -22,20 +22,11 @@ def _hash_prefix(path: Path, size: int) -> bytes:
     return digest.digest()
 
 
-def _may_match(names: Sequence[str], pattern: str) -> bool:
-    """Return whether the relative path with the components `names` may be a match, or above or below one."""
-    for name, component in zip(names, Path(pattern).parts, strict=False):
-        if component == "**":
-            break
-        if not fnmatchcase(name, component):
-            return False
-    return True
-
-
 class _ChangeFinder:
     """Finds the changed outputs in a time that does not depend on the number of the unchanged ones."""
 
-    def __init__(self, root: Path, output_globs: Sequence[str]) -> None:
+    def __init__(self, root: Path, output_globs: Sequence[str], is_excluded: PathFilter) -> None:
+        self._is_excluded = is_excluded
         self._root = root
         self._output_globs = output_globs
         self._inotify: Inotify | None = None
@@ -57,7 +48,7 @@ class _ChangeFinder:
 
     def _watch_tree(self, path: Path) -> Iterator[Path]:
         names = path.relative_to(self._root).parts
-        if not any(_may_match(names, pattern) for pattern in self._output_globs):
+        if self._is_excluded(path) or not any(may_match(names, pattern) for pattern in self._output_globs):
             return
         is_link, is_directory = path.is_symlink(), path.is_dir()
         if self._inotify and (is_link or is_directory):
@@ -78,13 +69,15 @@ class _ChangeFinder:
             self._inotify.close()
 
 
-def detect_overwrites(commands: list[list[str]], directory: Path, output_globs: Sequence[str]) -> Iterator[list[str]]:
+def detect_overwrites(
+    commands: list[list[str]], directory: Path, output_globs: Sequence[str], is_excluded: PathFilter = lambda _: False
+) -> Iterator[list[str]]:
     """Yield each command to be run, and raise if it replaced an earlier one's output. It may append to one."""
     if len(commands) < 2 or not output_globs:
         yield from commands
         return
     versions: dict[Path, tuple[int, int, bytes]] = {}
-    with contextlib.closing(_ChangeFinder(directory, output_globs)) as finder:
+    with contextlib.closing(_ChangeFinder(directory, output_globs, is_excluded)) as finder:
         for command in commands:
             yield command
             replaced_paths = set()
@@ -96,7 +89,7 @@ def detect_overwrites(commands: list[list[str]], directory: Path, output_globs: 
                         replaced_paths.add(path)
                     versions[path] = status.st_ctime_ns, status.st_size, _hash_prefix(path, status.st_size)
             for pattern in output_globs if replaced_paths else ():
-                for path in sorted(replaced_paths & match_files(directory, pattern)):
+                for path in sorted(replaced_paths & match_files(directory, pattern, is_excluded)):
                     raise ShareError(
                         "output_overwritten",
                         f"the command runs once a file, and overwrote {path.relative_to(directory)} of an earlier run: "

@@ -5,6 +5,7 @@ import threading
 from collections.abc import Sequence
 from pathlib import Path
 
+from costage.model.paths import escape_local_name
 from costage.worker.errors import ShareError
 
 _PARALLEL_SAVE_COUNT = 8
@@ -35,7 +36,7 @@ def publish_outputs(directory: Path, names: Sequence[str], job_output_directory:
     def stage_pending_files() -> None:
         while not failures and (name := next(pending_names, None)):
             try:
-                path = f"{job_output_directory}/{task_index}/{name}"
+                path = f"{job_output_directory}/{task_index}/{escape_local_name(name)}"
                 content_ids.append(
                     upload_file(Session(), directory / name, path, overwrite=True, is_staged=True).content_id
                 )

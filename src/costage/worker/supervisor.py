@@ -29,8 +29,9 @@ from costage.worker.errors import ShareError
 from costage.worker.job_directory import STREAMS, JobDirectory, Launch, Share, ShareResult
 from costage.worker.meter import SupervisorMeter
 from costage.worker.mount import Mount
-from costage.worker.outputs import find_outputs, import_arguments
+from costage.worker.outputs import find_outputs
 from costage.worker.overwrites import detect_overwrites
+from costage.worker.private_directory import PrivateDirectories, PrivateDirectory
 from costage.worker.process_tree import kill_descendants
 from costage.worker.processes import ProcessSet
 from costage.worker.publication import preload_client, publish_outputs
@@ -53,6 +54,7 @@ class Supervisor:
         self._directory = directory
         self._launch = launch
         self._shares = shares
+        self._private_directories = PrivateDirectories(launch)
         self._results_path = directory.get_results_path(rank)
         self._results_lock = threading.Lock()
         self._mount_log_path = directory.run_path / f"{rank}.mount_log"
@@ -89,7 +91,9 @@ class Supervisor:
                 if self._launch.output_globs:
                     preload_client()
                 elif self._launch.task_count > 1:
-                    self._collision_watcher = CollisionWatcher(Path(self._launch.working_directory))
+                    self._collision_watcher = CollisionWatcher(
+                        Path(self._launch.working_directory), self._directory.path.parent
+                    )
                 self._run_threads(os.fstat(results.fileno()))
             except ShareError as error:
                 print(error, file=sys.stderr)
@@ -187,8 +191,8 @@ class Supervisor:
             self._task_indexes[worker.index] = task.index
             self._meter.resume_share(worker.index)
             with self._record_failure(task):
-                has_run = self._run_task(worker.index, task, next_task)
-                saves.append(threading.Thread(target=self._finish_task, args=[task, has_run], daemon=True))
+                private_directory = self._run_task(worker.index, task, next_task)
+                saves.append(threading.Thread(target=self._finish_task, args=[task, private_directory], daemon=True))
                 saves[-1].start()
             self._meter.finish_share(worker.index, self._workers[worker.index].peak_memory_size)
             self._recorder.record_exit(task.index)
@@ -208,19 +212,23 @@ class Supervisor:
             self._has_failed = True
             self._append_result(ShareResult(task.index, "supervisor_failed", str(error)))
 
-    def _finish_task(self, task: Share, has_run: bool) -> None:
-        launch, private_directory = self._launch, self._directory.get_task_path(task.index, "work")
+    def _finish_task(self, task: Share, directory: PrivateDirectory | None) -> None:
+        launch = self._launch
         with self._record_failure(task):
             # The task's result vouches for its standard output.
             stdout_path = self._directory.get_log_path(task.index, "stdout")
             with contextlib.suppress(FileNotFoundError), open(stdout_path, "rb") as stdout:
                 os.fsync(stdout.fileno())
-            if launch.output_globs and has_run:
-                names = find_outputs(private_directory, launch.output_globs)
-                publish_outputs(private_directory, names, launch.output_directory, task.index)
+            if directory:
+                names = find_outputs(
+                    directory.path, launch.output_globs, directory.is_unchanged, may_be_empty=not task.paths
+                )
+                directory.check_outputs(names)
+                publish_outputs(directory.path, names, launch.output_directory, task.index)
             self._append_result(ShareResult(task.index, replaced_files=self._list_replaced_files(task)))
             self._recorder.record_success(task.index)
-            shutil.rmtree(private_directory, ignore_errors=True)
+            if directory:
+                shutil.rmtree(directory.path, ignore_errors=True)
 
     def _list_replaced_files(self, task: Share) -> tuple[str, ...]:
         if not self._collision_watcher:
@@ -234,8 +242,7 @@ class Supervisor:
         with self._results_lock, self._results_path.open("ab") as results:
             results.write(msgspec.json.encode(result) + b"\n")
 
-    def _run_task(self, worker_index: int, task: Share, next_task: Share | None) -> bool:
-        """Return whether the task has run any command."""
+    def _run_task(self, worker_index: int, task: Share, next_task: Share | None) -> PrivateDirectory | None:
         launch, directory = self._launch, Path(self._launch.working_directory)
         if self._mount and self._queue:
             output_directory, next_paths = (
@@ -243,14 +250,16 @@ class Supervisor:
                 next_task.paths if next_task else [],
             )
             self._mount.announce_task(TaskStart(worker_index, task.index, output_directory, task.paths, next_paths))
-        command: Sequence[str] = launch.command
-        if launch.output_globs:
-            submit_directory, directory = directory, self._directory.get_task_path(task.index, "work")
-            directory.mkdir()
-            command = import_arguments(command, submit_directory, directory, launch.output_globs)
-        commands = self._expand_commands(task, command)
-        self._run_commands(worker_index, task, detect_overwrites(commands, directory, launch.output_globs), directory)
-        return bool(commands)
+        if not launch.output_globs:
+            self._run_commands(worker_index, task, self._expand_commands(task, launch.command), directory, {})
+            return None
+        private = self._private_directories.create_directory(self._directory.get_task_path(task.index, "work"))
+        commands = self._expand_commands(task, private.translate_command(launch.command))
+        checked_commands = detect_overwrites(commands, private.path, launch.output_globs, private.is_unchanged)
+        self._run_commands(
+            worker_index, task, checked_commands, private.path, private.translate_search_paths(self._environment)
+        )
+        return private
 
     def _expand_commands(self, task: Share, command: Sequence[str]) -> list[list[str]]:
         mounted_paths = []
@@ -261,10 +270,13 @@ class Supervisor:
         link_directory = self._directory.get_task_path(task.index, "links")
         return expand_commands(command, task.index, mounted_paths, str(list_path), link_directory)
 
-    def _run_commands(self, worker_index: int, task: Share, commands: Iterable[list[str]], directory: Path) -> None:
+    def _run_commands(
+        self, worker_index: int, task: Share, commands: Iterable[list[str]], directory: Path, variables: dict[str, str]
+    ) -> None:
         list_path, incident_path = (self._directory.get_task_path(task.index, name) for name in ("files", "incidents"))
         _write_lines(list_path, task.paths)
         environment = self._environment | {
+            **variables,
             "COSTAGE_WORKER_INDEX": str(worker_index),
             "COSTAGE_WORKER_THREADS": str(task.thread_count),
             "COSTAGE_TASK_INDEX": str(task.index),

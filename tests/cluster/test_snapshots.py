@@ -1,0 +1,80 @@
+"""A command that works in the submit directory works as a job with `--output`, with the code of its submission."""
+
+import os
+import shutil
+import sys
+
+import pytest
+
+import costage
+from costage.testbed import ArchiveFile, LinkConditions, Server, Site, Tape, Topology
+
+TIMEOUT = 90
+
+
+@pytest.fixture(scope="module")
+def topology():
+    sites = Site("archive", 0, (Server(2),)), Site("east", 3, (Server(2),))
+    return Topology(
+        sites, default_link=LinkConditions(round_trip=0.004), tape=Tape(drives=1, mount_time=0.1, seek_time=0.01)
+    )
+
+
+@pytest.fixture(scope="module", autouse=True)
+def archive_dataset(testbed):
+    testbed.archive_files(ArchiveFile(f"/data/run/{index}", 1000) for index in range(2))
+
+
+def submit_job(command, directory, **options):
+    options = {"site": "east", "workers": 2, "rate": "1MB/s", "output": "*.txt", "directory": directory} | options
+    return costage.Client().submit("/data/run", command, **options)
+
+
+def read_outputs(job):
+    assert job.wait(TIMEOUT).state == "completed", job.last_status.reason
+    assert not job.last_status.notices
+    entries = costage.Client().list_directory(root := f"/outputs/demo/{job.id}/", recursive=True)
+    return {entry.path.removeprefix(root): costage.open(entry.path).read() for entry in entries}
+
+
+@pytest.mark.parametrize("table_size", [0, 100_000])
+def test_retry_runs_the_submitted_code_after_its_directory_is_gone(testbed, tmp_path, table_size):
+    (source := tmp_path / "source/package").mkdir(parents=True)
+    (source / "main.py").write_text("import sys; print(open(sys.argv[1].partition('=')[2]).read())")
+    (source.parent / "cuts.txt").write_text("pt > 20")
+    (source.parent / "table").write_bytes(os.urandom(table_size))
+    script = f"#!/bin/sh -e\n{sys.executable} -m package.main --cuts=cuts.txt; wc -c < table; [ -e {tmp_path}/finish ]"
+    (source.parent / "analysis").write_text(script)
+    (source.parent / "analysis").chmod(0o755)
+
+    def run_twice():
+        jobs = [submit_job(["sh", "-c", "./analysis > result.txt"], source.parent) for _ in range(2)]
+        assert [job.wait(TIMEOUT).state for job in jobs] == ["failed"] * 2
+        shutil.rmtree(source.parent)
+        (tmp_path / "finish").touch()
+        outputs = read_outputs(jobs[1].retry())
+        assert [entry.path for entry in costage.Client().list_directory("/outputs")] == ["/outputs/demo"]
+        return outputs
+
+    expected = dict.fromkeys(["0/result.txt", "1/result.txt"], b"pt > 20\n%d\n" % table_size)
+    assert testbed.run_function("east", run_twice) == expected
+
+
+def test_submission_names_the_files_that_are_used_in_place(testbed, tmp_path):
+    (tmp_path / "large").write_bytes(bytes(6 * 10**6))
+    options = ["--site", "east", "--rate", "1MB/s", "--workers", "1", "--output", "size"]
+    command = ["costage", "run", "/data/run", *options, "--", "sh", "-c", "cat l* | wc -c | tee size"]
+    result = testbed.run_command("east", command, cwd=tmp_path, check=True)
+    assert result.stdout == "6000000\n" and "used in place" in result.stderr and "'large'" in result.stderr
+
+
+def test_empty_share_needs_no_output_and_any_name_is_saved(testbed, tmp_path):
+    script = r'''[ ! -s $COSTAGE_FILE_LIST ] || echo 1 > "$(printf 'caf\351\tx.txt')"'''
+    outputs = testbed.run_function("east", lambda: read_outputs(submit_job(["sh", "-c", script], tmp_path, workers=3)))
+    assert outputs == dict.fromkeys(["0/caf%E9%09x.txt", "1/caf%E9%09x.txt"], b"1\n")
+
+
+def test_job_directories_below_the_submit_directory_are_not_taken_for_results(testbed):
+    directory = testbed.get_process("agent-east").data_directory
+    status = testbed.run_function("east", lambda: submit_job(["sleep", "0.5"], directory, output=()).wait(TIMEOUT))
+    assert status.state == "completed", status.reason

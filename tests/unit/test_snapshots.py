@@ -1,0 +1,97 @@
+"""The copy of the submit directory: what it holds, what matches `--output` in it, and when it is removed."""
+
+import asyncio
+import subprocess
+from unittest.mock import Mock
+
+import pytest
+
+from costage.broker.snapshots import MIN_SNAPSHOT_AGE, remove_unused_snapshots
+from costage.client import snapshots
+from costage.model.identity import Identity
+from costage.model.jobs import Job, JobSpec, JobState, JobStatus
+from costage.model.records import Output
+from costage.model.segments import CatalogSegment, Segment, SegmentKind
+from costage.model.state import ClusterState
+from costage.store.catalog import Catalog
+from costage.store.namespace import Namespace
+from costage.worker.errors import ShareError
+from costage.worker.outputs import find_outputs
+from costage.worker.overwrites import detect_overwrites
+from costage.worker.private_directory import PrivateDirectory
+
+
+@pytest.fixture
+def run_task(tmp_path, monkeypatch):
+    def run_task(setup_script, pattern, *scripts):
+        (source := tmp_path / "source").mkdir()
+        subprocess.run(["sh", "-ec", setup_script], cwd=source, check=True)
+        builder = snapshots.SnapshotBuilder(str(source), scripts, [pattern])
+        directory = PrivateDirectory(tmp_path / "work", builder.build_snapshot(), str(source))
+        commands = [["sh", "-ec", script] for script in scripts]
+        for command in detect_overwrites(commands, directory.path, [pattern], directory.is_unchanged):
+            subprocess.run(command, cwd=directory.path, check=True)
+        directory.check_outputs(names := find_outputs(directory.path, [pattern], directory.is_unchanged))
+        return {name: (directory.path / name).read_text() for name in names}, sorted(builder.oversized_names)
+
+    for name, value in [("MAX_TOTAL_SIZE", 100), ("MAX_DATA_FILE_SIZE", 10), ("MAX_ENTRY_COUNT", 8)]:
+        monkeypatch.setattr(snapshots, name, value)
+    return run_task
+
+
+@pytest.mark.parametrize("pattern", ["*", "**/*.txt", "."])
+def test_only_written_files_match(run_task, pattern):
+    setup_script = "echo 1 > cuts.txt; echo 2 > old.txt; mkdir many; cd many; touch $(seq -f %g.txt 20)"
+    outputs, oversized_names = run_task(setup_script, pattern, "cp cuts.txt a.txt", "ls m*/ | wc -l > old.txt")
+    assert (outputs, oversized_names) == ({"a.txt": "1\n", "old.txt": "20\n"}, ["many/"])
+
+
+@pytest.mark.parametrize(
+    ("setup_script", "pattern"),
+    [
+        ("echo 1 > out/a", "out/a"),
+        ("echo 1 > out/a", "out"),
+        ("seq 99 > out/a", "*/a"),
+        ("cd out; echo 1 > a; touch $(seq 20)", "out/*"),
+    ],
+)
+def test_earlier_result_is_neither_continued_nor_changed(run_task, tmp_path, setup_script, pattern):
+    assert run_task(f"mkdir out; {setup_script}", pattern, "echo new >> out/a")[0] == {"out/a": "new\n"}
+    assert "new" not in (tmp_path / "source/out/a").read_text()
+
+
+def test_append_to_a_copied_file_fails_the_task(run_task):
+    with pytest.raises(ShareError, match="remove that file"):
+        run_task("echo old > sums.txt", "*.txt", "echo new >> sums.txt")
+
+
+def test_named_files_and_code_come_first_and_the_rest_is_used_in_place(run_task):
+    setup_script = "seq 15 | tee table lib.so data; seq 50 > big.py; ln -s table link"
+    assert run_task(setup_script, "out", "cat table link d* b* | wc -l > out") == ({"out": "95\n"}, ["big.py", "data"])
+
+
+def test_snapshots_are_private_and_not_listed():
+    path = "/outputs/.snapshots/ada/1"
+    Identity("ada", ("compute.create",)).require_write(path)
+    assert Identity("ada").can_read(path) and not Identity("ada").can_stat("/outputs/.snapshots")
+    assert not Identity("bob").can_read(path) and not Identity("ada", ("storage.read:/data",)).can_read(path)
+
+
+def test_snapshot_is_removed_once_no_job_can_run_with_it(tmp_path):
+    state, now = ClusterState(), MIN_SNAPSHOT_AGE + 10
+    namespace = Namespace(Catalog(tmp_path / "catalog"), state)
+    jobs = {}
+    for index, name in enumerate(["queued", "failed", "completed", "unused", "new"]):
+        state.apply(
+            Output(path := f"/outputs/.snapshots/ada/{name}", index, 1, index, "", "ada", now * (name == "new"))
+        )
+        job = Job(index, "ada", JobSpec(()), "east", 1, 1.0, 1.0, (), 0, 0.0, snapshot_path=path)
+        jobs[name] = job, JobStatus(index, JobState(name) if index < 3 else JobState.COMPLETED, ended_at=1.0)
+    for record in (*jobs["queued"], *jobs["completed"], segment := CatalogSegment("id", 0, 0, kind=SegmentKind.JOBS)):
+        state.apply(record)
+    namespace.catalog.load_segment(segment, Segment(jobs=(jobs["failed"],)))
+    runner = Mock(follower=Mock(state=state, namespace=namespace), get_time=lambda: now)
+    runner.apply_changes = lambda changes: list(map(state.apply, changes))
+    asyncio.run(remove_unused_snapshots(runner))
+    assert {path.rpartition("/")[2] for path in state.outputs} == {"queued", "failed", "new"}
+    assert sorted(call.args[0] for call in runner.core.context.delete_replicas.call_args_list) == [2, 3]
