@@ -3,15 +3,13 @@
 import contextlib
 import errno
 import os
-from concurrent.futures import ThreadPoolExecutor
-from functools import partial
 from typing import NamedTuple
 
 from costage.access.mount import abi
 from costage.access.mount.cache_policy import CachePolicy
-from costage.access.mount.channel import Reply, Request, store_pages
+from costage.access.mount.channel import Reply, Request
 from costage.access.mount.nodes import Node, NodeTable
-from costage.access.mount.page_cache import PageCacheSink
+from costage.access.mount.page_cache import PageCache, PageCacheSink
 from costage.access.mount.spool import Spool
 from costage.access.mount.tree import Tree, require_output_path
 from costage.client.read.file import InputFile, open_input
@@ -20,7 +18,6 @@ from costage.client.session import Session
 from costage.client.worker_share import WorkerId, current_worker, get_task_index, get_worker_id
 from costage.model.errors import CostageError, PathNotFoundError
 from costage.model.paths import is_output_path
-from costage.model.striping.tags import Buffer
 from costage.protocol.incidents import record_incident
 
 
@@ -38,10 +35,10 @@ class OpenFiles:
 
     def __init__(self, session: Session, nodes: NodeTable, tree: Tree, cache_policy: CachePolicy) -> None:
         self.cache_policy = cache_policy
-        self.device_id = self.device_descriptor = 0
-        """The `st_dev` of the mount and its /dev/fuse, which are known once it exists."""
+        self.device_id = 0
+        """The `st_dev` of the mount, which is known once it exists."""
+        self.page_cache: PageCache | None = None
         self._monitor = get_monitor(session)
-        self._store_executor = ThreadPoolExecutor(thread_name_prefix="costage-pages")
         self._session = session
         self._nodes = nodes
         self._tree = tree
@@ -69,8 +66,13 @@ class OpenFiles:
                 if node.spool is None:
                     self._handles[request.id] = handle._replace(source=(source := self._open_source(node)))
                     # A writer may change the pages of an output.
-                    if not is_direct and not is_output_path(node.path):
-                        source.attach_sink(PageCacheSink(self._store_executor, partial(self._store_pages, node)))
+                    if (
+                        self.page_cache
+                        and source.content_id is not None
+                        and not is_direct
+                        and not is_output_path(node.path)
+                    ):
+                        source.attach_sink(PageCacheSink(self.page_cache, node.path, source.content_id))
                 self._incomplete_sources.pop(request.thread_id, None)
                 if not node.is_complete:
                     self._incomplete_sources[request.thread_id] = request.id
@@ -79,11 +81,6 @@ class OpenFiles:
             raise
         cache_flags = abi.FOPEN_DIRECT_IO * is_direct | abi.FOPEN_KEEP_CACHE * (not is_output_path(node.path))
         return [abi.OPEN_OUT.pack(request.id, cache_flags | abi.FOPEN_NOFLUSH * (not is_writable))]
-
-    def _store_pages(self, node: Node, offset: int, data: Buffer) -> None:
-        # A revoked read blocks with its pages locked, and a store that waits for them cannot be killed.
-        if not self._monitor.is_stopped:
-            store_pages(self.device_descriptor, node.id, offset, data)
 
     def _record_copy(self, thread_id: int, node: Node) -> None:
         """Note that a writer of `node` is reading an incomplete output. `cp` and `cat` give no other sign of a copy."""

@@ -18,6 +18,7 @@ from costage.access.mount.callers import Callers
 from costage.access.mount.channel import Channel, Handler, Reply, Request, open_device
 from costage.access.mount.files import OpenFiles
 from costage.access.mount.nodes import NodeTable
+from costage.access.mount.page_cache import PageCache
 from costage.access.mount.processes import get_program_name
 from costage.access.mount.tasks import follow_task_starts
 from costage.access.mount.tree import Tree
@@ -68,7 +69,7 @@ def serve_mount(
     files = OpenFiles(client.session, nodes, tree, CachePolicy(direct_io))
     operations = _Operations(nodes, tree, files)
     with open_device(directory) as descriptor:
-        files.device_descriptor = descriptor
+        files.page_cache = PageCache(descriptor, directory, nodes, monitor)
         files.device_id, _ = get_cached_file_identity(directory)
         handlers = Callers(shares, monitor).wrap_handlers(operations.handlers)
         Channel(descriptor, handlers, operations.undo_open).serve_requests()

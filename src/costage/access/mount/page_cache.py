@@ -1,36 +1,63 @@
-"""Puts read-ahead into the kernel's page cache, where a read costs no request to the mount; see `journal/mount.md`.
+"""Puts read-ahead into the kernel's page cache, where a read costs no request; see `journal/one-read-ahead.md`.
 
 The mount then sees no reads, so it leaves a hole at intervals. The request for a hole shows where the reader is.
 """
 
+import contextlib
+import os
 import threading
-from collections.abc import Callable
-from concurrent.futures import Executor
+from concurrent.futures import ThreadPoolExecutor
 
+from costage.access.mount.channel import store_pages
+from costage.access.mount.nodes import NodeTable
 from costage.client.read.scan import Scan
+from costage.client.reservation_monitor import ReservationMonitor
 from costage.model.striping.geometry import BLOCK_SIZE, PAGE_SIZE
 from costage.model.striping.tags import Buffer, count_pages
 
-_HOLE_INTERVALS = (4 * BLOCK_SIZE, 8 * BLOCK_SIZE, 16 * BLOCK_SIZE)
+_MIN_HOLE_INTERVAL = 8 * BLOCK_SIZE
 _MIN_LEAD = BLOCK_SIZE // 2
 """Nearer pages may be locked by the kernel's own read-ahead."""
 
 
-class PageCacheSink:
-    """For one file. `store_pages` takes an offset and data, and runs in `executor`."""
+class PageCache:
+    def __init__(self, descriptor: int, directory: str, nodes: NodeTable, monitor: ReservationMonitor) -> None:
+        self.executor = ThreadPoolExecutor(thread_name_prefix="costage-pages")
+        self._descriptor = descriptor
+        self._directory = os.path.abspath(directory)
+        self._nodes = nodes
+        self._monitor = monitor
 
-    def __init__(self, executor: Executor, store_pages: Callable[[int, Buffer], None]) -> None:
-        self._executor = executor
-        self._store_pages = store_pages
+    def store_pages(self, path: str, content_id: int, offset: int, data: Buffer) -> None:
+        # A revoked read blocks with its pages locked, and a store that waits for them cannot be killed.
+        if self._monitor.is_stopped:
+            return
+        if self._nodes.find_node(path) is None:
+            with contextlib.suppress(OSError):
+                os.stat(self._directory + path)  # The kernel keeps pages only for a file that it has looked up.
+        if (node := self._nodes.find_node(path)) and node.entry.content_id == content_id:
+            store_pages(self._descriptor, node.id, offset, data)
+
+
+class PageCacheSink:
+    """For one version of an archive file."""
+
+    def __init__(self, cache: PageCache, path: str, content_id: int) -> None:
+        self._cache, self._path, self._content_id = cache, path, content_id
         self._lock = threading.Lock()
         self._stored_ranges: list[tuple[int, int]] = []
 
+    def create_sink(self, path: str, content_id: int) -> "PageCacheSink":
+        return PageCacheSink(self._cache, path, content_id)
+
     def store_block(self, scan: Scan, offset: int, data: Buffer) -> None:
-        interval = _HOLE_INTERVALS[(scan.coverage < 0.8) + (offset - scan.start > _HOLE_INTERVALS[-1])]
+        # The window grows with the scan, and that of a sparse scan is larger.
+        interval = _MIN_HOLE_INTERVAL << (scan.coverage < 0.6) + (offset - scan.start > 8 * _MIN_HOLE_INTERVAL)
         # A sparse reader rarely skips twice its mean gap.
         hole_size = PAGE_SIZE * count_pages(min(int(2 * scan.mean_gap) + 1, interval // 4))
         if (start := max(hole_size - offset % interval, 0)) < len(data):
-            self._executor.submit(self._store_range, scan, offset + start, memoryview(data)[start:])
+            with contextlib.suppress(RuntimeError):  # The interpreter is exiting.
+                self._cache.executor.submit(self._store_range, scan, offset + start, memoryview(data)[start:])
 
     def take_stored_size(self, start: int, end: int) -> int:
         with self._lock:
@@ -38,7 +65,7 @@ class PageCacheSink:
         return sum([min(last, end) - max(first, start) for first, last in ranges if first < end > start < last])
 
     def _store_range(self, scan: Scan, offset: int, data: Buffer) -> None:
-        if offset >= scan.position + _MIN_LEAD:
+        if offset >= scan.position + _MIN_LEAD or not scan.position:
             with self._lock:
                 self._stored_ranges.append((offset, offset + len(data)))
-            self._store_pages(offset, data)
+            self._cache.store_pages(self._path, self._content_id, offset, data)

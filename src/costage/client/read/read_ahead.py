@@ -8,6 +8,8 @@ import functools
 import math
 import threading
 import time
+from collections import deque
+from collections.abc import Callable
 from typing import Protocol
 
 from costage.client.read.budget import IDLE_TIME, BlockBudget, get_budget_size
@@ -28,6 +30,10 @@ _FIRST_LOAD_LENGTH = 3
 """In stripes. All workers of a job start together, and whole runs would make the last of them wait for a second."""
 _REOPEN_TIME = 1.0
 """A closed file's scan can continue for this long, because uproot and fsspec open a file for each group of reads."""
+_SINK_DELAY = 0.004
+"""The I/O thread would otherwise take the GIL from the replies that the reader of a sink is waiting for."""
+
+_Requests = list[tuple[PartKey, float]]
 
 
 class BlockSink(Protocol):
@@ -35,6 +41,9 @@ class BlockSink(Protocol):
 
     def store_block(self, scan: Scan, offset: int, data: Buffer) -> None:
         """Offer a block that lies ahead of `scan`. It must not block."""
+
+    def create_sink(self, path: str, content_id: int) -> "BlockSink":
+        """Return the same cache for a file that is not open yet."""
 
     def take_stored_size(self, start: int, end: int) -> int:
         """Return how many bytes between the offsets were stored, and forget those before `end`."""
@@ -91,6 +100,7 @@ class Stream:
         self._awaited_numbers: list[int] = []
         self._unpredicted_end = 0
         """The blocks before this one that are missing were requested only by the read that needs them."""
+        self._reader_calls: deque[Callable[[], None]] = deque()
         self._successor: Stream | None = None
 
     def record_access(self, access: Access) -> bool:
@@ -105,7 +115,7 @@ class Stream:
             if old_scan and detector.scan is not old_scan:
                 self.shrink_window(0)
             if has_advanced and detector.scan and access.end > self._advance_offset:
-                self._advance_windows(now, detector.scan, access.offset)
+                self._advance_windows(now, detector.scan, access.offset, _SINK_DELAY * bool(unseen_span))
             return number in self._requested
 
     def get_chunk(self, call: ReadCall, offset: int, end_offset: int) -> Buffer | None:
@@ -143,7 +153,7 @@ class Stream:
             self._send_requests([], [])
         else:
             self._loaded_end = 0
-            self._context.loop.call_soon_threadsafe(self._context.reader.close_read, self.read)
+            self._call_reader(functools.partial(self._context.reader.close_read, self.read))
 
     def close(self) -> None:
         """It takes no lock, because the garbage collector can call it in a thread that holds one."""
@@ -178,7 +188,7 @@ class Stream:
         part = self.read.parts.get((number, WHOLE_BLOCK))
         return part.data if part is not None and part.data else None
 
-    def _advance_windows(self, now: float, scan: Scan, offset: int) -> None:
+    def _advance_windows(self, now: float, scan: Scan, offset: int, delay: float) -> None:
         """Move the window of this stream, and then those of the files that the worker will open next."""
         reserved_rate = self._context.monitor.rate * self._file.is_reserved
         rate, stream, position = scan.estimate_rate(reserved_rate), self, scan.position
@@ -188,21 +198,20 @@ class Stream:
         for _ in range(_MAX_SUCCESSOR_COUNT):
             stream.used_at, stream.read.deadline_shift = now, deadline_shift
             requests = stream._move_window(now, scan, offset, position, fetch_distance, rate)
-            stream._send_requests(requests, stream._plan_loads(now, scan, offset, position, load_distance, rate))
+            stream._send_requests(requests, stream._plan_loads(now, scan, offset, position, load_distance, rate), delay)
             if position + load_distance <= (size := stream._file.source.size):
                 return
             if stream._successor is None or stream._successor.is_detached:
                 stream._successor = self._read_ahead.create_successor(self._context, stream._file.path)
             if stream._successor is None:
                 return
+            if stream.sink and not (successor := stream._successor).sink:
+                successor.sink = stream.sink.create_sink(successor._file.path, successor._file.source.content_id)
             fetch_distance *= stream._requested.stop == stream._block_count
             stream, offset, position = stream._successor, offset - size, position - size
-            start, read_size = position - scan.span, scan.coverage * (scan.span - position)
-            stream._detector.scan = dataclasses.replace(scan, start=start, position=0, read_size=read_size)
+            stream._detector.scan = dataclasses.replace(scan, start=-scan.span, position=0)
 
-    def _move_window(
-        self, now: float, scan: Scan, offset: int, position: int, distance: int, rate: float
-    ) -> list[tuple[PartKey, float]]:
+    def _move_window(self, now: float, scan: Scan, offset: int, position: int, distance: int, rate: float) -> _Requests:
         """Extend the buffer to `distance` past a read from `offset` to `position`, and return the new requests.
 
         The offsets are negative while the worker reads an earlier file.
@@ -220,7 +229,7 @@ class Stream:
         start = first - (kept_count if allowed_size == size else min(kept_count, allowed_count // 4))
         self._set_window(range(start, stop), range(start, start + allowed_count))
         self.read.plan.is_dense = scan.needs_span
-        self.read.in_flight_limit = min(max(_IN_FLIGHT_TIME * rate / block_size, 2), _MAX_IN_FLIGHT_COUNT)
+        self.read.in_flight_limit = min(max(_IN_FLIGHT_TIME * rate / block_size, 1), _MAX_IN_FLIGHT_COUNT)
         lead = self._requested.stop * block_size - position
         self._advance_offset = position + min(int(rate * _BATCH_TIME), lead // 4)
         return [
@@ -252,9 +261,19 @@ class Stream:
         if self._awaited_numbers:
             self._has_changed.notify_all()
 
-    def _send_requests(self, requests: list[tuple[PartKey, float]], loads: list[dict[int, float]]) -> None:
-        context = self._context
-        context.loop.call_soon_threadsafe(context.reader.request_parts, self.read, self._window, requests, loads)
+    def _send_requests(self, requests: _Requests, loads: list[dict[int, float]], delay: float = 0.0) -> None:
+        reader = self._context.reader
+        self._call_reader(functools.partial(reader.request_parts, self.read, self._window, requests, loads), delay)
+
+    def _call_reader(self, function: Callable[[], None], delay: float = 0.0) -> None:
+        """Run `function` in the I/O thread within `delay`, and in the order of these calls."""
+        self._reader_calls.append(function)
+        loop = self._context.loop
+        loop.call_soon_threadsafe(loop.call_later, delay, self._run_reader_calls)
+
+    def _run_reader_calls(self) -> None:
+        while self._reader_calls:
+            self._reader_calls.popleft()()
 
     def _poll_block(self, number: int, timeout: float) -> bool:
         with self._has_changed:

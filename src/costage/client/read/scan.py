@@ -10,7 +10,7 @@ READ_AHEAD_TIME = 1.5
 """Covers two retransmission timeouts, or a failover."""
 LOAD_AHEAD_TIME = 2.5
 """Covers a queue of 25 runs at a hard disk."""
-_INITIAL_LOAD_TIME = 0.5
+_INITIAL_FETCH_TIME, _INITIAL_LOAD_TIME = 0.3, 0.5
 _MAX_LOAD_DISTANCES = (160 * BLOCK_SIZE, 512 * BLOCK_SIZE)
 """For a dense and for a very sparse scan. They bound the servers' memory."""
 _UNPACED_WINDOW_SIZE = 48 * BLOCK_SIZE
@@ -23,6 +23,7 @@ _MAX_MISS_COUNT = 8
 _MIN_FIRST_READ_SIZE = 1 << 16
 """A format that seeks starts with a smaller header."""
 _DENSE_COVERAGE = 0.8
+_MIN_ASSUMED_COVERAGE = 0.1
 _DEFAULT_RATE = 50e6
 _MIN_MEASUREMENT_TIME, _MEASUREMENT_TIME = 0.25, 2.0
 
@@ -44,9 +45,10 @@ class Scan:
     """Negative if the scan began in an earlier file."""
     position: int
     updated_at: float
+    max_mean_gap: int
+    gap_allowance: int
     call_count: int = 0
     gap_count: float = 0
-    gap_allowance: int = _MAX_MEAN_GAP
     read_size: float = 0
     vector_size: int = 0
     """The part of `read_size` that sparse vector reads took."""
@@ -74,11 +76,11 @@ class Scan:
 
     @property
     def is_from_beginning(self) -> bool:
-        return self.start < _MAX_MEAN_GAP
+        return self.start <= self.max_mean_gap
 
-    def is_established(self, file_size: int) -> bool:
+    def is_established(self, first_read_size: int) -> bool:
         if self.coverage >= _DENSE_COVERAGE and not self.start:
-            return self.read_size >= min(file_size, _MIN_FIRST_READ_SIZE)
+            return self.read_size >= first_read_size
         if self.coverage >= _DENSE_COVERAGE:
             return self.call_count >= (2 if self.read_size >= 2 * BLOCK_SIZE else 16)
         return self.gap_count >= 3 if self.is_from_beginning else self.gap_count >= 6 and self.call_count > 1
@@ -93,7 +95,7 @@ class Scan:
         if access.size < _DENSE_COVERAGE * (access.end - access.offset):
             self.vector_size += access.size
         skipped_size = gap + access.end - access.offset - access.size
-        self.gap_allowance = min(self.gap_allowance + gap_count * _MAX_MEAN_GAP + access.size - skipped_size, _MAX_GAP)
+        self.gap_allowance = min(self.gap_allowance + gap_count * self.max_mean_gap - skipped_size, _MAX_GAP)
         if self.call_count:
             decay = math.exp((self.updated_at - now) / _MEASUREMENT_TIME)
             self.recent_span = self.recent_span * decay + access.end - self.position
@@ -104,12 +106,14 @@ class Scan:
     def estimate_rate(self, reserved_rate: float) -> float:
         measurement_time = max(self.recent_time, _MIN_MEASUREMENT_TIME)
         assumed_rate = reserved_rate or _DEFAULT_RATE * _MIN_MEASUREMENT_TIME / measurement_time
-        return max(self.recent_span / measurement_time, assumed_rate / self.coverage)
+        return max(self.recent_span / measurement_time, assumed_rate / max(self.coverage, _MIN_ASSUMED_COVERAGE))
 
     def compute_fetch_distance(self, rate: float, is_reserved: bool) -> int:
         """Return how far ahead the client fetches, if it `needs_span`."""
-        distance = max(READ_AHEAD_TIME * rate, 2 * BLOCK_SIZE)
-        return int(min(distance, self._get_distance_limit(), math.inf if is_reserved else _UNPACED_WINDOW_SIZE))
+        if not is_reserved:
+            return int(min(READ_AHEAD_TIME * rate + BLOCK_SIZE, self._get_distance_limit(), _UNPACED_WINDOW_SIZE))
+        # A job's workers start together, and a link has little more than their reserved rate.
+        return int(min(READ_AHEAD_TIME * rate, _INITIAL_FETCH_TIME * rate * self.is_from_beginning + self.span / 2))
 
     def compute_load_distance(self, rate: float, is_reserved: bool) -> int:
         """Return how far ahead the servers load."""
@@ -140,9 +144,13 @@ class ScanDetector:
                     scan.advance(now, access, unseen_span)
                 return is_forward
         if self._candidate is None or not _is_continuation(self._candidate, access):
-            self._candidate = Scan(access.offset, access.offset, now)
+            # In a small file, random reads are as close to each other as those of a scan.
+            max_mean_gap = min(_MAX_MEAN_GAP, self._file_size // 32)
+            self._candidate = Scan(access.offset, access.offset, now, max_mean_gap, max_mean_gap)
         self._candidate.advance(now, access)
-        if self._candidate.gap_allowance >= 0 and self._candidate.is_established(self._file_size):
+        has_jumped = self._miss_count >= self._candidate.call_count
+        first_read_size = min(self._file_size, BLOCK_SIZE if has_jumped else _MIN_FIRST_READ_SIZE)
+        if self._candidate.gap_allowance >= 0 and self._candidate.is_established(first_read_size):
             self.scan, self._candidate, self._miss_count = self._candidate, None, 0
             return True
         self._miss_count += 1

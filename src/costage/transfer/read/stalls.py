@@ -13,6 +13,8 @@ _REVIEW_INTERVAL = 0.012
 _PING_TOLERANCE = 0.025
 _LINK_PING_TOLERANCE = 0.3
 """A lost packet delays one connection for about this long."""
+_LINK_OPERANDS_DELAY = 1.0
+"""For pages, a failover multiplies the bytes on a link, and so would turn brief congestion into a collapse."""
 _WITNESS_COUNT = 3
 _WITNESS_FACTOR = 4
 """A server is silent if its ping takes this many times as long as those of other servers in its row."""
@@ -42,7 +44,7 @@ class StallDetector:
         block_time = request.read.file.block_size / health.rate
         failover_delay = site.round_trip + _FAILOVER_DELAY + _FAILOVER_FACTOR * (site.delay + block_time)
         # A server that is short of memory postpones a load until the reader has caught up with the previous one.
-        if -slack > failover_delay and isinstance(request, Fetch):
+        if -slack > failover_delay + _get_operands_delay(request) and isinstance(request, Fetch):
             health.avoided_until = max(health.avoided_until, now + _FAILOVER_DELAY + interval)
         if health.ping_ended_at > request.sent_at:
             # The ping follows the reply that the server is sending.
@@ -91,14 +93,19 @@ class StallDetector:
         others = [self._routes.get_health(witness) for witness in witnesses]
         delays = [other.get_ping_delay(math.inf) for other in others] or [0.0]
         if _WITNESS_FACTOR * statistics.median_low(delays) < delay:
-            health.is_silent = health.ping_ended_at == math.inf
-            health.avoided_until = now + min(_AVOIDANCE_FACTOR * delay, _MAX_AVOIDANCE_TIME)
+            if delay > _get_operands_delay(request):
+                health.is_silent = health.ping_ended_at == math.inf
+                health.avoided_until = now + min(_AVOIDANCE_FACTOR * delay, _MAX_AVOIDANCE_TIME)
         elif now >= site.avoided_until:
             site_delay = statistics.median_low(other.get_ping_delay(now) for other in others)
             if site.round_trip and site_delay > _LINK_PING_TOLERANCE / 2:
                 site.avoided_until = now + _LINK_AVOIDANCE_TIME
             elif site_delay > _LOCAL_SITE_TOLERANCE:
                 site.avoided_until = now + _MAX_AVOIDANCE_TIME
+
+
+def _get_operands_delay(request: Load | Fetch) -> float:
+    return _LINK_OPERANDS_DELAY if request.health.site.round_trip and not request.read.window else 0.0
 
 
 def _list_other_servers(request: Load | Fetch) -> list[ServerEndpoint]:
