@@ -162,6 +162,14 @@ def test_vector_reads_beyond_the_request_limits_are_split(session, count, length
         assert file.read_ranges(ranges) == [CONTENT[offset : offset + length] for offset, length in ranges]
 
 
+def test_vector_read_that_starts_before_the_scan_and_ends_after_it(session):
+    with open_input(session, "/data/large") as file:
+        for number in range(20, 23):
+            file.pread(number * BLOCK_SIZE, BLOCK_SIZE)
+        offsets = 9 * BLOCK_SIZE, 39 * BLOCK_SIZE
+        assert file.read_ranges((each, 10) for each in offsets) == [CONTENT[each : each + 10] for each in offsets]
+
+
 def test_threads_share_one_handle(session):
     offsets = list(range(0, len(CONTENT), 300_000)) * 3
     with open_input(session, "/data/large") as file, ThreadPoolExecutor(8) as pool:

@@ -165,7 +165,7 @@ class Stream:
         """Offer this stream to the next open of its file, and release it if it is idle after `timeout`."""
         streams, loop = self._read_ahead.unopened_streams, self._context.loop
         self._offer_count += 1
-        if self._detector.scan or self._file not in streams:
+        if timeout and (self._detector.scan or self._file not in streams):
             streams[self._file] = self
         loop.call_soon_threadsafe(loop.call_later, timeout, self._release_if_idle, self._offer_count)
 
@@ -245,7 +245,7 @@ class Stream:
         first, end, loads = max(self._loaded_end, offset // block_size), self._count_blocks(position + distance), []
         while first < end and self._block_count > MAX_DATA_COUNT:
             # A job's loads grow only as fast as the disks' spare time lets its workers get ahead.
-            stripe_count = (scan.span + first * block_size - position) / (width * block_size)
+            stripe_count = max(scan.span + first * block_size - position, 0) / (width * block_size)
             length = width * int(_FIRST_LOAD_LENGTH + stripe_count * (0.25 if self._context.monitor.rate else 4))
             if distance < MAX_DATA_COUNT * BLOCK_SIZE:
                 length = width
