@@ -22,7 +22,7 @@ import psutil
 from pyroute2 import IPRoute
 
 from benchmarks.cached_reads.worker import REQUEST_SIZE, WorkerResult, WorkerSpec
-from benchmarks.xrootd import PORT, XrootdServer, get_executable
+from benchmarks.xrootd import CACHE_SETTINGS, XrootdServer, get_executable
 from costage.store.etcd_install import find_etcd
 from costage.testbed import ArchiveFile, Server, Site, Tape, Testbed, Topology, linux
 from costage.testbed.tape_content import generate_content
@@ -187,8 +187,9 @@ def summarize_scenario(name: str, medians: dict[str, Sample]) -> str:
 
 def start_xcache(testbed: Testbed, directory: Path, paths: list[str]) -> XrootdServer:
     directory.chmod(0o755)
-    origin = XrootdServer(testbed, "server-west-0", directory / "origin", port=PORT + 1)
-    cache = XrootdServer(testbed, "server-east-0", directory / "cache", origin.address)
+    origin = XrootdServer(subprocess.Popen, "127.0.0.1:7095", directory / "origin", directory / "origin/data")
+    settings = CACHE_SETTINGS.format(origin=origin.address)
+    cache = XrootdServer(subprocess.Popen, "127.0.0.1:7094", directory / "cache", directory / "cache/data", settings)
     origin.start()
     cache.start()
     for path in paths:

@@ -80,11 +80,16 @@ class Reader:
                 runs.add_load(now, scan, range(start, start + 16), deadline, 16 / self._rate, Load(lambda _: None))
                 self._announced_count += 16
             if runs.find_slot(scan.piece, self.position) is None:
-                assert runs.wait_for_block(now, scan, scan.piece, self.position, now, self._resume_reading)
+                if not runs.wait_for_block(now, scan, scan.piece, self.position, now, self._resume_reading):
+                    read = self._model.add_read(scan.account, 0, scan.piece, BLOCKS[self.position])
+                    read.callbacks.append(self._finish_single_read)
                 self._ready_time = math.inf
             else:
                 runs.record_read(now, scan, self.position, is_whole=True)
                 self.position, self._ready_time = self.position + 1, now + 1 / self._rate
+
+    def _finish_single_read(self, error):
+        self.position, self._ready_time = self.position + 1, 0.0
 
     def _resume_reading(self, error):
         self._ready_time = 0.0
@@ -213,3 +218,14 @@ def test_scan_that_reads_the_blocks_of_another_needs_no_run_of_its_own():
     model.scheduler.start_operation(0).callbacks[0](None)
     model.runs.record_read(0, second, 15, is_whole=True)
     assert (results, model.scheduler.start_operation(0)) == ([None, None], None)
+
+
+def test_read_that_frees_slots_makes_the_run_of_another_scan_due():
+    model = Model(32)
+    *scans, last = (Scan(model.get_account(1), model.create_piece()) for _ in range(3))
+    for scan in (*scans, last):
+        model.runs.add_load(model.now, scan, range(16), 0, 1.0, Load(lambda _: None))
+        model.advance_time(2 * RUN_TIME)
+    assert len(last.pending) == 16
+    assert model.runs.record_read(model.now, scans[0], 7, is_whole=True)
+    assert model.scheduler.start_operation(model.now).piece is last.piece

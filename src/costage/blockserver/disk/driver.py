@@ -25,7 +25,7 @@ WRITE_BUFFER_COUNT = 16
 HUNG_DISK_TIMEOUT = 120.0
 MAX_RUN_MEMORY = 10**9
 _IDLE_MEMORY_TIMEOUT = 60.0
-_BACKLOG_LIFETIME = 0.02
+_BACKLOG_LIFETIME = 0.05
 
 _Arguments = TypeVarTuple("_Arguments")
 _Result = TypeVar("_Result")

@@ -16,7 +16,8 @@ LEAD_TIME = 1.0
 HOLD_TIMEOUT = 1.0
 """A scan that is this far behind twice its announced duration holds its slots no longer."""
 SCAN_TIMEOUT = 60.0
-_MIN_BLOCK_COUNT = RUN_BLOCK_COUNT // 4
+_MIN_BLOCK_COUNT = RUN_BLOCK_COUNT // 2
+_LEAD_BLOCK_COUNT = 4
 _SLOT_TIMEOUT = 0.5
 """A read waits this long for slots, which a reader that itself waits for another server may hold."""
 
@@ -131,8 +132,11 @@ class RunTable:
         scan.wait_start_time = min(scan.wait_start_time, max(now, deadline))
         return True
 
-    def record_read(self, now: float, scan: Scan, number: int, *, is_whole: bool) -> None:
-        """Release the blocks that `scan` has passed by reading block `number`, or pages of it."""
+    def record_read(self, now: float, scan: Scan, number: int, *, is_whole: bool) -> bool:
+        """Release the blocks that `scan` has passed by reading block `number`, or pages of it.
+
+        Return whether that may have made a run due: its own next one, or one that waits for slots.
+        """
         # The scan is ahead of its loads if those of another scan have served it.
         while number in scan.pending and not scan.waiters:
             scan.pending.pop(passed_number := next(iter(scan.pending)))[1].finish(None)
@@ -141,6 +145,7 @@ class RunTable:
         if number in scan.held:
             self._release_blocks(scan, list(scan.held).index(number) + is_whole)
             scan.expiry_time = now + 2 * scan.block_interval * len(scan.held) + HOLD_TIMEOUT
+        return 2 * self.free_count < self.slot_count or (bool(scan.pending) and len(scan.held) <= _LEAD_BLOCK_COUNT)
 
     def discard_block(self, piece: PieceFile, number: int) -> None:
         """Make later reads of the block go to the disk."""
@@ -178,7 +183,7 @@ class RunTable:
             else:
                 # The held blocks show the reader's real progress: deadlines pass while it is slower than it announced.
                 is_near = (
-                    len(scan.held) <= _MIN_BLOCK_COUNT and 2 * (len(scan.held) - 1) * scan.block_interval < LEAD_TIME
+                    len(scan.held) <= _LEAD_BLOCK_COUNT and 2 * (len(scan.held) - 1) * scan.block_interval < LEAD_TIME
                 )
                 is_due = is_near and deadline < now + LEAD_TIME and usable_count > self.slot_count // 5
             if is_due:
@@ -211,11 +216,10 @@ class RunTable:
         )
 
     def _choose_run_length(self, now: float, scan: Scan) -> int:
-        """A scan that reads more slowly than the disk holds half of its run on average."""
-        active_scans = (each for each in self._scans if each.waiters or len(each.held) > 1)
-        scan_count = sum(each.block_interval * _MIN_BLOCK_COUNT > RUN_TIME for each in active_scans)
-        block_count = min(2 * self.slot_count // max(scan_count, 1), self._count_usable_slots(now, scan))
-        return min(max(block_count, _MIN_BLOCK_COUNT), RUN_BLOCK_COUNT)
+        """A scan that reads far more slowly than the disk holds half of its run on average."""
+        slow_count = sum(each.block_interval > RUN_TIME for each in self._scans if each.waiters or len(each.held) > 1)
+        fits = slow_count * RUN_BLOCK_COUNT <= 2 * self.slot_count
+        return RUN_BLOCK_COUNT if fits and self._count_usable_slots(now, scan) >= RUN_BLOCK_COUNT else _MIN_BLOCK_COUNT
 
     def _count_usable_slots(self, now: float, scan: Scan) -> int:
         is_reserved = scan.account.get_priority(now) == RequestClass.RESERVED_READ

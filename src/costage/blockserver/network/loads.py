@@ -76,11 +76,9 @@ class Loader:
         """`reply` was sent, cancelled or has failed."""
         if operation := self._operations.pop(reply, None):
             self._disk.scheduler.remove_operation(operation)
-        if reply.is_finished and (scan := self._scans.get(reply.key)):
-            held_count = len(scan.held)
-            self._disk.runs.record_read(time.monotonic(), scan, reply.last_block_number, is_whole=not reply.extents)
-            if scan.pending and len(scan.held) < held_count:
-                self._disk.schedule_dispatch()
+        scan, runs = self._scans.get(reply.key) if reply.is_finished else None, self._disk.runs
+        if scan and runs.record_read(time.monotonic(), scan, reply.last_block_number, is_whole=not reply.extents):
+            self._disk.schedule_dispatch()
 
     def remove_finished_scans(self) -> None:
         """A scan keeps its piece open, also after the piece's deletion."""
