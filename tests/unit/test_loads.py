@@ -1,6 +1,7 @@
 """Loads and writeback, on a real block server."""
 
 import asyncio
+import contextlib
 import os
 
 import pytest
@@ -9,7 +10,8 @@ from costage.blockserver.disk.piece import SLOT_SIZE, PieceFile
 from costage.model.errors import AccessDeniedError, IntegrityError
 from costage.model.striping.geometry import BLOCK_SIZE, PAGE_SIZE, get_parity_number
 from costage.model.striping.tags import TAG_SIZE
-from costage.protocol.block import BlockMissingError, Operation, PieceKey, encode_block_numbers
+from costage.protocol.block import SLOW_RATE_FRACTION, BlockMissingError, Operation, PieceKey, encode_block_numbers
+from costage.testbed.hard_disk import HardDisk, find_hard_disk_obstacle
 from tests.block_servers import BlockServers, create_block, read_block, read_pages, write_piece
 
 KEY = PieceKey(7, 1)
@@ -126,3 +128,26 @@ async def test_write_grant_covers_both_parity_blocks_of_its_stripes(cluster):
     for number in (get_parity_number(1, 0), get_parity_number(1, 1), get_parity_number(0, 2)):
         with pytest.raises(AccessDeniedError):
             await write_piece(connection, key, [create_block(key, number, 100)], grants)
+
+
+@pytest.mark.skipif(bool(find_hard_disk_obstacle()), reason=str(find_hard_disk_obstacle()))
+async def test_server_without_readers_reports_its_slow_disk_and_the_recovery(tmp_path, monkeypatch):
+    async def wait_for_status(is_slow):
+        async with asyncio.timeout(60):
+            while ((status := await admin.get_status()).service_rate < SLOW_RATE_FRACTION * server.rate) != is_slow:
+                await asyncio.sleep(0.05)
+        return status
+
+    monkeypatch.setattr("costage.blockserver.disk.scrubber.PASS_INTERVAL", 0.1)
+    async with contextlib.AsyncExitStack() as stack:
+        stack.callback((disk := HardDisk(tmp_path / "image", tmp_path / "a").attach(10**8)).detach)
+        cluster = await stack.enter_async_context(BlockServers(tmp_path))
+        server, admin = cluster.start_server("a"), cluster.get_admin("a")
+        await write_piece(cluster.get_connection("a"), KEY, BLOCKS)
+        disk.drop_page_cache()
+        disk.set_speed(0.2)
+        await wait_for_status(is_slow=True)
+        disk.set_speed(1.0)
+        status = await wait_for_status(is_slow=False)
+        assert status.disk_rate is not None
+        assert 0 < status.writing_time < status.busy_time
