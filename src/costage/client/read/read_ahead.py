@@ -12,7 +12,7 @@ from collections import deque
 from collections.abc import Callable
 from typing import Protocol
 
-from costage.client.read.budget import IDLE_TIME, BlockBudget, get_budget_size
+from costage.client.read.budget import BlockBudget, get_budget_size
 from costage.client.read.context import ReadCall, ReadContext
 from costage.client.read.file_order import FileOrder
 from costage.client.read.locations import RemoteFile
@@ -22,6 +22,7 @@ from costage.model.striping.tags import Buffer
 from costage.transfer.read.parts import WHOLE_BLOCK, Part, PartKey, Read
 
 _MAX_SUCCESSOR_COUNT = 16
+_SUCCESSOR_TIMEOUT = 60.0
 _BATCH_TIME = 0.15
 """The window moves in steps of up to this much reading time, so that threads wake once for several blocks."""
 _IN_FLIGHT_TIME = 0.2
@@ -70,7 +71,7 @@ class ReadAhead:
             if (file := context.locator.get_cached_file(next_path)) is not None:
                 self.file_order.unclaimed_paths.discard(next_path)
                 context.locator.check_freshness(file)
-                (stream := Stream(self, context, file)).await_open(IDLE_TIME)
+                (stream := Stream(self, context, file)).await_open(_SUCCESSOR_TIMEOUT)
                 return stream
         return None
 
@@ -173,8 +174,8 @@ class Stream:
         with self._read_ahead.lock:
             if self.is_open or offer_count != self._offer_count:
                 return
-            if time.monotonic() < self.used_at + IDLE_TIME:
-                self._context.loop.call_later(IDLE_TIME, self._release_if_idle, offer_count)
+            if time.monotonic() < self.used_at + _SUCCESSOR_TIMEOUT:
+                self._context.loop.call_later(_SUCCESSOR_TIMEOUT, self._release_if_idle, offer_count)
                 return
             if self._read_ahead.unopened_streams.get(self._file) is self:
                 del self._read_ahead.unopened_streams[self._file]

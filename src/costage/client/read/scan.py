@@ -10,7 +10,7 @@ READ_AHEAD_TIME = 1.5
 """Covers two retransmission timeouts, or a failover."""
 LOAD_AHEAD_TIME = 2.5
 """Covers a queue of 25 runs at a hard disk."""
-_INITIAL_FETCH_TIME, _INITIAL_LOAD_TIME = 0.3, 0.5
+_INITIAL_FETCH_TIME, _INITIAL_LOAD_TIME = 0.3, 0.6
 _MAX_LOAD_DISTANCES = (160 * BLOCK_SIZE, 512 * BLOCK_SIZE)
 """For a dense and for a very sparse scan. They bound the servers' memory."""
 _UNPACED_WINDOW_SIZE = 48 * BLOCK_SIZE
@@ -113,7 +113,9 @@ class Scan:
         if not is_reserved:
             return int(min(READ_AHEAD_TIME * rate + BLOCK_SIZE, self._get_distance_limit(), _UNPACED_WINDOW_SIZE))
         # A job's workers start together, and a link has little more than their reserved rate.
-        return int(min(READ_AHEAD_TIME * rate, _INITIAL_FETCH_TIME * rate * self.is_from_beginning + self.span / 2))
+        limit = _INITIAL_FETCH_TIME * rate * self.is_from_beginning + self.span / 2
+        # A sparse reader passes a whole cluster of events at once.
+        return int(min(READ_AHEAD_TIME * rate, limit * (1 if self.coverage >= _DENSE_COVERAGE else 2)))
 
     def compute_load_distance(self, rate: float, is_reserved: bool) -> int:
         """Return how far ahead the servers load."""

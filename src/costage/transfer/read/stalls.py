@@ -14,7 +14,7 @@ _PING_TOLERANCE = 0.025
 _LINK_PING_TOLERANCE = 0.3
 """A lost packet delays one connection for about this long."""
 _LINK_OPERANDS_DELAY = 1.0
-"""For pages, a failover multiplies the bytes on a link, and so would turn brief congestion into a collapse."""
+"""A failover that multiplies the bytes on a link would turn brief congestion into a collapse."""
 _WITNESS_COUNT = 3
 _WITNESS_FACTOR = 4
 """A server is silent if its ping takes this many times as long as those of other servers in its row."""
@@ -105,7 +105,9 @@ class StallDetector:
 
 
 def _get_operands_delay(request: Load | Fetch) -> float:
-    return _LINK_OPERANDS_DELAY if request.health.site.round_trip and not request.read.window else 0.0
+    read = request.read
+    reads_whole_stripes = read.window and read.in_flight_limit >= read.file.stripe_width
+    return _LINK_OPERANDS_DELAY if request.health.site.round_trip and not reads_whole_stripes else 0.0
 
 
 def _list_other_servers(request: Load | Fetch) -> list[ServerEndpoint]:
