@@ -1,7 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
-# Each test process runs a whole cluster, which needs about two cores.
-TEST_PROCESSES ?= $(shell echo $$(( ($$(nproc) + 1) / 2 )))
+# Each test process runs a whole cluster, which needs up to two cores.
+TEST_PROCESSES ?= $(shell echo $$(( ($$(nproc) * 5 + 4) / 8 )))
 
 .PHONY: install install-dev demo test lint pin
 
@@ -26,8 +26,9 @@ install-dev: install .venv/installed-dev
 demo: install
 	$(BIN)/costage demo
 
+# In collection order, the long cluster tests run first and the short unit tests last.
 test: install-dev
-	$(BIN)/pytest -n $(TEST_PROCESSES) --dist loadfile
+	$(BIN)/pytest -n $(TEST_PROCESSES) --dist loadfile --no-loadscope-reorder
 
 lint: install-dev
 	$(BIN)/ruff check .
