@@ -229,3 +229,17 @@ def test_read_that_frees_slots_makes_the_run_of_another_scan_due():
     assert len(last.pending) == 16
     assert model.runs.record_read(model.now, scans[0], 7, is_whole=True)
     assert model.scheduler.start_operation(model.now).piece is last.piece
+
+
+@pytest.mark.parametrize("slot_count", [20, 48])
+def test_load_after_a_failover_precedes_the_later_runs_of_its_piece_and_keeps_them(slot_count):
+    model = Model(slot_count)
+    runs, scan = model.runs, Scan(model.get_account(1), model.create_piece())
+    runs.add_load(0, scan, range(16, 80), 0.9, 4.0, Load(lambda _: None))
+    model.advance_time(0.2)
+    runs.add_load(model.now, scan, range(16), model.now, 1.0, Load(lambda _: None))
+    assert runs.wait_for_block(model.now, scan, scan.piece, 0, model.now, lambda _: None)
+    model.advance_time(0.11)
+    assert runs.find_slot(scan.piece, 0) is not None
+    runs.record_read(model.now, scan, 15, is_whole=True)
+    assert [*scan.held, *scan.pending] == list(range(16, 80))

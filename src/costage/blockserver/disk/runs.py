@@ -1,9 +1,10 @@
 """The runs that scans have announced, and the slots that hold them. Sans-I/O; see `journal/disk-scheduler.md`."""
 
 import functools
+import itertools
 import math
 from collections import OrderedDict
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 
 from costage.blockserver.disk.meter import RUN_BLOCK_COUNT, RUN_TIME, estimate_service_time
@@ -44,7 +45,11 @@ class _Block:
 
 @dataclass(slots=True, eq=False)
 class Scan:
-    """What one connection has announced of one piece. Both mappings are by block number, in the order of reading."""
+    """What one connection has announced of one piece. Both mappings are by block number.
+
+    A block is read before another if it was both announced and stored before it. Neither order alone tells: a client
+    announces earlier stripes after a failover, and a repair appends its blocks to the piece.
+    """
 
     account: DiskAccount
     piece: PieceFile
@@ -62,6 +67,13 @@ class Scan:
     @property
     def deadline(self) -> float:
         return min(next(iter(self.pending.values()))[0], self.read_deadline)
+
+    def get_offset(self, number: int) -> int:
+        return self.piece.blocks[number][0]
+
+    def list_predecessors(self, numbers: Iterable[int], number: int) -> list[int]:
+        offset = self.get_offset(number)
+        return [each for each in itertools.takewhile(number.__ne__, numbers) if self.get_offset(each) < offset]
 
 
 class RunTable:
@@ -93,7 +105,10 @@ class RunTable:
             scan.submit_time = now
         scan.block_interval = duration / len(numbers)
         scan.expiry_time = max(scan.expiry_time, max(now, deadline) + 2 * duration + HOLD_TIMEOUT)
-        is_loaded = True
+        is_loaded, first_offset = True, scan.get_offset(numbers[0])
+        is_early = any(
+            time > deadline and scan.get_offset(each) > first_offset for each, (time, _) in scan.pending.items()
+        )
         for index, number in enumerate(numbers):
             if number in scan.held:
                 continue
@@ -103,6 +118,8 @@ class RunTable:
                 if superseded := scan.pending.get(number):
                     superseded[1].finish(None)
                 scan.pending[number], is_loaded = (deadline + index * scan.block_interval, load), False
+        if is_early:
+            scan.pending = {number: scan.pending[number] for number in sorted(scan.pending, key=scan.get_offset)}
         if is_loaded:
             load.finish(None)
 
@@ -112,7 +129,7 @@ class RunTable:
 
     def remove_scan(self, scan: Scan) -> None:
         self._scans.discard(scan)
-        self._release_blocks(scan, len(scan.held))
+        self._release_blocks(scan, list(scan.held))
         pending, scan.pending = scan.pending, {}
         for _, load in pending.values():
             load.finish(None)
@@ -127,6 +144,10 @@ class RunTable:
             return True
         if scan is None or scan.piece is not piece or number not in scan.pending:
             return False
+        if self._count_usable_slots(now, scan) < _MIN_BLOCK_COUNT:
+            self._postpone_blocks(
+                now, scan, [each for each in scan.held if scan.get_offset(each) > scan.get_offset(number)]
+            )
         scan.waiters.append(callback)
         scan.read_deadline = min(scan.read_deadline, deadline)
         scan.wait_start_time = min(scan.wait_start_time, max(now, deadline))
@@ -138,14 +159,15 @@ class RunTable:
         Return whether that may have made a run due: its own next one, or one that waits for slots.
         """
         # The scan is ahead of its loads if those of another scan have served it.
-        while number in scan.pending and not scan.waiters:
-            scan.pending.pop(passed_number := next(iter(scan.pending)))[1].finish(None)
-            if (scan.piece.serial_number, passed_number) in self._blocks and scan in self._scans:
-                self._hold_block(scan, passed_number)
+        if number in scan.pending and not scan.waiters:
+            for passed_number in (*scan.list_predecessors(scan.pending, number), number):
+                scan.pending.pop(passed_number, (0, Load(None)))[1].finish(None)
+                if (scan.piece.serial_number, passed_number) in self._blocks and scan in self._scans:
+                    self._hold_block(scan, passed_number)
         if number in scan.held:
-            self._release_blocks(scan, list(scan.held).index(number) + is_whole)
+            self._release_blocks(scan, scan.list_predecessors(scan.held, number) + [number] * is_whole)
             scan.expiry_time = now + 2 * scan.block_interval * len(scan.held) + HOLD_TIMEOUT
-        return 2 * self.free_count < self.slot_count or (bool(scan.pending) and len(scan.held) <= _LEAD_BLOCK_COUNT)
+        return 2 * self.free_count < self.slot_count or (bool(scan.pending) and _is_near_next_run(scan))
 
     def discard_block(self, piece: PieceFile, number: int) -> None:
         """Make later reads of the block go to the disk."""
@@ -153,7 +175,7 @@ class RunTable:
 
     def expire_scans(self, now: float) -> None:
         for scan in [scan for scan in self._scans if scan.expiry_time < now and not scan.waiters]:
-            self._release_blocks(scan, len(scan.held))
+            self._release_blocks(scan, list(scan.held))
             if not scan.pending or scan.expiry_time + SCAN_TIMEOUT < now:
                 self.remove_scan(scan)
 
@@ -181,18 +203,14 @@ class RunTable:
             elif is_plentiful and 2 * (len(scan.held) + RUN_BLOCK_COUNT) * len(self._scans) <= self.slot_count:
                 is_due = True
             else:
-                # The held blocks show the reader's real progress: deadlines pass while it is slower than it announced.
-                is_near = (
-                    len(scan.held) <= _LEAD_BLOCK_COUNT and 2 * (len(scan.held) - 1) * scan.block_interval < LEAD_TIME
-                )
-                is_due = is_near and deadline < now + LEAD_TIME and usable_count > self.slot_count // 5
+                is_due = deadline < now + LEAD_TIME and usable_count > self.slot_count // 5 and _is_near_next_run(scan)
             if is_due:
                 yield scan
 
     def start_run(self, now: float, scan: Scan) -> DiskOperation:
         """Assign slots to the next blocks of a due scan. Without slots, its reads go through the page cache."""
         deadline, (_, load) = scan.deadline, next(iter(scan.pending.values()))
-        numbers = [number for number, entry in scan.pending.items() if entry[1] is load]
+        numbers = list(itertools.takewhile(lambda number: scan.pending[number][1] is load, scan.pending))
         max_count = self._choose_run_length(now, scan)
         del numbers[math.ceil(len(numbers) / math.ceil(len(numbers) / max_count)) :]
         new_blocks = []
@@ -214,6 +232,12 @@ class RunTable:
         return DiskOperation(
             scan.account, deadline, expected_time, function, [callback], scan.piece, segments, bool(segments)
         )
+
+    def _postpone_blocks(self, now: float, scan: Scan, numbers: list[int]) -> None:
+        if numbers:
+            self._release_blocks(scan, numbers)
+            pending = scan.pending | dict.fromkeys(numbers, (now + LEAD_TIME, Load(None)))
+            scan.pending = {number: pending[number] for number in sorted(pending, key=scan.get_offset)}
 
     def _choose_run_length(self, now: float, scan: Scan) -> int:
         """A scan that reads far more slowly than the disk holds half of its run on average."""
@@ -248,8 +272,8 @@ class RunTable:
         block.hold_count += 1
         self._released_blocks.pop(block, None)
 
-    def _release_blocks(self, scan: Scan, block_count: int) -> None:
-        for number in list(scan.held)[:block_count]:
+    def _release_blocks(self, scan: Scan, numbers: list[int]) -> None:
+        for number in numbers:
             self._drop_hold(scan.held.pop(number))
 
     def _drop_hold(self, block: _Block) -> None:
@@ -265,3 +289,9 @@ class RunTable:
     def _forget_block(self, block: _Block) -> None:
         if self._blocks.get(block.key) is block:
             del self._blocks[block.key]
+
+
+def _is_near_next_run(scan: Scan) -> bool:
+    """The held blocks show the reader's real progress: deadlines pass while it is slower than it announced."""
+    block_count = len(scan.list_predecessors(scan.held, next(iter(scan.pending))))
+    return block_count <= _LEAD_BLOCK_COUNT and 2 * (block_count - 1) * scan.block_interval < LEAD_TIME
