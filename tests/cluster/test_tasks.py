@@ -232,3 +232,38 @@ def test_next_job_removes_the_mount_of_a_job_whose_processes_were_all_killed(tes
     (tmp_path / "finish").touch()
     testbed.run_function("east", check_result, job_id)
     assert not is_mounted() and not os.path.exists(directory)
+
+
+def test_cached_tasks_finish_and_free_their_slots_while_others_wait_for_tape(testbed, tmp_path):
+    def run_cached_tasks():
+        client, options = costage.Client(), {"site": "east", "workers": 3, "rate": "1MB/s", "directory": tmp_path}
+        job = client.submit(
+            ["/data/late", "/data/run"], ["cp", "{file}", "copy"], files_per_task=1, output="copy", **options
+        )
+        wait_until(lambda: job.get_status().completed_task_count == len(PATHS), TIMEOUT)
+        assert client.submit("/data/run", ["true"], **options).wait(TIMEOUT).state == "completed"
+        return job.get_status()
+
+    testbed.run_command("east", ["costage", "stage", "/data/run", "--site", "east", "--wait"], check=True)
+    testbed.archive_files([ArchiveFile("/data/late/0", FILE_SIZE, "T2")])
+    (mover,) = testbed.list_processes("mover")
+    testbed.faults.fail_drive(mover.name, stalled=True)
+    try:
+        status = testbed.run_function("east", run_cached_tasks)
+    finally:
+        testbed.faults.repair_drive(mover.name)
+    assert status.state == "running"
+    testbed.run_command("east", ["costage", "wait", str(status.id)], check=True, timeout=TIMEOUT)
+    content = testbed.run_function("east", lambda: costage.open(f"/outputs/demo/{status.id}/0/copy").read())
+    assert content == generate_content("/data/late/0", 0, FILE_SIZE)
+
+
+def test_job_without_tasks_frees_the_slot_of_each_share_that_ends(testbed, tmp_path):
+    def run_beside_slow_share():
+        script = "[ {index} != 0 ] || until [ -e $shared/finish ]; do sleep 0.1; done"
+        first = submit_tasks(script, tmp_path, files_per_task=None, workers=3, output=())
+        wait_until(lambda: first.get_status().state == "running", TIMEOUT)
+        second = submit_tasks("touch $shared/finish", tmp_path, files_per_task=None, output=())
+        return second.wait(TIMEOUT).state, first.wait(TIMEOUT).state
+
+    assert testbed.run_function("east", run_beside_slow_share) == ("completed", "completed")
