@@ -14,11 +14,12 @@ FILE_SIZE = 1000
 COMMAND = ["cp", "{file}", "."]
 
 
-def time_job(directory: str, options: dict[str, Any]) -> float:
+def time_job(options: dict[str, Any]) -> float:
     """Return the time from the job's start to its end."""
     client = costage.Client()
-    options = {"site": "east", "rate": "1MB/s", "output": "*.bin", "directory": directory} | options
-    status = client.submit("/data/small", COMMAND, **options).wait()
+    options = {"site": "east", "rate": "1MB/s", "output": "*.bin"} | options
+    with tempfile.TemporaryDirectory() as directory:
+        status = client.submit("/data/small", COMMAND, directory=directory, **options).wait()
     assert status.state == "completed" and status.ended_at and status.started_at, status.reason
 
     def verify_output(path: str) -> str:
@@ -50,7 +51,7 @@ def main() -> None:
         paths = [f"/data/small/{index:06}.bin" for index in range(arguments.file_count)]
         testbed.archive_files(ArchiveFile(path, FILE_SIZE, "T1") for path in paths)
         testbed.run_command("east", ["costage", "stage", "/data/small", "--site", "east", "--wait"], check=True)
-        durations = [testbed.run_function("east", time_job, directory, options) for _ in range(arguments.repeats)]
+        durations = [testbed.run_function("east", time_job, options) for _ in range(arguments.repeats)]
     print("job durations:", ", ".join(f"{duration:.1f} s" for duration in durations))
     print(f"worker time a file: {1000 * max(durations) * arguments.workers / arguments.file_count:.1f} ms")
 

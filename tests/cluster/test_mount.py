@@ -10,6 +10,8 @@ import shlex
 import signal
 import subprocess
 import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import fsspec
@@ -403,3 +405,25 @@ def test_overwrites_and_refused_renames_keep_the_right_content(testbed, mount):
         return list_outputs("changes")
 
     assert testbed.run_function("east", change_outputs) == {"a[1]%41*": (b"later app", True), "b": (b"other", True)}
+
+
+def test_open_succeeds_while_the_output_is_replaced_continually(testbed, mount):
+    def count_failed_opens():
+        def replace_output():
+            while not is_finished.is_set():
+                with costage.open(path, "wb") as file:
+                    file.write(os.urandom(10))
+
+        path, is_finished, failure_count = "/outputs/demo/replaced-continually", threading.Event(), 0
+        costage.open(path, "wb").close()
+        with ThreadPoolExecutor(2) as executor:
+            writers = [executor.submit(replace_output) for _ in range(2)]
+            for _ in range(60):
+                try:
+                    os.close(os.open(f"{mount}{path}", os.O_RDONLY))
+                except OSError:
+                    failure_count += 1
+            is_finished.set()
+        return failure_count + sum(writer.exception() is not None for writer in writers)
+
+    assert testbed.run_function("east", count_failed_opens) == 0

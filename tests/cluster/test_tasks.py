@@ -14,6 +14,7 @@ import psutil
 import pytest
 
 import costage
+from costage.model.identity import Identity
 from costage.model.units import parse_size
 from costage.testbed import ArchiveFile, LinkConditions, Server, Site, Tape, Topology, wait_until
 from costage.testbed.tape_content import generate_content
@@ -133,6 +134,8 @@ def test_failure_and_refused_read_cost_only_their_own_tasks(testbed, tmp_path):
         (tmp_path / "finish").touch()
         check_result(job.retry().id)
 
+    token = testbed.issue_token(Identity("other"))
+    testbed.run_function("east", lambda: costage.open("/outputs/other/private", "wb", token=token).close())
     testbed.run_function("east", run_twice)
     assert list_repeated_tasks(tmp_path) == [2, 5]
 

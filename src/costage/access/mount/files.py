@@ -19,6 +19,7 @@ from costage.client.worker_share import WorkerId, current_worker, get_task_index
 from costage.model.errors import CostageError, PathNotFoundError
 from costage.model.paths import is_output_path
 from costage.protocol.incidents import record_incident
+from costage.protocol.user_api import Entry
 
 
 class _Handle(NamedTuple):
@@ -43,6 +44,9 @@ class OpenFiles:
         self._nodes = nodes
         self._tree = tree
         self._handles: dict[int, _Handle] = {}
+        self._stale_paths: dict[int, str] = {}
+        """By thread id, the path whose open for reading the kernel is about to repeat."""
+        self._reopened_sources: dict[int, InputFile] = {}
         self._incomplete_sources: dict[int, int] = {}
         """By thread id: the handle of the file that the thread last opened for reading, if that file is incomplete."""
 
@@ -64,7 +68,9 @@ class OpenFiles:
                 self._record_copy(request.thread_id, node)
             else:
                 if node.spool is None:
-                    self._handles[request.id] = handle._replace(source=(source := self._open_source(node)))
+                    self._handles[request.id] = handle._replace(
+                        source=(source := self._open_for_reading(request.thread_id, node))
+                    )
                     # A writer may change the pages of an output.
                     if (
                         self.page_cache
@@ -87,6 +93,31 @@ class OpenFiles:
         source = self._handles.get(self._incomplete_sources.get(thread_id, 0))
         if source and source.node is not node and node.spool:
             node.spool.incomplete_source_size = source.node.get_size()
+
+    def _open_for_reading(self, thread_id: int, node: Node) -> InputFile:
+        self._stale_paths.pop(thread_id, None)
+        if (source := self._reopened_sources.pop(thread_id, None)) and source.content_id == node.entry.content_id:
+            return source
+        try:
+            return self._open_source(node)
+        except OSError as error:
+            if error.errno == errno.ESTALE and is_output_path(node.path):
+                self._stale_paths[thread_id] = node.path
+            raise
+
+    def reopen_stale_path(self, thread_id: int, path: str) -> Entry | None:
+        """The kernel repeats a stale open only once, so that lookup also opens the version which it returns."""
+        if self._stale_paths.get(thread_id) != path:
+            return None
+        del self._stale_paths[thread_id]
+        while not (entry := self._tree.fetch_entry(path)).is_directory:
+            source = open_input(self._session, path)
+            if source.content_id == entry.content_id:
+                # The revalidation of a cached name is followed by a second lookup.
+                self._reopened_sources[thread_id], self._stale_paths[thread_id] = source, path
+                break
+            source.close()
+        return entry
 
     def _open_source(self, node: Node) -> InputFile:
         try:

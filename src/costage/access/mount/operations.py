@@ -137,7 +137,8 @@ class _Operations:
 
     def _look_up_name(self, request: Request) -> Reply:
         path = self._get_child_path(request)
-        entry = self._find_listed_entry(request.thread_id, path) or self._tree.stat_path(path)
+        entry = self._files.reopen_stale_path(request.thread_id, path)
+        entry = entry or self._find_listed_entry(request.thread_id, path) or self._tree.stat_path(path)
         return [self._nodes.record_lookup(entry).encode_entry()]
 
     def _find_listed_entry(self, thread_id: int, path: str) -> Entry | None:
