@@ -1,0 +1,21 @@
+# The copy of the submit directory
+
+With `--output`, 8d81a88 found a file only if its path was a whole argument (D1), and ran scripts in place, so an edit
+changed queued jobs (D2). No analysis of a command line finds what a macro or a module opens, so the directory is copied.
+The options below were compared on paper, not measured.
+
+| Question | Option | Result |
+| --- | --- | --- |
+| Where | With the environment in etcd | No extra round trip, and works while outputs cannot be saved. Too small for binaries. Used up to 24 kB. |
+| | An output in the user's directory | It would appear in listings and in `get -r`. |
+| | An output under `/outputs/.snapshots/USER`, named by its hash | Chosen above 24 kB: it is repaired like any output, and 30 jobs share one. |
+| For each task | Links, or hard links, to one extracted tree | Workers that rewrite a file would overwrite each other. |
+| | An overlay mount | Needs user namespaces on compute nodes. |
+| | A real copy | Chosen. Its cost is the reason for the limits of 1,000 files and 50 MB. |
+
+The dangerous case is the result of a local test run that lies in the submit directory. Linked in place, it would be
+overwritten by all workers; copied, a `>>` would repeat its content in every task. So such a file is omitted when
+`--output` names it or when it would be a link, and an append to a copied match fails the task.
+
+A snapshot's name includes the hour. Without that, the collector could remove an old snapshot between a client's check
+that it exists and the client's submission.
