@@ -60,6 +60,33 @@ def run_admin_command(testbed, *arguments):
     assert result.returncode == 0, result.stderr
 
 
+@pytest.mark.parametrize(
+    "program",
+    [
+        OPEN_OUTPUT + "file.write(b'all')",
+        OPEN_OUTPUT + "file.write(b'half'); file.fsync(); file.write(b'rest'); os._exit(0)",
+        OPEN_OUTPUT + "file.write(b'all'); os._exit(0)",
+    ],
+    ids=["exit", "checkpoint", "immediate exit"],
+)
+def test_output_that_a_worker_never_closes_fails_its_job(testbed, tmp_path, program):
+    def run_job():
+        status = submit_command([sys.executable, "-c", program], tmp_path, workers=1).wait(TIMEOUT)
+        assert (status.state, status.reason_code) == ("failed", "output_failed")
+        assert f"/outputs/demo/{status.id}/0/a" in status.reason
+
+    testbed.run_function("east", run_job)
+
+
+def test_writer_that_is_killed_on_the_mount_fails_its_job(testbed, tmp_path):
+    def run_job():
+        script = ": {files}; sh -c 'exec > $COSTAGE_MOUNT$COSTAGE_OUTPUT_DIRECTORY/a; echo half; kill -9 $$' | cat"
+        status = submit_command(script, tmp_path, workers=1).wait(TIMEOUT)
+        assert (status.state, status.reason_code) == ("failed", "output_failed")
+
+    testbed.run_function("east", run_job)
+
+
 def test_output_that_is_aborted_or_saved_again_fails_no_job(testbed, tmp_path):
     def run_job():
         (tmp_path / "abort.py").write_text(OPEN_OUTPUT + "file.write(b'half'); file.abort()")

@@ -28,6 +28,7 @@ from costage.model.paths import normalize_path
 from costage.model.records import Dataset
 from costage.protocol import job_api, user_api
 from costage.protocol.rpc_base import GetIdentity
+from costage.protocol.unfinished_outputs import unmark_output
 from costage.protocol.user_api import Entry
 
 if TYPE_CHECKING:
@@ -131,7 +132,8 @@ class Client:
             raise
 
     def remove_output(self, path: PathArgument) -> None:
-        self.session.call(user_api.RemoveOutput(_normalize_argument(path)))
+        self.session.call(user_api.RemoveOutput(path := _normalize_argument(path)))
+        unmark_output(path)
 
     def rename_output(self, path: PathArgument, new_path: PathArgument, *, overwrite: bool = False) -> None:
         paths = _normalize_argument(path), _normalize_argument(new_path)

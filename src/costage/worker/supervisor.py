@@ -22,6 +22,7 @@ from costage.model.jobs import NOTICE_PERIOD, STARVATION_CODE, Notice, format_no
 from costage.model.linux import become_subreaper
 from costage.model.shares import list_placeholders, needs_mount
 from costage.protocol.incidents import INCIDENT_FILE_VARIABLE, read_first_incident
+from costage.protocol.unfinished_outputs import find_unfinished_output
 from costage.protocol.worker_api import Reservation, TaskStart
 from costage.worker.collisions import CollisionWatcher
 from costage.worker.command import expand_commands
@@ -215,6 +216,8 @@ class Supervisor:
     def _finish_task(self, task: Share, directory: PrivateDirectory | None) -> None:
         launch = self._launch
         with self._record_failure(task):
+            if path := find_unfinished_output(self._directory.run_path, task.index):
+                raise ShareError("output_failed", f"{path} was not saved whole: its writer failed or did not close it")
             # The task's result vouches for its standard output.
             stdout_path = self._directory.get_log_path(task.index, "stdout")
             with contextlib.suppress(FileNotFoundError), open(stdout_path, "rb") as stdout:
