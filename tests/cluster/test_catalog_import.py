@@ -73,6 +73,8 @@ def test_imported_files_are_verified_against_every_checksum_spelling(testbed, tm
     assert import_dump(testbed, f"path,size,checksum\n{paths[0]},3,1\n", "--correct-checksums").returncode == 0
     cached = run_costage(testbed, "cat", paths[0])
     assert (cached.returncode, cached.stdout) == (1, "")
+    assert import_dump(testbed, f"path,size,checksum\n{paths[0]},3,024d0127\n", "--correct-checksums").returncode == 0
+    assert run_costage(testbed, "cat", paths[0]).stdout == "abc"
 
 
 def test_import_is_atomic_across_segments_and_incremental(testbed):
