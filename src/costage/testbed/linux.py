@@ -1,4 +1,4 @@
-"""The Linux system calls that Python 3.11 does not wrap."""
+"""The testbed's namespaces, mounts and child processes."""
 
 import ctypes
 import os
@@ -9,29 +9,21 @@ import traceback
 from collections.abc import Callable, Collection
 from pathlib import Path
 
+from costage.model.linux import call_libc, set_parent_death_signal
+
 CLONE_NEWNS = 0x00020000
 CLONE_NEWUSER = 0x10000000
 CLONE_NEWNET = 0x40000000
 _MNT_DETACH = 2
-_PR_SET_PDEATHSIG = 1
 _PR_SET_NAME = 15
-_PR_SET_CHILD_SUBREAPER = 36
-
-_libc = ctypes.CDLL(None, use_errno=True)
-
-
-def _call_libc(function_name: str, *arguments: object) -> None:
-    if getattr(_libc, function_name)(*arguments) != 0:
-        error_number = ctypes.get_errno()
-        raise OSError(error_number, f"{function_name}: {os.strerror(error_number)}")
 
 
 def unshare_namespaces(flags: int) -> None:
-    _call_libc("unshare", flags)
+    call_libc("unshare", flags)
 
 
 def join_namespace(descriptor: int) -> None:
-    _call_libc("setns", descriptor, 0)
+    call_libc("setns", descriptor, 0)
 
 
 def join_namespaces(paths: list[str]) -> None:
@@ -44,19 +36,14 @@ def join_namespaces(paths: list[str]) -> None:
 
 def detach_mount(path: str) -> None:
     try:
-        _call_libc("umount2", os.fsencode(path), _MNT_DETACH)
+        call_libc("umount2", os.fsencode(path), _MNT_DETACH)
     except PermissionError:
         subprocess.run(["fusermount3", "-u", "-z", path], check=True)
 
 
 def mount_fuse_file(path: Path, device_descriptor: int) -> None:
     options = f"fd={device_descriptor},rootmode=100000,user_id=0,group_id=0,allow_other"
-    _call_libc("mount", b"costage-disk", bytes(path), b"fuse", ctypes.c_ulong(0), options.encode())
-
-
-def become_subreaper() -> None:
-    """Adopt orphaned descendants, so that none escapes the process tree."""
-    _call_libc("prctl", _PR_SET_CHILD_SUBREAPER, ctypes.c_ulong(1))
+    call_libc("mount", b"costage-disk", bytes(path), b"fuse", ctypes.c_ulong(0), options.encode())
 
 
 def isolate_network() -> bool:
@@ -85,8 +72,8 @@ def fork_child(name: str, run: Callable[[], object], inherited_descriptors: Coll
         return pid
     exit_status = 1
     try:
-        _call_libc("prctl", _PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
-        _call_libc("prctl", _PR_SET_NAME, name.encode())
+        set_parent_death_signal(signal.SIGKILL)
+        call_libc("prctl", _PR_SET_NAME, name.encode())
         # With autogroup scheduling, all services of one session would together get the CPU share of a single job.
         os.setsid()
         signal.signal(signal.SIGTERM, signal.SIG_DFL)

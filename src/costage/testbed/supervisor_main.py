@@ -8,6 +8,7 @@ import signal
 import sys
 from contextlib import suppress
 
+from costage.model.linux import become_subreaper
 from costage.testbed import control, linux
 from costage.testbed.configuration import DirectoryLayout
 from costage.testbed.network import find_shaping_obstacle
@@ -25,7 +26,7 @@ def run_supervisor(layout: DirectoryLayout, is_shaped: bool, owner_pid: int) -> 
     signal.signal(signal.SIGTERM, lambda *_: sys.exit())
     _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
-    linux.become_subreaper()
+    become_subreaper()
     with control.open_listener(layout.root) as listener:
         unshaped_reason = find_shaping_obstacle() if is_shaped else "as requested"
         has_user_namespace = unshaped_reason is None and linux.isolate_network()

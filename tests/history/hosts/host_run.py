@@ -16,7 +16,8 @@ from pathlib import Path
 import psutil
 
 from benchmarks.hosts.deployment import archive_files, configure_client, open_tape
-from costage.testbed import cleanup, corruption, linux
+from costage.model.linux import become_subreaper
+from costage.testbed import cleanup, corruption
 from costage.testbed.configuration import DirectoryLayout
 from costage.testbed.readiness import wait_for_cluster
 from tests.history.disk_observer import DiskObserver
@@ -174,7 +175,7 @@ class HostRun:
         scenario, heartbeat_path = self._scenario, self._directory / f"{self._host}.heartbeat"
         if not heartbeat_path.exists() and scenario.start < time.time() + MIN_SETUP_TIME:
             raise SystemExit(f"--start must be at least {MIN_SETUP_TIME:g} s away, to create the archive first")
-        linux.become_subreaper()  # Jobs outlive their agent, and must still be found when the site is destroyed.
+        become_subreaper()  # Jobs outlive their agent, and must still be found when the site is destroyed.
         for name in self._names:
             self._start_service(name)
         schedule = list(filter(self._is_local, build_schedule(scenario, FAULT_INTERVAL, LOCAL_KINDS)))
