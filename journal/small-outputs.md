@@ -30,3 +30,14 @@ To save a round trip, an agent approved a free output name from its own copy of 
 `MKCOL` and `mkdir` reused that request, but commit nothing, so just after a save they could report a new directory where
 one existed. A gateway test failed once in CI, after passing in every earlier run. The shortcut is now an explicit
 field that only uploads set, and the test of an isolated site fails without the fix.
+
+## Whether the agent's path earns its place
+
+We switched off `WriteSmallOutput` alone. Three alternating runs on a busy 8-core machine:
+
+| Use | With it | Without |
+| --- | --- | --- |
+| A new process saves 100 kB, as `costage put` does (`benchmarks.control.small_output`), in round trips of 40 ms | 3.8, 3.7, 3.6 | 9.2, 9.8, 10.0 |
+| A job saves one small result for each file (`benchmarks.tasks --file-count 200 --files-per-task 1 --round-trip 30ms`), ms a file | 53, 56, 57 | 89, 91, 59 |
+
+It stays: the medians are 62% and 37% lower. The goodput benchmarks were not run without it.
