@@ -1,0 +1,86 @@
+# The disk scheduler
+
+Problem: a block server passed each read to the disk as it came, and measured only its sockets. On hard disks, sequential
+readers got 111 to 127 MB/s a disk and sparse ones 36 (B5). A disk at 20% reported its full rate (B6), an urgent read reached
+the disk last (B7), writeback began at the commit (B14), and the `rotational` flag was not found under btrfs (B15).
+
+All figures are from modelled disks (200 MB/s, 12 ms) in an otherwise idle virtual machine with 8 cores, unless stated.
+
+## Results
+
+`benchmarks.disks NAME --disk-count 5`, which gives each server 294 MB of run buffers. The release's figures are earlier
+ones from another machine: neither it nor XRootD was run alternately with these.
+
+| Benchmark | Release | Now | Target |
+| --- | --- | --- | --- |
+| `sequential`, MB/s a disk | 111 to 127 | 173.4, 175.5, 175.5 | 170 |
+| `sparse`, MB/s a disk | 36 | 59.3, 61.0, 61.6 | 58 |
+| The same with 10 disks, 500 MB files and 119 MB of buffers, one run | | **137.6** and **40.6**, with the cores 92% and 77% busy | |
+| `cpu`, s/GB, two runs | | **3.1, 3.3** (servers 1.3, 1.4) | 1.0 |
+| `cached_reads`, one reader over a raw socket | | **54%** | 70% |
+| `greedy_readers --duration 15`, one run | up to 5.5% | 0.8, 1.6, 1.1%; sparse on a link **6.5%** | 2% |
+
+The CPU target is missed. On this machine a bare loop of direct reads and sends takes 0.55 s/GB. A server makes one `sendmsg` a
+block, at 0.6 s/GB with the testbed's shaping, and about 0.5 s/GB is Python. Not tried: `vmsplice` would save the copy, but a
+buffer could then not be reused until the client has read it.
+
+## Page cache or own buffers; reading through or skipping
+
+`benchmarks.disks.run_loading` has all three designs, outside the server. One run, in MB/s and CPU s for each GB sent:
+
+| Share of each run | Own buffers, reading through | Page cache, reading through | Page cache, skipping |
+| --- | --- | --- | --- |
+| 100% | 166, **0.55** | 168, 1.46 | 166, 1.52 |
+| 35% | 61, **0.94** | 59, 3.44 | 65, 2.53 |
+| 2% | 4.3, 2.9 | 4.2, 34 | **13.8**, 3.5 |
+
+The first plan was the page cache, because `sendfile` needs no copy. That guess was wrong: allocating and freeing its pages
+costs far more than the copy. Populating a mapping with huge pages was worse still (1.46 disk bytes a byte, 92 to 104 MB/s, on a
+busy machine). Own buffers are also exact: writes cannot evict a loaded run. Their cost is that scanned data no longer stays in the
+page cache of a host with much memory.
+
+Skipping wins 7% at 35%, but only if all ranges of a run are known ahead, which they are not. So loads read through. Clients send
+none for very sparse reads, and those skip.
+
+`RWF_NOWAIT` is no longer the test for cached pages, since a kernel may start a read for it. `mincore` never does.
+
+## What each step gained
+
+Single runs. The first row is from three disks on a shared machine, which was busier before the change than after it.
+
+| Change | Before | After |
+| --- | --- | --- |
+| `fallocate` for each written run (ext4 interleaved two writebacks), together with a share of the buffers for each scan that loads early | 9.0 MB a seek; sparse 38.7 MB/s, disks 78% busy | 14.2 MB; 61.1 MB/s, 97% |
+| A thread's CPU time is not disk time: page faults in new buffers made healthy disks slow, and clients left them | sparse 51.1 MB/s | 60.0 |
+| Parity after a failover is loaded ahead of later runs of the same piece | 3 sparse workers wait 50% with a host down | 6.6%, with 49 MB of buffers |
+
+## Run length in little memory
+
+A simulation of 10 disks with 20 unpaced scans (MB/s of span a disk, sequential and sparse), and of 20 disks with paced scans
+at 80% load (the worst wait), one seed. At 58% load no variant waited over 2%.
+
+| Rule | 46 buffers | 73 | 113 |
+| --- | --- | --- | --- |
+| 1.4 x buffers / scans | 128, 117, 40% | 134, 135, 28% | 162, 160, 9% |
+| 2 x buffers / scans | 133, 117, 37% | 160, 144, 17% | 165, 160, 4% |
+| Whole runs while they fit | 150, 120, 23% | 159, 140, 10% | 173, 167, 4% |
+| **Whole or half runs** | 151, 122, 17% | 162, 134, 9% | 165, 163, 4% |
+
+Equal shares shorten runs too soon. Whole runs lose when slow scans stay on one disk, as they do with rows of 512 MB: 16 scans
+in 80 buffers got 126 of 134 MB/s. A further variant, which waited for 16 free buffers, waited 51% even at the lower load.
+
+## One measurement
+
+A rate in bytes calls a healthy disk under random reads slow. So the server compares service times with those of a reference
+disk. The same ratio tells flash from a hard disk, under any file system; btrfs itself was not run. Only reads are samples, since
+caches absorb writes. Scrub runs keep an avoided disk measured, so nothing returns to health by a timer. The limit: flash at 20%
+is still faster than the reference, and shows only in the queue delay.
+
+## Bookings
+
+A worker stays on one row, so a server sees up to an eighth of a job's rate. An allowance of the server's share of the site would
+demote honest jobs. An allowance of an eighth would let a greedy job take five times its booking on 40 disks. So servers
+allow an eighth, and the agent, which sees the sum, has them fall back to the site's share while a job exceeds its booking.
+
+The first version charged the allowance when an operation ended. Ten reads then started on one token, and a later job got 73% of its
+rate in the model. It is now charged at the start, and that job gets at least 98%.
