@@ -21,7 +21,7 @@ shared with other work, and **B** was idle but had slow new memory. No run was m
 | A sending thread for each busy connection | A, 2 x 1 GB: CPU-s/GB of the event loop; MB/s | 2.3; 236 | 0.65, 0.8; 240, 326 |
 | | B, `outputs --file-count 1 --file-size 2GB`, MB/s | 102 | 150 |
 | | B, `staging --file-count 3 --file-size 1GB`, of the drive | 51% | 53% |
-| Threads allocate the spool's page cache ahead of the drive | the same | 53% | 63, 69%; 46% in a run that we traced briefly |
+| Threads allocate the spool's page cache ahead of the drive | the same | 53% | 63, 69%; 46 and 82% in two runs that we traced briefly |
 
 With all of them, on A at a load of about 4:
 
