@@ -118,7 +118,7 @@ class ReservationMonitor:
     def start_mount_heartbeat(self) -> None:
         """Let the supervisor see when this process, the job's mount, stops running."""
         if self._directory and self._is_supervised:
-            self._heartbeat = self._directory.acquire_counters(MOUNT_NAME)
+            self._heartbeat = self._directory.acquire_counters(MOUNT_NAME + os.environ.get("COSTAGE_WORKER_INDEX", ""))
             self._heartbeat.record_heartbeat(time.monotonic())
 
     @property

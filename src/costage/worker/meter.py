@@ -87,7 +87,7 @@ class SupervisorMeter:
         self._counters: dict[str, Counters] = {}
         self._notices: list[Notice] = []
         self._sequences = itertools.count()
-        self._is_mount_running: Callable[[], bool] = lambda: False
+        self._mounts: dict[int, tuple[int, Callable[[], bool]]] = {}
         self._first_heartbeat_deadline = 0.0
         self._is_closed = threading.Event()
         self._thread = threading.Thread(target=self._take_samples, name="costage-meter", daemon=True)
@@ -107,9 +107,9 @@ class SupervisorMeter:
         share.peak_memory_size = max(share.peak_memory_size, peak_memory_size)
         share.is_running, share.run_time = False, _compute_run_time(share)
 
-    def watch_mount(self, is_running: Callable[[], bool]) -> None:
+    def watch_mount(self, share_indexes: list[int], is_running: Callable[[], bool]) -> None:
         self._first_heartbeat_deadline = time.monotonic() + _MOUNT_START_TIME
-        self._is_mount_running = is_running
+        self._mounts |= dict.fromkeys(share_indexes, (share_indexes[0], is_running))
 
     def start(self) -> None:
         self._write_report()
@@ -152,14 +152,16 @@ class SupervisorMeter:
                     if worker := self._workers.get(file_name.partition("-")[0]):
                         worker.process_totals[counters] = _ZERO_TOTALS
 
-    def _check_workers(self, now: float, duration: float) -> None:
-        heartbeat = self._counters.get(f"{MOUNT_NAME}-0")
+    def _is_mount_stalled(self, now: float, first_share_index: int, is_running: Callable[[], bool]) -> bool:
+        heartbeat = self._counters.get(f"{MOUNT_NAME}{first_share_index}-0")
         heartbeat_at = (heartbeat and heartbeat.updated_at) or self._first_heartbeat_deadline
-        # After a pause of the whole machine, the mount has had no time to run either.
-        is_mount_stalled = (
-            duration < REPORT_INTERVAL and now - heartbeat_at > _HEARTBEAT_TIMEOUT and self._is_mount_running()
-        )
+        return now - heartbeat_at > _HEARTBEAT_TIMEOUT and is_running()
+
+    def _check_workers(self, now: float, duration: float) -> None:
         for share_index, share in self._shares.items():
+            mount = self._mounts.get(share_index)
+            # After a pause of the whole machine, the mount has had no time to run either.
+            is_mount_stalled = mount is not None and duration < REPORT_INTERVAL and self._is_mount_stalled(now, *mount)
             for worker in share.workers:
                 worker.take_sample(duration, is_mount_stalled and share.is_running)
                 rate = self._get_rate() * share.is_running

@@ -16,6 +16,8 @@ from costage.model.linux import get_cached_file_identity
 from costage.protocol.worker_api import TaskStart
 from costage.worker.errors import ShareError
 
+MAX_MOUNT_RATE = 50e6
+"""The reserved rate that one mount process serves. For sparse readers it transfers up to ten times as much."""
 UNMOUNT_TIMEOUT = 5.0
 _POLL_INTERVAL = 0.005
 

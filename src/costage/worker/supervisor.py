@@ -29,7 +29,7 @@ from costage.worker.command import expand_commands
 from costage.worker.errors import ShareError
 from costage.worker.job_directory import STREAMS, JobDirectory, Launch, Share, ShareResult
 from costage.worker.meter import SupervisorMeter
-from costage.worker.mount import Mount
+from costage.worker.mount import MAX_MOUNT_RATE, Mount
 from costage.worker.outputs import find_outputs
 from costage.worker.overwrites import detect_overwrites
 from costage.worker.private_directory import PrivateDirectories, PrivateDirectory
@@ -58,10 +58,9 @@ class Supervisor:
         self._private_directories = PrivateDirectories(launch)
         self._results_path = directory.get_results_path(rank)
         self._results_lock = threading.Lock()
-        self._mount_log_path = directory.run_path / f"{rank}.mount_log"
         self._mount_incident_path = directory.run_path / f"{rank}.mount_incidents"
-        self._mount_list_path = directory.run_path / f"{rank}.mount_files"
-        self._mount: Mount | None = None
+        self._mounts: dict[int, Mount] = {}
+        """By worker index."""
         self._collision_watcher: CollisionWatcher | None = None
         self._recorder = ProgressRecorder(directory.get_progress_path(rank))
         self._queue = TaskQueue(directory, launch, rank, self._recorder) if launch.supervisor_width else None
@@ -73,6 +72,7 @@ class Supervisor:
         self._processes = ProcessSet(len(shares))
         self._workers = {share.index: worker for share, worker in zip(shares, self._processes.workers, strict=True)}
         reservation = msgspec.json.decode(launch.environment["COSTAGE_RESERVATION"], type=Reservation)
+        self._rate = reservation.rate
         self._meter = SupervisorMeter(reservation, directory.get_report_path(rank), self._log_notice)
         for share in shares:
             self._meter.add_share(share, self._workers[share.index].reaper_id)
@@ -88,7 +88,7 @@ class Supervisor:
             stack.callback(kill_descendants)
             try:
                 if needs_mount(self._launch.command):
-                    self._start_mount(stack)
+                    self._start_mounts(stack)
                 if self._launch.output_globs:
                     preload_client()
                 elif self._launch.task_count > 1:
@@ -103,27 +103,37 @@ class Supervisor:
             signal.setitimer(signal.ITIMER_REAL, 0)
             os.fsync(results.fileno())
 
-    def _start_mount(self, stack: contextlib.ExitStack) -> None:
+    def _start_mounts(self, stack: contextlib.ExitStack) -> None:
+        group_size = max(int(MAX_MOUNT_RATE / max(self._rate * self._shares[0].thread_count, 1.0)), 1)
+        for first_index in range(0, len(self._shares), group_size):
+            shares = self._shares[first_index : first_index + group_size]
+            mount = stack.enter_context(contextlib.closing(self._start_mount(shares)))
+            self._mounts |= {share.index: mount for share in shares}
+            self._meter.watch_mount([share.index for share in shares], mount.is_running)
+        threading.Thread(target=remove_stale_mounts, daemon=True).start()
+        for mount in set(self._mounts.values()):
+            mount.wait_until_ready(lambda: self._check_outcome(0, self._mount_incident_path))
+
+    def _start_mount(self, shares: list[Share]) -> Mount:
+        log_path = self._mount_incident_path.with_suffix(f".{shares[0].index}.mount_log")
+        list_path = log_path.with_suffix(".mount_files")
         # With the shares in order, read-ahead continues into each worker's next file.
-        _write_lines(self._mount_list_path, [path for share in self._shares for path in share.paths])
+        _write_lines(list_path, [path for share in shares for path in share.paths])
         environment = self._environment | {
-            "COSTAGE_FILE_LIST": str(self._mount_list_path),
-            "COSTAGE_WORKER_THREADS": str(sum(share.thread_count for share in self._shares)),
-            "COSTAGE_WORKER_INDEX": str(self._shares[0].index),
+            "COSTAGE_FILE_LIST": str(list_path),
+            "COSTAGE_WORKER_THREADS": str(sum(share.thread_count for share in shares)),
+            "COSTAGE_WORKER_INDEX": str(shares[0].index),
             INCIDENT_FILE_VARIABLE: str(self._mount_incident_path),
         }
-        directories = [f"--output-directory={self._launch.output_directory}/{share.index}" for share in self._shares]
+        directories = [f"--output-directory={self._launch.output_directory}/{share.index}" for share in shares]
         options = ["--has-tasks"] if self._queue else directories
-        for share in self._shares:
+        for share in shares:
             options += ["--share", *map(str, (self._workers[share.index].reaper_id, share.index, share.thread_count))]
-        self._mount = stack.enter_context(contextlib.closing(Mount(environment, self._mount_log_path, options)))
-        threading.Thread(target=remove_stale_mounts, daemon=True).start()
-        self._meter.watch_mount(self._mount.is_running)
-        self._mount.wait_until_ready(lambda: self._check_outcome(0, self._mount_incident_path))
+        return Mount(environment, log_path, options)
 
     def _log_notice(self, share_index: int, notice: Notice) -> None:
         """A process that uses the client library logs the notice itself."""
-        if self._mount:
+        if self._mounts:
             task_index = self._task_indexes.get(share_index, share_index)
             with contextlib.suppress(OSError), self._directory.get_log_path(task_index, "stderr").open("a") as log:
                 print(format_notice(self._environment["COSTAGE_JOB_ID"], notice), file=log)
@@ -151,7 +161,7 @@ class Supervisor:
     def _should_stop(self, results_status: os.stat_result) -> bool:
         """Detect the two ends of a job for which the agent's SIGTERM would be late or missing."""
         # A mounted read only blocks, so the signal is the revocation notice.
-        if self._meter.stop_notice and (self._mount or time.monotonic() > self._meter.stop_notice_at + NOTICE_PERIOD):
+        if self._meter.stop_notice and (self._mounts or time.monotonic() > self._meter.stop_notice_at + NOTICE_PERIOD):
             return True
         # An agent that has lost the job's directory reports the job as failed, and gives its slots to others.
         try:
@@ -247,28 +257,32 @@ class Supervisor:
 
     def _run_task(self, worker_index: int, task: Share, next_task: Share | None) -> PrivateDirectory | None:
         launch, directory = self._launch, Path(self._launch.working_directory)
-        if self._mount and self._queue:
+        if self._mounts and self._queue:
             output_directory, next_paths = (
                 f"{launch.output_directory}/{task.index}",
                 next_task.paths if next_task else [],
             )
-            self._mount.announce_task(TaskStart(worker_index, task.index, output_directory, task.paths, next_paths))
+            self._mounts[worker_index].announce_task(
+                TaskStart(worker_index, task.index, output_directory, task.paths, next_paths)
+            )
         if not launch.output_globs:
-            self._run_commands(worker_index, task, self._expand_commands(task, launch.command), directory, {})
+            self._run_commands(
+                worker_index, task, self._expand_commands(worker_index, task, launch.command), directory, {}
+            )
             return None
         private = self._private_directories.create_directory(self._directory.get_task_path(task.index, "work"))
-        commands = self._expand_commands(task, private.translate_command(launch.command))
+        commands = self._expand_commands(worker_index, task, private.translate_command(launch.command))
         checked_commands = detect_overwrites(commands, private.path, launch.output_globs, private.is_unchanged)
         self._run_commands(
             worker_index, task, checked_commands, private.path, private.translate_search_paths(self._environment)
         )
         return private
 
-    def _expand_commands(self, task: Share, command: Sequence[str]) -> list[list[str]]:
+    def _expand_commands(self, worker_index: int, task: Share, command: Sequence[str]) -> list[list[str]]:
         mounted_paths = []
         list_path = self._directory.get_task_path(task.index, "mounted_files")
-        if self._mount:
-            mounted_paths = [self._mount.directory + path for path in task.paths]
+        if self._mounts:
+            mounted_paths = [self._mounts[worker_index].directory + path for path in task.paths]
             _write_lines(list_path, mounted_paths)
         link_directory = self._directory.get_task_path(task.index, "links")
         return expand_commands(command, task.index, mounted_paths, str(list_path), link_directory)
@@ -288,8 +302,8 @@ class Supervisor:
             INCIDENT_FILE_VARIABLE: str(incident_path),
             "PWD": str(directory),
         }
-        if self._mount:
-            environment["COSTAGE_MOUNT"] = self._mount.directory
+        if self._mounts:
+            environment["COSTAGE_MOUNT"] = self._mounts[worker_index].directory
         stdout_path, stderr_path = (str(self._directory.get_log_path(task.index, stream)) for stream in STREAMS)
         is_private = bool(self._launch.output_globs)
         for arguments in commands:
@@ -309,8 +323,8 @@ class Supervisor:
         if (notice := self._meter.stop_notice) and notice.reason_code == STARVATION_CODE:
             raise ShareError("revoked", notice.reason)
         self._processes.raise_if_stopping()
-        if self._mount:
-            self._mount.raise_if_exited()
+        for mount in self._mounts.values():
+            mount.raise_if_exited()
         if exit_status < 0:
             raise ShareError("worker_failed", f"killed by signal {-exit_status} ({signal.strsignal(-exit_status)})")
         if exit_status:
