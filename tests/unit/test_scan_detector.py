@@ -79,7 +79,7 @@ def test_holes_in_the_page_cache_keep_the_scan_near_its_reader_with_few_requests
         detector.record_access(0.0, Access(offset, offset + length, length), blocks[0] < stored_count, unseen_span)
         assert not stored_count or stored_count - blocks[0] >= 30
         while detector.scan and stored_count < blocks[0] + 96:
-            sink.store_block(detector.scan, stored_count * BLOCK_SIZE, block)
+            sink.store_block(detector.scan, stored_count * BLOCK_SIZE, block, 95 * BLOCK_SIZE, is_last=False)
             stored_count += 1
     assert request_count < len(ranges) / 8
     assert detector.scan.coverage == pytest.approx(coverage, rel=0.4)

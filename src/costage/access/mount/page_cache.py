@@ -15,7 +15,7 @@ from costage.client.reservation_monitor import ReservationMonitor
 from costage.model.striping.geometry import BLOCK_SIZE, PAGE_SIZE
 from costage.model.striping.tags import Buffer, count_pages
 
-_MIN_HOLE_INTERVAL = 8 * BLOCK_SIZE
+_MIN_HOLES_PER_WINDOW = 3
 _MIN_LEAD = BLOCK_SIZE // 2
 """Nearer pages may be locked by the kernel's own read-ahead."""
 
@@ -50,14 +50,14 @@ class PageCacheSink:
     def create_sink(self, path: str, content_id: int) -> "PageCacheSink":
         return PageCacheSink(self._cache, path, content_id)
 
-    def store_block(self, scan: Scan, offset: int, data: Buffer) -> None:
-        # The window grows with the scan, and that of a sparse scan is larger.
-        interval = _MIN_HOLE_INTERVAL << (scan.coverage < 0.6) + (offset - scan.start > 8 * _MIN_HOLE_INTERVAL)
+    def store_block(self, scan: Scan, offset: int, data: Buffer, window_size: int, is_last: bool) -> None:
+        interval = 1 << max(window_size // _MIN_HOLES_PER_WINDOW, 4 * PAGE_SIZE).bit_length() - 1
         # A sparse reader rarely skips twice its mean gap.
         hole_size = PAGE_SIZE * count_pages(min(int(2 * scan.mean_gap) + 1, interval // 4))
-        if (start := max(hole_size - offset % interval, 0)) < len(data):
+        end = PAGE_SIZE * count_pages(len(data)) - hole_size * is_last
+        if (start := max(hole_size - offset % interval, 0)) < end:
             with contextlib.suppress(RuntimeError):  # The interpreter is exiting.
-                self._cache.executor.submit(self._store_range, scan, offset + start, memoryview(data)[start:])
+                self._cache.executor.submit(self._store_range, scan, offset + start, memoryview(data)[start:end])
 
     def take_stored_size(self, start: int, end: int) -> int:
         with self._lock:

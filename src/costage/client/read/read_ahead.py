@@ -40,8 +40,8 @@ _Requests = list[tuple[PartKey, float]]
 class BlockSink(Protocol):
     """A cache from which the reader takes blocks without calling the stream."""
 
-    def store_block(self, scan: Scan, offset: int, data: Buffer) -> None:
-        """Offer a block that lies ahead of `scan`. It must not block."""
+    def store_block(self, scan: Scan, offset: int, data: Buffer, window_size: int, is_last: bool) -> None:
+        """Offer a block that lies up to `window_size` ahead of `scan`. It must not block."""
 
     def create_sink(self, path: str, content_id: int) -> "BlockSink":
         """Return the same cache for a file that is not open yet."""
@@ -95,7 +95,7 @@ class Stream:
         self._requested = range(0)
         self._window = range(0)
         """The blocks charged to the budget: `_requested`, and the rest of its last stripe if memory allows."""
-        self._loaded_end = 0
+        self._window_size = self._loaded_end = 0
         self._advance_offset = 0
         """The window moves again when a read passes this offset."""
         self._awaited_numbers: list[int] = []
@@ -112,12 +112,16 @@ class Stream:
             if not (is_buffered := number in self._requested):
                 self._unpredicted_end = self._count_blocks(access.end)
             unseen_span = self.sink.take_stored_size(old_scan.position, access.offset) if self.sink and old_scan else 0
+            unseen_size = round(unseen_span * old_scan.coverage) if old_scan else 0
             has_advanced = detector.record_access(now, access, is_buffered, unseen_span)
             if old_scan and detector.scan is not old_scan:
                 self.shrink_window(0)
             if has_advanced and detector.scan and access.end > self._advance_offset:
                 self._advance_windows(now, detector.scan, access.offset, _SINK_DELAY * bool(unseen_span))
-            return number in self._requested
+            is_buffered = number in self._requested
+        if unseen_size:
+            self._context.monitor.record_bytes(unseen_size)
+        return is_buffered
 
     def get_chunk(self, call: ReadCall, offset: int, end_offset: int) -> Buffer | None:
         """Return the first bytes from `offset` to `end_offset`, or None if they are not in the buffer."""
@@ -144,8 +148,8 @@ class Stream:
             if self.sink is None:
                 self.sink = sink
                 for number in self._requested:
-                    if self._detector.scan and (data := self._find_block(number)):
-                        sink.store_block(self._detector.scan, number * self._block_size, data)
+                    if data := self._find_block(number):
+                        self._offer_block(number, data)
 
     def shrink_window(self, size: int) -> None:
         self._advance_offset = 0
@@ -226,6 +230,7 @@ class Stream:
         window_stop = min(stop + -stop % width, self._block_count) if stop > first else first
         size = (window_stop - first + kept_count) * block_size
         allowed_size = self._read_ahead.budget.obtain_memory(now, self, size, is_speculative=not self.is_open)
+        self._window_size = distance if allowed_size == size else allowed_size
         allowed_count = allowed_size // block_size
         start = first - (kept_count if allowed_size == size else min(kept_count, allowed_count // 4))
         self._set_window(range(start, stop), range(start, start + allowed_count))
@@ -286,5 +291,10 @@ class Stream:
         with self._read_ahead.lock:
             if part.block_number in self._awaited_numbers:
                 self._has_changed.notify_all()
-            elif self.sink and self._detector.scan:
-                self.sink.store_block(self._detector.scan, part.block_number * self._block_size, part.data)
+            else:
+                self._offer_block(part.block_number, part.data)
+
+    def _offer_block(self, number: int, data: Buffer) -> None:
+        if self.sink and (scan := self._detector.scan):
+            is_last = number == self._block_count - 1
+            self.sink.store_block(scan, number * self._block_size, data, self._window_size, is_last)
