@@ -63,7 +63,8 @@ class Scan:
 
     @property
     def coverage(self) -> float:
-        return min(self.read_size / self.span, 1.0)
+        """The kernel reorders a mount's requests, so a few apparent gaps do not count."""
+        return coverage if (coverage := self.read_size / self.span) < _DENSE_COVERAGE else 1.0
 
     @property
     def mean_gap(self) -> float:

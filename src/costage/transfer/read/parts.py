@@ -71,6 +71,11 @@ class Read:
     deadline_shift: float = 0.0
     """Added to the deadlines that servers see, but not to those that trigger a failover."""
 
+    @property
+    def fetches_whole_stripes(self) -> bool:
+        """Whether the operands of a reconstruction would soon be fetched anyway."""
+        return bool(self.window) and self.in_flight_limit >= self.file.stripe_width
+
 
 @dataclass(slots=True, eq=False)
 class Part:

@@ -94,7 +94,7 @@ class RouteFinder:
             layout, detour_cost = replica.layout, _UNPLANNED_SITE_COST * bool(replica_index)
             cost, source = rate_source(replica, number)
             yield cost, Route((source,), detour_cost)
-            if self.get_round_trip(replica) and not read.window:
+            if self.get_round_trip(replica) and not read.fetches_whole_stripes:
                 detour_cost += _LINK_OPERANDS_COST
             stripe_index, siblings = layout.get_stripe_index(number), []
             for other_number in layout.get_data_blocks(file.size, stripe_index):

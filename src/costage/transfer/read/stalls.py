@@ -106,8 +106,8 @@ class StallDetector:
 
 def _get_operands_delay(request: Load | Fetch) -> float:
     read = request.read
-    reads_whole_stripes = read.window and read.in_flight_limit >= read.file.stripe_width
-    return _LINK_OPERANDS_DELAY if request.health.site.round_trip and not reads_whole_stripes else 0.0
+    has_cheap_failover = read.fetches_whole_stripes or len(read.file.replicas) > 1
+    return _LINK_OPERANDS_DELAY if request.health.site.round_trip and not has_cheap_failover else 0.0
 
 
 def _list_other_servers(request: Load | Fetch) -> list[ServerEndpoint]:
