@@ -79,8 +79,6 @@ runs for only 4.2 s, so its start is most of its wait. The sequential rows prece
 | Sparse, API | 3.3%, 5.2% | 5.1%, 7.5% | 6.6% |
 | Sparse, mount | 11.5%, 14.1% | | 11.6% |
 
-@MORE@
-
 A paused server costs a paced reader 1 ms, and an unbuffered read up to 101 ms. A worker takes 120 MB at 50 MB/s, and 171 MB at
 200 MB/s. Paced reads cost 1.3 CPU-s/GB in the servers and 1.8 on the workers' host, against a target of 1.0 in all.
 
