@@ -23,6 +23,7 @@ _ONE_MACHINE = Parameters(
     pattern_weights=(("sequential", 1), ("scan", 1)),
     output_fractions=(0.01, 0.05),
     mount_fraction=0.5,
+    task_fraction=0.5,
     dataset_count=13,
     scattered_fraction=0.25,
     median_file_size=500e6,
@@ -108,6 +109,7 @@ SCALES = {
     "cold-job": replace(
         _COLD_JOBS,
         figure="turnaround",
+        task_fraction=1.0,
         job_count=1,
         user_count=1,
         worker_counts=(8, 8),

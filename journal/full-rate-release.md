@@ -1,0 +1,49 @@
+# The release at full rate, and each stage's roofline
+
+`docs/performance.md` has the results. The release ran with the newer testbed and benchmarks, alternately with XCache:
+
+```sh
+git checkout 8d81a88
+git checkout 9d5246a -- src/costage/testbed src/costage/cli/testbed
+git checkout 4895d6f -- 'src/costage/testbed/hard_disk*.py'
+git checkout 7cb7a7d -- benchmarks
+```
+
+Seven of the eight runs hit their timeout, so their makespans are lower limits.
+
+## Rooflines
+
+One machine, seeds 101, 102 and 103; separate machines, seed 101. Figures are the release's.
+
+| Stage | Limit | One machine | Separate machines |
+| --- | --- | --- | --- |
+| Drive: time streaming | 83% (one mount a cartridge); 96% | 37, 32, 38% | 32% |
+| Mounts a cartridge | 1 | 3.2, 2.8, 2.5 | 3.0 |
+| Mover: CPU s a GB | 2.5, for one core to follow a drive | 4.0, 4.4, 3.9 | 5.6 |
+| Busiest link: mean; peak over 10 s | 1,000 MB/s | 93 to 105; 429 to 559 | a mover's host: 154; 444 of about 400 |
+| Disk at east, while busy | 200 MB/s | 57, 75, 61 | 82 |
+| Disks at east: time busy | | 35, 20, 29% | 20% |
+| Block servers: CPU s a GB that workers read | about 0.3 | 7, 16, 8 | 15 |
+| Median wait, sequential API | 5% | 0.4, 1.5, 22% | 16% |
+| Median wait, sequential mount | 5% | 15, 18, 13% | 28% |
+| Median wait, scan API | 5% | 49, 38, 42% | 13% |
+| Median wait, scan mount | 5% | 82, 96, 85% | 91% |
+| Slots at east: time processing | 71 to 84%; 80% | 18, 9, 14% | 7% |
+| Launch | | 0.5 to 0.7 s | 2.8 s |
+| Saving: a job's outputs over the time after its last read | 800 MB/s (a link, with parity) | 150 to 230 MB/s | 230 MB/s |
+
+**The scan through the mount is furthest from its limit:** it delivers 4 to 18% of the reserved rate. Next are saving, which
+costs only 1.2 s a job, and the disks, which spend two thirds of their busy time seeking. At 60 MB/s a disk, east's disk time would
+be twice the tape time, so no schedule reaches the target until disks read in long runs. After that comes tape: mounts and seeks
+take 114 to 135 s, where the bound allows 30.
+
+## Wrong guesses
+
+- We expected XCache to lose on scans. It does wait (16 to 59%), but less than the release, and it revokes nothing.
+- Without faults (seed 1, with a kernel read-ahead of 128 KiB), 25 of 26 jobs ended by 385 s. The last, a mounted scan with remote
+  files, ran at 2 to 4 MB/s until the timeout of 600 s, with notices that reported 26 to 38% waiting (A26).
+
+## Flaws of the run on separate machines
+
+XCache ran without the congested link, which we applied too late; that favours it. One of its jobs failed because `srun`, started once
+a worker, ran out of ports in a range of 1,000; counting it as completed would give 34 jobs an hour instead of 31.
