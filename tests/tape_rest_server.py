@@ -12,9 +12,12 @@ from costage.protocol.tls import create_server_context
 
 
 class TapeRestServer(ThreadingHTTPServer):
-    """A requested file comes online at the second poll of its request, and goes offline when no request pins it."""
+    """A requested file comes online at the second poll of its request, and goes offline when no request pins it.
 
-    def __init__(self, security_directory, contents, dialect="eos", port=0):
+    With a `CtaLibrary`, it comes online when that has read it.
+    """
+
+    def __init__(self, security_directory, contents, dialect="eos", port=0, library=None):
         super().__init__(("127.0.0.1", port), _Handler)
         self.socket = create_server_context(security_directory).wrap_socket(self.socket, server_side=True)
         self.url = f"https://127.0.0.1:{self.server_port}"
@@ -22,7 +25,7 @@ class TapeRestServer(ThreadingHTTPServer):
         self.contents, self.dialect, self.token = contents, dialect, "first"
         self.requests, self.poll_counts, self.pins, self.submissions = {}, Counter(), set(), []
         self.unavailable_paths, self.truncated_paths, self.ranges = set(), set(), []
-        self.supports_ranges = True
+        self.supports_ranges, self.library, self.pending, self.lock = True, library, set(), threading.Lock()
         self.stage_error, self.offline_status = "", 404
         """The error of every file in a poll's reply, and the status for the download of a file that is not on disk."""
 
@@ -37,22 +40,40 @@ class TapeRestServer(ThreadingHTTPServer):
     def describe_file(self, request_id, path):
         if self.stage_error or path not in self.contents:
             fields = {"error": self.stage_error or "no such file", "onDisk": False, "state": "FAILED"}
-        elif self.poll_counts[request_id] < 2:
+        elif (request_id, path) in self.pending:
             fields = {"onDisk": False, "state": "STARTED"}
         else:
             fields = {"onDisk": (request_id, path) in self.pins, "state": "COMPLETED"}
         del fields["state" if self.dialect == "eos" else "onDisk"]
         return {"path": path, **fields}
 
+    def complete_recalls(self, keys):
+        self.pins, self.pending = self.pins | keys, self.pending - keys
+
+    def cancel_recalls(self, request_id, paths):
+        self.pending -= {(request_id, path) for path in paths}
+        for path in set(paths) - {path for _, path in self.pending} if self.library else ():
+            self.library.cancel_file(path)
+
     def handle_api_call(self, method, route, body):
+        if self.library:
+            online_paths = {*self.library.advance_time(), *(path for _, path in self.pins)}
+            self.complete_recalls({key for key in self.pending if key[1] in online_paths})
         match method, route:
-            case "POST", ["stage"]:
+            case "POST", ["stage", request_id, "cancel"] if request_id in self.requests:
+                self.cancel_recalls(request_id, body["paths"])
+                return 200, None
+            case "POST", ["stage", *chosen_id] if len(chosen_id) < 2:  # Only the mock lets a client choose the id.
                 assert list(body) == ["files"] and all(
                     re.fullmatch(r"PT\d+S", f["diskLifetime"]) for f in body["files"]
                 )
-                request_id = str(uuid.uuid4())
+                request_id = "".join(chosen_id) or str(uuid.uuid4())
                 self.requests[request_id] = [file["path"] for file in body["files"]]
                 self.submissions.append(self.requests[request_id])
+                paths = self.contents.keys() & self.requests[request_id]
+                self.pending |= {(request_id, path) for path in paths}
+                for path in paths - {path for _, path in self.pins} if self.library else ():
+                    self.library.request_file(path)
                 return 201, {"requestId": request_id}
             case "POST", ["archiveinfo"]:
                 return 200, [
@@ -62,14 +83,14 @@ class TapeRestServer(ThreadingHTTPServer):
             case "GET", ["stage", request_id] if request_id in self.requests:
                 self.poll_counts[request_id] += 1
                 paths = self.requests[request_id][::-1]
-                if self.poll_counts[request_id] == 2:
-                    self.pins |= {(request_id, path) for path in paths if path in self.contents}
+                if self.poll_counts[request_id] == 2 and not self.library:
+                    self.complete_recalls({key for key in self.pending if key[0] == request_id})
                 return 200, {"id": request_id, "files": [self.describe_file(request_id, path) for path in paths]}
             case "POST", ["release", request_id] if request_id in self.requests:
                 self.pins -= {(request_id, path) for path in body["paths"]}
                 return 200, None
             case "DELETE", ["stage", request_id] if request_id in self.requests:
-                del self.requests[request_id]
+                self.cancel_recalls(request_id, self.requests.pop(request_id))
                 return 200, None
         return 404, {"status": 404, "title": "Not found"}
 
@@ -111,7 +132,10 @@ class _Handler(BaseHTTPRequestHandler):
         elif self.headers["Authorization"] != f"Bearer {server.token}" and not self.connection.getpeercert():
             self.send_body(401, b"the token has expired")
         elif self.path.startswith("/api/v1/"):
-            status, reply = server.handle_api_call(self.command, self.path.split("/")[3:], json.loads(body or "null"))
+            with server.lock:
+                status, reply = server.handle_api_call(
+                    self.command, self.path.split("/")[3:], json.loads(body or "null")
+                )
             self.send_body(status, json.dumps(reply).encode() if reply else b"")
         else:
             self.send_body(307 if server.dialect == "eos" else 302, Location=f"{server.url}{self.path}?transfer")

@@ -1,32 +1,40 @@
-"""Jobs on real tape backends, chosen in the configuration, with a catalog that has no cartridges or positions."""
+"""Jobs on real tape backends, chosen in the configuration."""
 
 import socket
 import sys
+from pathlib import Path
+
+import pytest
 
 import costage
 from costage.model import segments
 from costage.model.checksums import Hasher
 from costage.mover.scheduler import MAX_READ_COUNT
 from costage.protocol import pki
+from costage.tape.drive import TapeFile
 from costage.testbed import Server, Site, Tape, Topology, wait_until
 from costage.testbed.archiving import register_entries
+from costage.testbed.tape import ArchiveFile, TapeLibrary
 from costage.testbed.tape_content import generate_content
 from tests.cold_dataset import FILE_SIZE, JOB_TIMEOUT, WORKER_SCRIPT, read_mover_logs
+from tests.cta_library import CtaLibrary
 from tests.tape_rest_server import TapeRestServer
 
 ALGORITHMS = {"/data/a": "adler32", "/data/b": "md5", "/data/c": "sha256", "/data/missing": "adler32"}
 *PATHS, MISSING_PATH = ALGORITHMS
 
 
-def start_cluster(start_testbed, backend, options):
+def start_cluster(start_testbed, backend, options, files=None):
     tape = {"backend": backend, "options": options | {"retry_delay": "0.2s"}}
     sites = (Site("archive", servers=(Server(),)), Site("east", 4, (Server(2),)))
     testbed = start_testbed(Topology(sites=sites, tape=Tape(drives=1), config_overrides={"tape": tape}))
     entries = []
-    for path, algorithm in ALGORITHMS.items():
-        hasher = Hasher(algorithm)
-        hasher.update(generate_content(path, 0, FILE_SIZE))
-        entries.append(segments.ArchiveFile(path, FILE_SIZE, hasher.get_checksum()))
+    for file in files or [TapeFile(path, FILE_SIZE, "", "", 0) for path in ALGORITHMS]:
+        hasher = Hasher(ALGORITHMS.get(file.path, "adler32"))
+        hasher.update(generate_content(file.path, 0, file.size))
+        entries.append(
+            segments.ArchiveFile(file.path, file.size, hasher.get_checksum(), file.cartridge or None, file.position)
+        )
     testbed.run_function("east", register_entries, testbed.config, entries, user="admin")
     return testbed
 
@@ -80,3 +88,54 @@ def test_rest_backend_survives_an_expired_token_and_an_interrupted_download(star
     staged_paths, ranges = testbed.run_function("mover-0", run_jobs_beside_the_mover)
     assert staged_paths == PATHS + [MISSING_PATH] * MAX_READ_COUNT
     assert ranges == [f"bytes={19 * 2**19}-"]  # The end of the last whole block that the spool had.
+
+
+@pytest.mark.parametrize("backend", ["rest", "command"])
+def test_cta_gets_all_files_before_its_first_mount_and_no_cancelled_ones(start_testbed, tmp_path, backend):
+    pki.create_security_directory(tmp_path / "security", ["127.0.0.1"])
+    (tmp_path / "token").write_text("first")
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        port = listener.getsockname()[1]
+    url, ca_path = f"https://127.0.0.1:{port}", str(tmp_path / "security/ca.pem")
+    script = [sys.executable, "-IS", str(Path(__file__).parents[1] / "tape_rest_command.py"), url, ca_path]
+    options = {
+        "rest": {"url": url, "token_file": str(tmp_path / "token"), "ca_path": ca_path},
+        "command": {"command": [*script, "read", "{path}"], "stage_command": script},
+    }[backend] | {"poll_interval": "0.5s"}
+    files = [
+        TapeFile(f"/data/{name}/{index}", 100_000, "", f"{name}{index // 2}", index % 2)
+        for name in "abcd"
+        for index in range(16)
+    ]
+    testbed = start_cluster(start_testbed, backend, options, files)
+
+    def run_jobs_beside_the_mover():
+        library = CtaLibrary(files, mount_time=0.05)
+        contents = {file.path: generate_content(file.path, 0, file.size) for file in files}
+        with TapeRestServer(tmp_path / "security", contents, port=port, library=library) as server:
+            command = ["sh", "-c", "test $(xargs costage cat < $COSTAGE_FILE_LIST | wc -c) = 400000"]
+            *jobs, cancelled_job = (
+                costage.Client().submit(f"/data/{name}", command, workers=4, rate="1MB/s", files_per_task=task_size)
+                for name, task_size in zip("abcd", (None, None, 4, None), strict=True)
+            )
+            wait_until(lambda: len(server.pending) == len(files))
+            cancelled_job.cancel()
+            wait_until(lambda: len(server.pending) == 48)
+            assert library.mounts == []
+            library.min_age = 0
+            assert [job.wait(JOB_TIMEOUT).state for job in jobs] == ["completed"] * 3
+            wait_until(lambda: not server.pins)
+            return len(library.mounts), sorted(library.read_paths)
+
+    assert testbed.run_function("mover-0", run_jobs_beside_the_mover) == (24, sorted(file.path for file in files[:48]))
+
+
+def test_drive_streams_past_short_gaps(start_testbed):
+    sites = (Site("archive", servers=(Server(),)), Site("east", 4, (Server(2),)))
+    testbed = start_testbed(Topology(sites=sites, tape=Tape(drives=1, mount_time=1.0, seek_time=30.0)))
+    files = [ArchiveFile(f"/data/{index % 2}/{index}", 1_000_000) for index in range(60)]
+    testbed.archive_files(files)
+    testbed.run_command("east", ["timeout", "25", "costage", "stage", "/data/0", "--wait"])
+    reads = [event for event in TapeLibrary(Path(testbed.directory, "tape")).read_log() if event["event"] == "read"]
+    assert [read["path"] for read in reads] == [file.path for file in files[::2]]
+    assert sum(read["seek_time"] for read in reads) == pytest.approx(29e6 / 400e6)

@@ -7,6 +7,7 @@ from hypothesis import strategies as st
 
 from costage.model.config import TapeConfig
 from costage.model.errors import UsageError
+from costage.mover.drive_runner import is_short_gap
 from costage.tape.drive import (
     CHUNK_SIZE,
     CartridgeBusyError,
@@ -178,3 +179,17 @@ def test_aborted_command_ends_with_its_children_and_takes_the_drive_out_of_servi
 def test_invalid_backend_is_a_usage_error(config):
     with pytest.raises(UsageError):
         open_drive(config, "drive-0")
+
+
+@pytest.mark.parametrize(("seek_time", "expected_time"), [(0.2, 0.05), (0.02, 0.04)])
+def test_streaming_past_a_gap_transfers_nothing_and_ends_after_a_seek_time(library, seek_time, expected_time):
+    first, _, last = library.list_files()
+    drive = mount_drive(library, rate=SIZE / 0.05, seek_time=seek_time)
+    assert is_short_gap(drive.config, first, last) == (expected_time < seek_time)
+    assert not is_short_gap(drive.config, last, first)
+    read_file(drive, first)
+    drive.stream_to_position(last.position)
+    assert read_file(drive, last) == generate_content(last.path, 0, SIZE)
+    reads = [event for event in library.read_log() if event["event"] == "read"]
+    assert {read["path"] for read in reads} == {first.path, last.path}
+    assert sum(read["seek_time"] for read in reads) == pytest.approx(expected_time)

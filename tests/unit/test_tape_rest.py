@@ -1,12 +1,13 @@
 import hashlib
 import ssl
+import time
 
 import pytest
 
 from costage.model.config import TapeConfig
 from costage.model.errors import UsageError
 from costage.protocol import pki
-from costage.tape import rest
+from costage.tape import staging
 from costage.tape.drive import CHUNK_SIZE, DriveFailedError, FileUnavailableError, TapeFile, TapeReadError, open_drive
 from costage.testbed import wait_until
 from costage.testbed.tape_content import generate_content
@@ -45,7 +46,7 @@ def read_file(drive, file=FILE, offset=0):
 
 
 def test_files_are_requested_in_bulk_once_and_released_after_the_download(server, drive):
-    files = [TapeFile(f"/data/{index}", 1, "", "", 0) for index in range(rest.MAX_REQUEST_FILE_COUNT + 1)]
+    files = [TapeFile(f"/data/{index}", 1, "", "", 0) for index in range(staging.MAX_REQUEST_FILE_COUNT + 1)]
     server.contents |= {f"/eos{file.path}": b"x" for file in files}
     assert drive.prefetch_files(files) == set()
     assert wait_until(lambda: drive.prefetch_files(files)) == {file.path for file in files}
@@ -54,7 +55,7 @@ def test_files_are_requested_in_bulk_once_and_released_after_the_download(server
         drive.read_file(file, 0, chunks.append)
     drive.prefetch_files([])
     assert chunks == [b"x"] * len(files)
-    assert list(map(len, server.submissions)) == [rest.MAX_REQUEST_FILE_COUNT, 1]
+    assert list(map(len, server.submissions)) == [staging.MAX_REQUEST_FILE_COUNT, 1]
     assert (server.requests, server.pins) == ({}, set())
 
 
@@ -143,7 +144,7 @@ def test_withdrawn_file_stays_pinned_for_another_mover_and_is_then_released(serv
     wait_until(lambda: drive.prefetch_files([FILE]))
     drive.prefetch_files([])
     assert len(server.pins) == 1
-    monkeypatch.setattr(rest, "WITHDRAWAL_DELAY", 0)
+    monkeypatch.setattr(staging, "WITHDRAWAL_DELAY", 0)
     drive.prefetch_files([])
     assert (server.requests, server.pins) == ({}, set())
 
@@ -181,3 +182,19 @@ def test_invalid_option_is_named(options, tmp_path):
     for name, value in {"url": "host", "timeout": 5, "token_file": str(tmp_path / "missing"), "tokn": ""}.items():
         with pytest.raises(UsageError, match=name):
             open_drive(TapeConfig("rest", options | {name: value}), "stream-0")
+
+
+def test_cancelled_file_leaves_the_queue_of_a_request_that_continues(server, drive):
+    server.contents["/eos/other"] = b"x"
+    drive.prefetch_files([FILE, other := TapeFile("/other", 1, "", "", 0)])
+    drive.cancel_files([other])
+    drive.prefetch_files([FILE])
+    assert [path for _, path in server.pending | server.pins] == [REMOTE_PATH]
+
+
+def test_long_outage_cancels_no_request(server, drive, monkeypatch):
+    monkeypatch.setattr(staging, "WITHDRAWAL_DELAY", 0.05)
+    drive.prefetch_files([FILE])
+    time.sleep(0.1)
+    drive.prefetch_files([])  # The mover has returned its orders, and receives them again.
+    assert (read_file(drive), len(server.submissions)) == (CONTENT, 1)

@@ -8,6 +8,8 @@ import threading
 import time
 from collections.abc import Callable
 
+from costage.model.config import TapeConfig
+from costage.model.records import FileInfo
 from costage.model.units import format_duration
 from costage.mover import messages
 from costage.mover.ledger import Ledger
@@ -42,6 +44,7 @@ class DriveRunner:
         self._stall_message = ""
         self._stall_lock = threading.Lock()
         self._is_spool_suspect = True
+        self._previous_file: FileInfo | None = None
         self._progress_time: float | None = None
         self._commands: queue.SimpleQueue[messages.Command | None] = queue.SimpleQueue()
         self._events: asyncio.Queue[messages.Event | Exception] = asyncio.Queue()
@@ -115,7 +118,8 @@ class DriveRunner:
                 except CartridgeBusyError:
                     return messages.CartridgeBusy(cartridge)
                 return messages.CartridgeMounted(cartridge)
-            case messages.PrefetchFiles(files):
+            case messages.PrefetchFiles(files, withdrawn_files):
+                self._drive.cancel_files(list(map(convert_to_tape_file, withdrawn_files)))
                 return messages.FilesPrefetched(self._drive.prefetch_files(list(map(convert_to_tape_file, files))))
             case messages.ReadFile():
                 return self._read_file(command)
@@ -136,6 +140,9 @@ class DriveRunner:
         try:
             if command.needs_mount:
                 self._drive.mount_cartridge(file.cartridge or "")
+            previous_file, self._previous_file = self._previous_file, file
+            if previous_file and is_short_gap(self._drive.config, previous_file, file):
+                self._drive.stream_to_position(file.position)
             # After a checksum mismatch, the blocks of another spool may be the corrupt ones.
             fetch_blocks = self._fetch_blocks if command.cause and not command.entry.failed_read_count else None
             with self._sender.follow_read(file) as handle_block:
@@ -148,3 +155,9 @@ class DriveRunner:
             _logger.error("the tape read of %s failed: %s", file.path, error)
             return messages.ReadFailed(file, str(error))
         return messages.ReadSucceeded(file)
+
+
+def is_short_gap(config: TapeConfig, previous_file: FileInfo, file: FileInfo) -> bool:
+    """Return whether streaming past the files in between beats a seek, if they are as large as their neighbors."""
+    gap_size = (file.position - previous_file.position - 1) * max(previous_file.size, file.size)
+    return previous_file.cartridge == file.cartridge and 0 < gap_size < config.seek_time * config.drive_rate

@@ -31,6 +31,7 @@ class PrefetchFiles(msgspec.Struct, frozen=True):
     """Announce all unread files to a tape system that has a queue. Answered by `FilesPrefetched` or `DriveFailed`."""
 
     files: list[FileInfo]
+    withdrawn_files: tuple[FileInfo, ...] = ()
 
 
 class ReadFile(msgspec.Struct, frozen=True):

@@ -12,7 +12,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from costage.model.config import ClusterConfig, MoverConfig
-from costage.model.records import ClusterMap, RecallCause
+from costage.model.records import ClusterMap, FileInfo, RecallCause
 from costage.model.units import format_size
 from costage.mover import messages
 from costage.mover.messages import Command, LedgerEntry
@@ -98,6 +98,8 @@ class DriveScheduler:
         self._was_read_deferred = False
         self._prefetch_time = -math.inf
         self._prefetched_paths: set[str] = set()
+        self._withdrawn_files: dict[int, FileInfo] = {}
+        """The files that the next `PrefetchFiles` cancels in the tape system."""
 
     @property
     def has_orders(self) -> bool:
@@ -152,9 +154,13 @@ class DriveScheduler:
         self._sweep.clear()
         returned_ids, confirmed_results = set(report.returned_file_ids), set(report.results)
         self._returned = {key: order for key, order in self._returned.items() if order.file.file_id not in returned_ids}
-        self._returned |= {
-            key: order for key, order in self._orders.items() if order.is_withdrawn and key not in self._spool
-        }
+        withdrawn = {key: order for key, order in self._orders.items() if order.is_withdrawn and key not in self._spool}
+        self._returned |= withdrawn
+        if self._queue_depth:
+            self._withdrawn_files = {
+                key: file for key, file in self._withdrawn_files.items() if key not in self._orders
+            }
+            self._withdrawn_files |= {key: order.file for key, order in withdrawn.items()}
         commands: list[Command] = []
         for content_id, result in list(self._results.items()):
             if result in confirmed_results:
@@ -300,7 +306,8 @@ class DriveScheduler:
         is_prefetching = self._queue_depth > 0 and not self._drive_error
         if is_prefetching and now >= self._prefetch_time:
             orders = filter(self._needs_tape, self._list_readable(now))
-            return [messages.PrefetchFiles([order.file for order in orders])]
+            withdrawn_files, self._withdrawn_files = tuple(self._withdrawn_files.values()), {}
+            return [messages.PrefetchFiles([order.file for order in orders], withdrawn_files)]
         if has_lease and (order := self._continue_sweep() or self._choose_order(now, self._list_readable(now))):
             is_mounted = self._holds_cartridge and _get_cartridge(order) == self._cartridge
             needs_mount = self._needs_tape(order) and not is_mounted

@@ -7,7 +7,7 @@ import signal
 import subprocess
 import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator, Sequence
 from typing import Annotated
 
 import msgspec
@@ -24,7 +24,8 @@ from costage.tape.drive import (
     TapeReadError,
     parse_options,
 )
-from costage.tape.paths import PathOptions
+from costage.tape.stage_commands import CommandStageService
+from costage.tape.staging import StageOptions, StageQueue
 
 _ERROR_TYPES = {
     os.EX_DATAERR: TapeReadError,
@@ -38,9 +39,11 @@ _ERROR_TYPES = {
 _MAX_ERROR_SIZE = 16384
 
 
-class CommandOptions(PathOptions, frozen=True):
+class CommandOptions(StageOptions, frozen=True):
     command: Annotated[list[str], msgspec.Meta(min_length=1)]
     """Writes the file to standard output: from `{offset}` if it has that placeholder, else from the start."""
+    stage_command: list[str] = msgspec.field(default_factory=list)
+    """Makes bulk requests to a tape system that orders its own reads."""
     retry_delay: Duration = 30.0
 
 
@@ -50,6 +53,9 @@ class CommandDrive(TapeDrive):
         options = parse_options(config, CommandOptions)
         self._command, self.retry_delay = options.command, options.retry_delay
         self._translate_path = options.translate_path
+        self._service = CommandStageService(options.stage_command, options.timeout)
+        self._queue = StageQueue(self._service, options)
+        self.queue_depth = options.queue_depth if options.stage_command else 0
         self._local_roots = [each.partition("{path}")[0] for each in self._command if "{path}" in each]
         self._seen_roots = set(filter(os.path.isdir, self._local_roots))
         self._process: subprocess.Popen[bytes] | None = None
@@ -77,9 +83,36 @@ class CommandDrive(TapeDrive):
             with contextlib.suppress(ProcessLookupError):
                 os.killpg(process.pid, signal.SIGKILL)
 
+    def prefetch_files(self, files: Sequence[TapeFile]) -> set[str]:
+        with self._record_failure():
+            return self._queue.update_requests(files)
+
+    def cancel_files(self, files: Sequence[TapeFile]) -> None:
+        self._queue.cancel_files(files)
+
     def read_file(self, file: TapeFile, offset: int, write: Callable[[bytes], None]) -> None:
+        with self._record_failure():
+            (self._read_staged_file if self.queue_depth else self._run_command)(file, offset, write)
+
+    def _read_staged_file(self, file: TapeFile, offset: int, write: Callable[[bytes], None]) -> None:
+        entry = self._queue.get_staged_entry(file)
         try:
+            # The read of an evicted file would block all others until its own mount.
+            if not self._service.poll_request(entry.request_id, [self._translate_path(file.path)]):
+                raise FileUnavailableError("the tape system evicted the file from its buffer before it was read")
             self._run_command(file, offset, write)
+        except TapeReadError:
+            entry.is_finished = True
+            raise
+        except FileUnavailableError:
+            self._queue.record_eviction(entry)
+            raise
+        entry.is_finished = True
+
+    @contextlib.contextmanager
+    def _record_failure(self) -> Iterator[None]:
+        try:
+            yield
         except DriveFailedError as error:
             self._failure, self._failed_at = str(error), time.monotonic()
             raise

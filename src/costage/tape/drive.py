@@ -77,6 +77,12 @@ class TapeDrive(ABC):
         """Start to stage `files`, all the unread ones, and return the paths that `read_file` need not wait for."""
         return {file.path for file in files}
 
+    def cancel_files(self, files: Sequence[TapeFile]) -> None:  # noqa: B027
+        """Stop staging `files`, which nobody needs any more. A call of `prefetch_files` follows."""
+
+    def stream_to_position(self, position: int) -> None:  # noqa: B027
+        """Pass the few files before `position` at reading speed, and transfer none. Give up after `seek_time`."""
+
     def abort_operation(self) -> None:  # noqa: B027
         """Make a stalled method raise `DriveFailedError`. Another thread calls this, and it must not block."""
 

@@ -14,7 +14,7 @@ from costage.model.config import Duration
 from costage.model.errors import AuthenticationError, UsageError
 from costage.protocol.token_discovery import validate_token_syntax
 from costage.tape.drive import CHUNK_SIZE, DriveFailedError, FileUnavailableError
-from costage.tape.paths import PathOptions
+from costage.tape.staging import StagedFile, StageOptions
 
 BodyT = TypeVar("BodyT")
 
@@ -28,7 +28,7 @@ class DownloadRefusedError(FileUnavailableError):
         self.status = status
 
 
-class RestOptions(PathOptions, frozen=True):
+class RestOptions(StageOptions, frozen=True):
     url: Annotated[str, msgspec.Meta(pattern=r"^https?://[^/\s]+/?$")]
     """The WebDAV door."""
     token_file: str | None = None
@@ -36,32 +36,8 @@ class RestOptions(PathOptions, frozen=True):
     """An X.509 proxy, or a certificate followed by its key."""
     ca_path: str | None = None
     """A file or a hashed directory; by default the system's certificate authorities."""
-    queue_depth: Annotated[int, msgspec.Meta(ge=1, le=10_000)] = 2000
     disk_lifetime: Duration = 86400.0
-    poll_interval: Duration = 30.0
-    stage_timeout: Duration = 6 * 3600.0
-    """A file that is not online after this long is requested again: it may have been evicted between two polls."""
     retry_delay: Duration = 60.0
-    timeout: Duration = 60.0
-
-
-class StagedFile(msgspec.Struct, rename="camel"):
-    """EOS (CTA) sends `on_disk`, and dCache `state`."""
-
-    path: str
-    on_disk: bool | None = None
-    state: str | None = None
-    error: str | None = None
-
-    @property
-    def is_online(self) -> bool:
-        return bool(self.on_disk) or self.state == "COMPLETED"
-
-    @property
-    def failure(self) -> str:
-        # EOS may send an error for a file that is on disk.
-        has_failed = self.state in ("FAILED", "CANCELLED", "CANCELED") if self.state else not self.on_disk
-        return (self.error or self.state or "") if has_failed else ""
 
 
 class _StageStatus(msgspec.Struct):
@@ -149,8 +125,7 @@ class TapeRestClient:
         body = {"files": [{"path": path, "diskLifetime": lifetime} for path in paths]}
         return quote(_decode_body(url, self._send_request("POST", url, body), _StageReceipt).request_id, safe=":")
 
-    def poll_request(self, request_id: str) -> list[StagedFile] | None:
-        """Return None if the service no longer has the request."""
+    def poll_request(self, request_id: str, paths: list[str]) -> list[StagedFile] | None:
         url = f"{self._get_endpoint()}/stage/{request_id}"
         body = self._send_request("GET", url, ignored_statuses=[HTTPStatus.NOT_FOUND])
         return None if body is None else _decode_body(url, body, _StageStatus).files
@@ -158,6 +133,11 @@ class TapeRestClient:
     def release_files(self, request_id: str, paths: list[str]) -> None:
         url = f"{self._get_endpoint()}/release/{request_id}"
         self._send_request("POST", url, {"paths": paths}, _FILE_ERROR_STATUSES)
+
+    def cancel_files(self, request_id: str, paths: list[str]) -> None:
+        url = f"{self._get_endpoint()}/stage/{request_id}/cancel"
+        self._send_request("POST", url, {"paths": paths}, _FILE_ERROR_STATUSES)
+        self.release_files(request_id, paths)
 
     def delete_request(self, request_id: str) -> None:
         """This also cancels the request's unfinished files."""

@@ -123,6 +123,12 @@ class TapeLibrary:
             query = "SELECT path, size, checksum, cartridge, position FROM files ORDER BY rowid"
             return [TapeFile(*row) for row in database.execute(query)]
 
+    def sum_sizes(self, cartridge: str, positions: range) -> int | None:
+        """Return None if a position has no file: the amount of foreign data there is unknown."""
+        query = "SELECT count(*), sum(size) FROM files WHERE cartridge = ? AND position >= ? AND position < ?"
+        [(count, size)] = self._drive_database.execute(query, (cartridge, positions.start, positions.stop)).fetchall()
+        return size if count == len(positions) else None
+
     def iterate_chunks(self, cartridge: str, path: str, offset: int) -> Iterator[bytes]:
         """Yield what a drive reads from `offset` to the end of the file, injected corruption included."""
         query = "SELECT cartridge, size, function, stored_name, corrupt_read_count FROM files WHERE path = ?"

@@ -30,6 +30,7 @@ class SimulatedDrive(TapeDrive):
         self._head: tuple[int, int] | None = None
         """The position and offset of the next byte, if known."""
         self._abort_count = 0
+        self._gap_time = 0.0
 
     def abort_operation(self) -> None:
         self._abort_count += 1
@@ -84,13 +85,20 @@ class SimulatedDrive(TapeDrive):
             os.close(self._held[1])
             self._held = None
 
+    def stream_to_position(self, position: int) -> None:
+        if self._held and self._head and not self._head[1]:
+            size = self._library.sum_sizes(self._held[0], range(self._head[0], position))
+            gap_time = self.config.seek_time if size is None else size / self.config.drive_rate
+            self._gap_time = min(gap_time, self.config.seek_time)
+            self._head = (position, 0) if gap_time <= self.config.seek_time else None
+
     def read_file(self, file: TapeFile, offset: int, write: Callable[[bytes], None]) -> None:
         if self._held is None:
             raise DriveFailedError(f"drive {self.name} holds no cartridge")
         cartridge = self._held[0]
         fields = {"drive": self.name, "cartridge": cartridge, "path": file.path}
-        seek_time = 0.0 if self._head == (file.position, offset) else self.config.seek_time
-        self._head = None
+        seek_time = self._gap_time + (self._head != (file.position, offset)) * self.config.seek_time
+        self._head, self._gap_time = None, 0.0
         ready_time = time.monotonic() + seek_time
         for chunk in self._library.iterate_chunks(cartridge, file.path, offset):
             duration = len(chunk) / self.config.drive_rate

@@ -1,0 +1,27 @@
+"""The recall command and the stage command for a `TapeRestServer`: `URL CA_FILE ACTION REQUEST_ID_OR_PATH`."""
+
+import json
+import ssl
+import sys
+from urllib.request import Request, urlopen
+
+url, ca_file, action, argument = sys.argv[1:]
+
+
+def send_request(route, body=None):
+    request = Request(url + route, body and json.dumps(body).encode(), {"Authorization": "Bearer first"})
+    with urlopen(request, context=ssl.create_default_context(cafile=ca_file)) as response:
+        return response.read()
+
+
+paths = sys.stdin.read().splitlines()
+if action == "read":
+    sys.stdout.buffer.write(send_request(argument))
+elif action == "stage":
+    send_request(f"/api/v1/stage/{argument}", {"files": [{"path": path, "diskLifetime": "PT1S"} for path in paths]})
+elif action == "poll":
+    files = json.loads(send_request(f"/api/v1/stage/{argument}"))["files"]
+    print(*(file["path"] for file in files if file["onDisk"]), sep="\n")
+else:
+    route = f"stage/{argument}/cancel" if action == "cancel" else f"release/{argument}"
+    send_request(f"/api/v1/{route}", {"paths": paths})
