@@ -143,6 +143,8 @@ class LookupService:
                 pending_ids.pop()
             elif not await self._wakeups.wait_for_keys(pending_ids[-1:], deadline):
                 break
+        if files and request.should_stage and not self._is_pending(files[0].file_id):
+            self._reservations.report_unreserved_file(identity, files[0])
         return self._build_locations(identity, files, request.site, estimates, request.known_layout_digests)
 
     def locate_job_inputs(self, identity: Identity, paths: list[str], site: str) -> Locations:

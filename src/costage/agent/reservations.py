@@ -7,8 +7,9 @@ from costage.agent.compute.tracker import JobTracker, find_revocation
 from costage.agent.wakeups import Wakeups
 from costage.model.config import ClusterConfig
 from costage.model.identity import Identity
-from costage.model.jobs import Job, JobPlan, JobState, JobStatus
-from costage.model.records import Server
+from costage.model.jobs import Job, JobKind, JobPlan, JobState, JobStatus, Notice, NoticeKind
+from costage.model.paths import is_output_path
+from costage.model.records import FileInfo, Server
 from costage.model.state import Change, ClusterState
 from costage.model.striping.geometry import Layout
 from costage.protocol.capabilities import Claims, RequestClass
@@ -18,6 +19,8 @@ CAPABILITY_LIFETIME = 3600.0
 # Capabilities issued within one step are equal, so a client need not authenticate again after each lookup.
 _EXPIRY_STEP = 600.0
 _VERSIONS_PER_SEQUENCE = 256
+
+_OUTSIDE_DATASET_CODE = "outside_dataset"
 
 
 class Reservations:
@@ -51,6 +54,16 @@ class Reservations:
 
     def _build_file_ids(self, job_id: int, submitted_at: float) -> frozenset[int]:
         return frozenset(self._state.jobs[job_id].file_ids)
+
+    def report_unreserved_file(self, identity: Identity, file: FileInfo) -> None:
+        """Give a job one notice if it opens archive files that are in none of its datasets."""
+        job = self.find_job(identity)
+        if not job or job.spec.kind is not JobKind.COMPUTE or is_output_path(file.path):
+            return
+        codes = (notice.reason_code for notice in self._tracker.list_notices(job.job_id))
+        if file.file_id not in self.get_dataset(identity) and _OUTSIDE_DATASET_CODE not in codes:
+            text = f"it reads {file.path}, which is outside its datasets: stage and reserve it with --secondary"
+            self._tracker.handle_notice(job.job_id, Notice(NoticeKind.WARNING, _OUTSIDE_DATASET_CODE, text, job.rate))
 
     def find_job(self, identity: Identity) -> Job | None:
         job = self._state.jobs.get(identity.job_id or 0)

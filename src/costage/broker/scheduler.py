@@ -70,8 +70,9 @@ class Scheduler:
         self._gate = RecallGate(context, index, tape, self._quotas, self._prefetcher)
         self._supervisor = Supervisor(context, index, self._dispatcher, self._lifecycle, self._proposer)
         self.best_effort = BestEffortStager(context, index, tape, self._space, self.stager, self._quotas)
+        self._requests = JobRequests(context, index, self._lifecycle, self)
         handlers: Handlers = {
-            **JobRequests(context, index, self._lifecycle, self).handlers,
+            **self._requests.handlers,
             MoverReport: self._dispatcher.handle_mover_report,
             StageFiles: self.best_effort.stage_files,
         }
@@ -175,6 +176,7 @@ class Scheduler:
         with contextlib.suppress(UnavailableError):
             self._table.load_plans()
             self._release_pins()
+            self._requests.dependencies.handle_tick(now)
             if not self._active or now >= self._next_staging_time:
                 self._next_staging_time = now + STAGING_INTERVAL
                 self.cache.order.scan_chunk(now)

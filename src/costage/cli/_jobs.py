@@ -53,7 +53,11 @@ def format_resources(status: JobView) -> str:
 
 
 def format_dataset_size(status: JobView) -> str:
-    return f"{format_count(status.file_count, 'file')}, {format_size(status.total_size)}"
+    if not status.file_count:
+        return f"files unknown until after job {', '.join(map(str, status.after))}"
+    counts = {"secondary": status.secondary_file_count, "excluded": status.excluded_file_count}
+    details = "".join(f", {count} {name}" for name, count in counts.items() if count)
+    return f"{format_count(status.file_count, 'file')}{details}, {format_size(status.total_size)}"
 
 
 def format_estimated_start(status: JobView) -> str:

@@ -39,11 +39,21 @@ add_stage_parameters = _combine_decorators(
     click.option("--site", metavar="SITE", help="A site, or 'any' to let the broker choose. Default: your own."),
     click.option("--name", help="A name, unique among your jobs. Submitting it again creates no second job."),
     click.option("--label", help="Group jobs for queue, wait, cancel and retry."),
+    click.option(
+        "--after", metavar="JOB", multiple=True, help="Wait until this job has completed, and resolve the dataset then."
+    ),
     allow_incomplete_option,
     click.option("--dry-run", is_flag=True, help="Print the plan and the estimated start, and submit nothing."),
 )
 add_job_parameters = _combine_decorators(
     add_stage_parameters,
+    click.option(
+        "--secondary",
+        metavar="DATASET",
+        multiple=True,
+        shell_complete=complete_path,
+        help="Stage and reserve these files too, such as calibrations. They do not enter {files}.",
+    ),
     click.option("--workers", type=int, metavar="N", help="The number of workers."),
     click.option(
         "--files-per-task",
@@ -103,7 +113,7 @@ def report_submission(status: JobView, options: dict[str, Any]) -> None:
     if status.repetition_note:
         return  # The client has logged the note.
     values = {"site": status.site}
-    if status.kind == JobKind.COMPUTE:
+    if status.kind == JobKind.COMPUTE and status.file_count:
         values["workers"] = str(status.worker_count)
         values["rate"] = format_rate(status.rate)
         values["time"] = format_duration(status.time_limit)

@@ -15,6 +15,7 @@ from costage.model.jobs import JobKind, JobSpec, RevokePolicy
 from costage.model.paths import URL_PREFIX, normalize_path
 from costage.model.shares import PLACEHOLDER, list_placeholders, needs_mount
 from costage.model.units import parse_duration, parse_rate, parse_size
+from costage.protocol.job_api import ResourceChanges
 
 PathArgument = str | os.PathLike[str]
 DatasetArgument = PathArgument | Iterable[PathArgument]
@@ -32,6 +33,7 @@ class StageOptions(TypedDict, total=False):
     name: str | None
     label: str | None
     allow_incomplete: bool
+    after: int | str | Iterable[int | str] | None
 
 
 class ReserveOptions(StageOptions, total=False):
@@ -39,6 +41,7 @@ class ReserveOptions(StageOptions, total=False):
     rate: str | None
     time: str | None
     on_revoke: str | None
+    secondary: DatasetArgument | None
 
 
 class JobOptions(ReserveOptions, total=False):
@@ -50,6 +53,16 @@ class JobOptions(ReserveOptions, total=False):
     memory: str | None
     directory: PathArgument | None
     environment: Mapping[str, str] | None
+
+
+class RetryOptions(TypedDict, total=False):
+    site: str | None
+    workers: int | None
+    rate: str | None
+    time: str | None
+    cpus: int | None
+    memory: str | None
+    output_size: str | None
 
 
 _OPTION_TYPES = {JobKind.STAGE: StageOptions, JobKind.RESERVE: ReserveOptions, JobKind.COMPUTE: JobOptions}
@@ -67,30 +80,24 @@ def normalize_dataset(dataset: DatasetArgument) -> tuple[str, ...]:
 def build_job_spec(
     kind: JobKind, dataset: DatasetArgument, command: Sequence[PathArgument] = (), **options: Unpack[JobOptions]
 ) -> JobSpec:
-    known_options = _OPTION_TYPES[kind].__annotations__
-    for option in options.keys() - known_options:
-        raise UsageError(f"unknown option {option!r}: the options are {', '.join(known_options)}")
+    _check_option_names(options, _OPTION_TYPES[kind])
     policy = options.get("on_revoke") or RevokePolicy.STOP
     if policy not in list(RevokePolicy):
         raise UsageError(f"invalid on_revoke {policy!r}: expected one of {', '.join(RevokePolicy)}")
-    output = options.get("output") or ()
+    output, after = options.get("output") or (), options.get("after")
     spec = JobSpec(
         dataset=normalize_dataset(dataset),
+        secondary=normalize_dataset(secondary) if (secondary := options.get("secondary")) else (),
+        after=tuple(map(str, [after] if isinstance(after, int | str) else after or ())),
         kind=kind,
-        site=options.get("site"),
         name=options.get("name"),
         label=options.get("label"),
-        worker_count=_check_count("workers", options.get("workers")),
         process_count=_check_count("processes", options.get("processes")),
         files_per_task=_check_count("files_per_task", options.get("files_per_task")),
-        cpu_count=_check_count("cpus", options.get("cpus")),
-        rate=_parse_optional(parse_rate, options.get("rate")),
-        time_limit=_parse_optional(parse_duration, options.get("time")),
-        output_size=_parse_optional(parse_size, options.get("output_size")),
-        memory_size=_parse_optional(parse_size, options.get("memory")),
         output_globs=tuple(map(_check_output_glob, [output] if isinstance(output, str) else output)),
         on_revoke=RevokePolicy(policy),
         allow_incomplete=bool(options.get("allow_incomplete")),
+        **msgspec.structs.asdict(_parse_resources(options)),
     )
     if kind != JobKind.COMPUTE:
         return spec
@@ -101,6 +108,28 @@ def build_job_spec(
         command=_check_command(command, directory, environment),
         working_directory=directory,
         environment=environment,
+    )
+
+
+def build_resource_changes(options: RetryOptions) -> ResourceChanges:
+    _check_option_names(options, RetryOptions)
+    return _parse_resources(options)
+
+
+def _check_option_names(options: Mapping[str, object], options_type: type) -> None:
+    for option in options.keys() - options_type.__annotations__:
+        raise UsageError(f"unknown option {option!r}: the options are {', '.join(options_type.__annotations__)}")
+
+
+def _parse_resources(options: RetryOptions) -> ResourceChanges:
+    return ResourceChanges(
+        site=options.get("site"),
+        worker_count=_check_count("workers", options.get("workers")),
+        cpu_count=_check_count("cpus", options.get("cpus")),
+        rate=_parse_optional(parse_rate, options.get("rate")),
+        time_limit=_parse_optional(parse_duration, options.get("time")),
+        output_size=_parse_optional(parse_size, options.get("output_size")),
+        memory_size=_parse_optional(parse_size, options.get("memory")),
     )
 
 

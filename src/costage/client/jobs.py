@@ -5,8 +5,9 @@ import math
 import time
 from collections.abc import Generator, Iterator
 from types import TracebackType
-from typing import Self
+from typing import Self, Unpack
 
+from costage.client.job_spec import DatasetArgument, RetryOptions, build_resource_changes, normalize_dataset
 from costage.client.session import DEFAULT_CALL_TIMEOUT, Session
 from costage.model.errors import CostageTimeoutError, JobRefusedError, ReservationRevokedError, UnavailableError
 from costage.model.jobs import ANY_SITE, JobKind, JobState
@@ -44,9 +45,12 @@ class Job:
     def cancel(self) -> JobView:
         return self._update_status(CancelJob(str(self.id)))
 
-    def retry(self) -> "Job":
-        """Run the shares that did not complete again."""
-        return Job(self._session, self._session.call(RetryJob(str(self.id))))
+    def retry(self, *, exclude: DatasetArgument = (), **resources: Unpack[RetryOptions]) -> "Job":
+        """Run the unfinished tasks again, with the given `resources` and without the files of `exclude`."""
+        request = RetryJob(
+            str(self.id), build_resource_changes(resources), normalize_dataset(exclude) if exclude else ()
+        )
+        return Job(self._session, self._session.call(request))
 
     def wait(self, timeout: float | None = None) -> JobView:
         """Return the job's final status, whether or not it completed."""

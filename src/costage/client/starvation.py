@@ -36,7 +36,7 @@ _DESCRIPTIONS = {
     Cause.LOOKUP: "an agent to answer a lookup",
     Cause.MOUNT: "its mount process, which was not responding",
     Cause.ROUND_TRIP: "the round trips of opens and of random reads, which read-ahead cannot predict",
-    Cause.UNRESERVED: "a path outside the job's dataset, which has no reservation",
+    Cause.UNRESERVED: "a path outside the job's dataset, which has no reservation without --secondary",
 }
 _REASON_CODES = {Cause.ROUND_TRIP: "round_trips", Cause.UNRESERVED: "unreserved_read"}
 _SAMPLE_COUNT = round(SHORTFALL_WINDOW / SAMPLE_INTERVAL) + 1

@@ -71,10 +71,21 @@ class JobSpec(msgspec.Struct, frozen=True, omit_defaults=True):
     """The dataset may have incomplete outputs, and those of unfinished jobs."""
     working_directory: str = "/"
     environment: dict[str, str] = msgspec.field(default_factory=dict)
+    secondary: tuple[str, ...] = ()
+    """Like `dataset`, for files that any task may read and that belong to none."""
+    after: tuple[str, ...] = ()
+    """The ids or names of jobs that must complete first."""
+
+
+class ExcludedFile(msgspec.Struct, frozen=True, array_like=True):
+    index: int | None
+    """In `Job.file_ids` before any exclusion; None for a secondary file."""
+    file_id: int
+    size: int
 
 
 class Job(Record, frozen=True):
-    """The immutable part of a job, committed once."""
+    """The part of a job that changes only at a retry, and when its dependencies have completed."""
 
     job_id: int
     user: str
@@ -86,7 +97,7 @@ class Job(Record, frozen=True):
     """The requested rate of each worker."""
     time_limit: float
     file_ids: tuple[int, ...]
-    """In path order."""
+    """The dataset in path order, then the secondary files in path order. Empty while it waits for other jobs."""
     total_size: int
     submitted_at: float
     scopes: tuple[str, ...] = ()
@@ -99,6 +110,17 @@ class Job(Record, frozen=True):
     """The environment is stored apart from the state, and `spec` lacks it."""
     environment_digests: dict[int, int] = msgspec.field(default_factory=dict)
     """For a job with a name: by the keyed hash of each variable's name, that of its value."""
+    secondary_count: int = 0
+    after_ids: tuple[int, ...] = ()
+    excluded_files: tuple[ExcludedFile, ...] = ()
+    excluded_tasks: tuple[int, ...] = ()
+    """The tasks whose files are all excluded. They count as finished, and have no outputs."""
+    submitted_options: dict[str, str | int | float | None] = msgspec.field(default_factory=dict)
+    """The original values of the fields of `spec` that a retry has changed."""
+
+    @property
+    def primary_count(self) -> int:
+        return len(self.file_ids) - self.secondary_count
 
     @property
     def slot_count(self) -> int:

@@ -1,23 +1,43 @@
 """Which tasks of a job are finished. A task is one run of the command; a finished one never runs again."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
 from costage.model.jobs import Job, JobKind, JobState, JobStatus
+from costage.model.shares import split_shares, split_workers
 
 
 def count_tasks(job: Job) -> int:
     if job.spec.kind is not JobKind.COMPUTE:
         return 0
     if job.spec.files_per_task:
-        return -(-len(job.file_ids) // job.spec.files_per_task)
+        return -(-_count_original_files(job) // job.spec.files_per_task)
     return min(job.spec.process_count or job.worker_count, job.worker_count)
 
 
-def get_task_slice(files_per_task: int, task_index: int) -> slice:
-    """Return the positions of a task's files in `Job.file_ids`."""
-    return slice(task_index * files_per_task, (task_index + 1) * files_per_task)
+def _count_original_files(job: Job) -> int:
+    return job.primary_count + sum(file.index is not None for file in job.excluded_files)
+
+
+def list_original_indexes(job: Job) -> list[int]:
+    """Return the index that each file of the dataset had before any exclusion."""
+    excluded_indexes = {file.index for file in job.excluded_files}
+    return [index for index in range(_count_original_files(job)) if index not in excluded_indexes]
+
+
+def split_tasks(job: Job, sizes: Sequence[int]) -> list[list[int]]:
+    """Return each task's indexes into `Job.file_ids`, whose files have `sizes`. An exclusion moves no other file."""
+    indexes = {original: index for index, original in enumerate(list_original_indexes(job)[: len(sizes)])}
+    originals = range(_count_original_files(job))
+    tasks: Iterable[Sequence[int]]
+    if step := job.spec.files_per_task:
+        tasks = (originals[start : start + step] for start in originals[::step])
+    else:
+        size_table = {file.index: file.size for file in job.excluded_files} | dict(zip(indexes, sizes, strict=False))
+        thread_counts = split_workers(job.worker_count, job.spec.process_count or job.worker_count)
+        tasks = split_shares([size_table.get(original, 0) for original in originals], list(filter(None, thread_counts)))
+    return [[indexes[original] for original in task if original in indexes] for task in tasks]
 
 
 def _encode_mask(mask: int) -> bytes:

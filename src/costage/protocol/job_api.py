@@ -27,6 +27,10 @@ class JobView(msgspec.Struct, frozen=True, kw_only=True):
     rate: float
     time_limit: float
     file_count: int
+    """Without secondary and excluded files; 0 until the jobs in `after` have completed."""
+    secondary_file_count: int = 0
+    excluded_file_count: int = 0
+    after: tuple[int, ...] = ()
     total_size: int
     staged_size: int
     submitted_at: float
@@ -99,8 +103,22 @@ class ReleaseReservation(JobChangeRequest[JobView], frozen=True):
     """Complete a job of the kind RESERVE."""
 
 
+class ResourceChanges(msgspec.Struct, frozen=True):
+    """Fields of `JobSpec`. None keeps the job's value."""
+
+    site: str | None = None
+    worker_count: int | None = None
+    rate: float | None = None
+    time_limit: float | None = None
+    cpu_count: int | None = None
+    memory_size: int | None = None
+    output_size: int | None = None
+
+
 class RetryJob(JobChangeRequest[JobView], frozen=True):
-    pass
+    resources: ResourceChanges = ResourceChanges()
+    exclude: tuple[str, ...] = ()
+    """Directories, files, globs or dataset names."""
 
 
 class LogChunk(msgspec.Struct, frozen=True):

@@ -23,6 +23,7 @@ def select_superseded_outputs(state: ClusterState, job_id: int | None, outputs: 
     if (status := state.job_statuses.get(job_id or 0)) is None or not status.attempt:
         return []
     indexes: set[int | None] = set(list_unfinished_tasks(state.jobs[status.job_id], status))
+    indexes.update(state.jobs[status.job_id].excluded_tasks)
     if len(indexes) == count_tasks(state.jobs[status.job_id]):
         indexes.add(None)
     return [

@@ -8,8 +8,8 @@ from costage.model.config import SNAPSHOT_FILE_VARIABLE
 from costage.model.errors import PathNotFoundError
 from costage.model.jobs import Job
 from costage.model.paths import get_job_output_directory
-from costage.model.shares import split_shares, split_workers
-from costage.model.tasks import count_tasks, get_task_slice
+from costage.model.shares import split_workers
+from costage.model.tasks import count_tasks, split_tasks
 from costage.store.namespace import Namespace
 from costage.worker.job_directory import JobDirectory, Launch, Share
 
@@ -27,11 +27,8 @@ def build_shares(job: Job, attempt: Attempt, namespace: Namespace) -> list[Share
     files = list(namespace.get_files(job.file_ids).values())
     if missing_count := len(job.file_ids) - len(files):
         raise PathNotFoundError(f"{missing_count} input files were removed or overwritten after the job's submission")
-    if files_per_task := job.spec.files_per_task:
-        paths = [file.path for file in files]
-        return [Share(index, 1, paths[get_task_slice(files_per_task, index)]) for index in attempt.share_indexes]
-    thread_counts = split_workers(job.worker_count, count_tasks(job))
-    shares = split_shares([file.size for file in files], thread_counts)
+    shares = split_tasks(job, [file.size for file in files])
+    thread_counts = [1] * len(shares) if job.spec.files_per_task else split_workers(job.worker_count, len(shares))
     return [
         Share(index, thread_counts[index], [files[file_index].path for file_index in shares[index]])
         for index in attempt.share_indexes

@@ -166,6 +166,6 @@ class Booker:
 
     def grant_tasks(self, booking: Booking, window: Staging, width: int) -> None:
         table, proposal, job_input = self.lifecycle.table, window.proposal, window.proposal.job_input
-        is_ready = job_input.sum_by_task(proposal.find_missing_files(self.index) | (proposal.sources == 0)) == 0
+        is_ready = job_input.find_covered_tasks(~proposal.find_missing_files(self.index) & (proposal.sources > 0))
         table.grant_tasks(booking, width, is_ready)
         self.update_booking(booking, window, math.ceil(is_ready.sum() / width) if width else 1)

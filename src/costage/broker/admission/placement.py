@@ -87,7 +87,9 @@ class Placer:
     ) -> Proposal:
         """Return `window` with further tasks, all of whose files are eligible. Each task has one source."""
         job_input, job, sources = window.job_input, window.job, window.sources.copy()
-        tasks = np.flatnonzero(job_input.sum_by_task(~is_eligible | (sources > 0)) == 0)
+        is_open = job_input.find_covered_tasks(np.where(sources > 0, job_input.is_secondary, is_eligible))
+        is_open[list(job.excluded_tasks)] = False
+        tasks = np.flatnonzero(is_open)
         if not len(tasks):
             return window
         reachable, local_bit = self._index.get_reachable(job_input.file_ids), self._index.site_bits[window.site]
@@ -101,10 +103,11 @@ class Placer:
         tasks = tasks[: max(spare_count, max_count - job_input.count_readers(sources > 0))]
         for source, budget in self._iterate_steps(job, window.site, held, get_budget) if len(tasks) else ():
             bit = self._index.site_bits[source]
-            footprints = job_input.sum_by_task(
-                self._cache.compute_footprints(source, job_input.sizes) * (held & bit == 0)
-            )[tasks]
-            is_placed = (footprints == 0) | (footprints.cumsum() <= budget)
+            new_sizes = self._cache.compute_footprints(source, job_input.sizes) * (held & bit == 0)
+            footprints = job_input.sum_by_task(new_sizes)[tasks]
+            # The secondary files enter the window with its first task.
+            shared_size = new_sizes[job_input.is_secondary & (sources == 0)].sum()
+            is_placed = (footprints + shared_size == 0) | (footprints.cumsum() + shared_size <= budget)
             if (reader_limit := get_reader_limit(source) + 1e-9) < 1:
                 continue
             if source != window.site:
@@ -113,7 +116,7 @@ class Placer:
                 is_placed &= is_placed.cumsum() + job_input.count_readers(sources == bit) <= task_limit
             is_selected = np.zeros(count_tasks(job), np.bool_)
             is_selected[tasks[is_placed]] = True
-            sources[job_input.expand_tasks(is_selected)] = bit
+            sources[job_input.expand_tasks(is_selected) & (sources == 0)] = bit
             if not len(tasks := tasks[~is_placed]):
                 break
         return build_proposal(self._index, job_input, window.site, sources)

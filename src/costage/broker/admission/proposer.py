@@ -100,7 +100,7 @@ class Proposer:
     def select_tasks(self, window: Proposal, is_kept: Booleans) -> Proposal:
         """Return `window` with only the tasks all of whose files are kept."""
         job_input = window.job_input
-        sources = window.sources * job_input.expand_tasks(job_input.sum_by_task(~is_kept) == 0)
+        sources = window.sources * job_input.expand_tasks(job_input.find_covered_tasks(is_kept))
         return (
             window
             if (sources == window.sources).all()

@@ -196,7 +196,7 @@ class Stager:
 
     def abandon_files(self, job_file_ids: Sequence[int]) -> None:
         index, file_ids = self._index, np.array(job_file_ids, np.int64)
-        index.extend_columns(int(file_ids.max()))
+        index.extend_columns(int(file_ids.max(initial=0)))
         is_in_transfer = (index.pending[file_ids] | index.incomplete[file_ids] > 0) | index.is_recalling[file_ids]
         self._abandoned_ids.update(file_ids[is_in_transfer].tolist())
 

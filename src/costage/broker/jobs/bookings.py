@@ -49,6 +49,8 @@ def build_proposal(index: ReplicaIndex, job_input: JobInput, site: str, sources:
         source: SourceUse(int(job_input.sizes[selection].sum()), job_input.count_readers(selection))
         for source, selection in selections.items()
     }
+    for source in index.list_sites(sources[job_input.primary_count :]) if job_input.job.secondary_count else ():
+        uses[source] = SourceUse(uses[source].size, job_input.count_readers(sources > 0))
     return Proposal(job_input, site, sources, uses)
 
 

@@ -13,6 +13,7 @@ from costage.model.jobs import Job, JobKind, JobStatus
 from costage.model.records import FileInfo
 from costage.model.shares import split_shares, split_workers
 from costage.model.state import Change
+from costage.model.tasks import count_tasks, list_original_indexes, split_tasks
 from costage.store.file_columns import FileColumns
 
 _MAX_UNEVEN_FILE_COUNT = 10
@@ -20,7 +21,7 @@ _MAX_UNEVEN_FILE_COUNT = 10
 
 
 class JobInput:
-    """One attempt of a job. All arrays are in path order."""
+    """One attempt of a job. All arrays are in the order of `Job.file_ids`."""
 
     def __init__(self, job: Job, files: FileColumns, process_indexes: Sequence[int] | None = None) -> None:
         self.job = job
@@ -29,6 +30,7 @@ class JobInput:
         self.content_ids: Integers = files.rows["content_id"].copy()
         self.positions: Integers = files.rows["position"].copy()
         self.cartridge_indexes: Integers = files.rows["cartridge"].copy()
+        self.primary_count = min(job.primary_count, len(self.sizes))
         self.cartridges = list(filter(None, files.cartridges))
         if len(self.cartridges) < len(files.cartridges):
             indexes: dict[str, int] = {}
@@ -46,7 +48,7 @@ class JobInput:
     def process_indexes(self) -> Integers:
         """The process whose share holds each file."""
         indexes = np.zeros(len(self.sizes), np.int64)
-        for process_index, share in enumerate(split_shares(self.sizes.tolist(), self._thread_counts)):
+        for process_index, share in enumerate(split_tasks(self.job, self.sizes.tolist())):
             indexes[share] = process_index
         return indexes
 
@@ -55,13 +57,13 @@ class JobInput:
         """The likely file indexes of each worker; empty unless each has only a few files."""
         if (
             self.job.spec.files_per_task
-            or not self.job.worker_count <= len(self.sizes) <= _MAX_UNEVEN_FILE_COUNT * self.job.worker_count
+            or not self.job.worker_count <= self.primary_count <= _MAX_UNEVEN_FILE_COUNT * self.job.worker_count
         ):
             return []
         return [
             indexes[share]
             for process_index, thread_count in enumerate(self._thread_counts)
-            for indexes in [np.flatnonzero(self.process_indexes == process_index)]
+            for indexes in [np.flatnonzero(self.process_indexes[: self.primary_count] == process_index)]
             for share in filter(None, split_shares(self.sizes[indexes].tolist(), [1] * thread_count))
         ]
 
@@ -76,28 +78,46 @@ class JobInput:
     @property
     def _has_shares(self) -> bool:
         """False if the shares do not predict who reads a file, so that every worker may."""
-        return self.job.spec.kind is JobKind.COMPUTE and len(self.sizes) >= len(self._thread_counts)
+        return self.job.spec.kind is JobKind.COMPUTE and self.primary_count >= len(self._thread_counts)
 
     def _count_threads(self, selection: Booleans) -> Integers:
         file_counts = np.bincount(self.process_indexes[selection], minlength=len(self._thread_counts))
         # Workers read whole files, unless there are more workers than files.
-        readers_per_file = 1 if len(self.sizes) >= self.job.worker_count else self.job.worker_count
+        readers_per_file = 1 if self.primary_count >= self.job.worker_count else self.job.worker_count
         thread_counts: Integers = np.minimum(file_counts * readers_per_file, self._active_thread_counts)
         return thread_counts
 
+    @cached_property
+    def is_secondary(self) -> Booleans:
+        return np.arange(len(self.sizes)) >= self.primary_count
+
+    @cached_property
+    def _task_indexes(self) -> Integers:
+        """The task of each file of the dataset, for a job with `files_per_task`."""
+        job, count = self.job, self.primary_count
+        indexes = np.array(list_original_indexes(job)[:count], np.int64) if job.excluded_files else np.arange(count)
+        return indexes // (job.spec.files_per_task or 1)
+
     def sum_by_task(self, values: Integers | Booleans) -> Integers:
-        """Only for a job with `files_per_task`, like `expand_tasks`."""
-        return np.add.reduceat(values, np.arange(0, len(values), self.job.spec.files_per_task), dtype=np.int64)
+        """Only for a job with `files_per_task`, like `expand_tasks`. Secondary files do not count."""
+        return np.bincount(self._task_indexes, values[: self.primary_count], count_tasks(self.job)).astype(np.int64)
 
     def expand_tasks(self, is_selected: Booleans) -> Booleans:
-        """Return which files belong to the selected tasks."""
-        return is_selected[np.arange(len(self.sizes)) // (self.job.spec.files_per_task or 1)]
+        """Return which files the selected tasks need: their own, and the secondary ones."""
+        selection = is_selected[self._task_indexes]
+        return np.append(selection, np.full(len(self.sizes) - self.primary_count, selection.any()))
+
+    def find_covered_tasks(self, selection: Booleans) -> Booleans:
+        """Return which tasks need only selected files."""
+        is_covered: Booleans = (self.sum_by_task(~selection) == 0) & selection[self.primary_count :].all()
+        return is_covered
 
     def count_readers(self, selection: Booleans) -> int:
         """Return how many workers may read the selected files, which are at least one, at the same time."""
+        has_secondary = bool(selection[self.primary_count :].any())
         if self.job.spec.files_per_task:
-            return int(np.count_nonzero(self.sum_by_task(selection)))
-        if selection.all() or not self._has_shares:
+            return max(int(np.count_nonzero(self.sum_by_task(selection))), has_secondary)
+        if has_secondary or selection.all() or not self._has_shares:
             return self.worker_count
         return int(self._count_threads(selection).sum())
 
@@ -107,6 +127,7 @@ class JobInput:
             return selection
         if not self._has_shares:
             return np.zeros_like(selection)
+        selection = selection & ~self.is_secondary
         placed_counts = self._count_threads(is_placed)
         new_counts = self._count_threads(selection | is_placed) - placed_counts
         is_allowed: Booleans = (new_counts == 0) | (new_counts.cumsum() + placed_counts.sum() <= reader_limit)
@@ -140,6 +161,8 @@ class JobInputs:
     def _observe_change(self, old: Change | None, new: Change | None) -> None:
         if isinstance(new, JobStatus) and (new.state.is_final or (isinstance(old, JobStatus) and old.state.is_final)):
             self.discard_input(new.job_id)
+        elif isinstance(old, Job):
+            self.discard_input(old.job_id)
 
     def __contains__(self, job_id: int) -> bool:
         return job_id in self._inputs
@@ -156,6 +179,6 @@ class JobInputs:
             state = self._context.state
             job = state.jobs[job_id]
             files = self._context.namespace.get_columns(job.file_ids)
-            self._index.extend_columns(max(job.file_ids))
+            self._index.extend_columns(max(job.file_ids, default=0))
             self.add_input(JobInput(job, files, state.job_statuses[job_id].worker_indexes))
         return self._inputs[job_id]

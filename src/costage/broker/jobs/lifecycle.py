@@ -9,12 +9,13 @@ from costage.broker.context import BrokerContext
 from costage.broker.jobs.bookings import Booking, BookingTable
 from costage.broker.jobs.fair_share import FairShare
 from costage.broker.jobs.inputs import JobInput
-from costage.broker.jobs.reasons import Assessment, Reason
+from costage.broker.jobs.reasons import Assessment, Reason, Wait
 from costage.broker.jobs.runtimes import RuntimePredictor
 from costage.broker.tasks import merge_task_results
 from costage.model.jobs import (
     OVERRUN_CODE,
     TASKS_LOST_CODE,
+    Job,
     JobKind,
     JobState,
     JobStatus,
@@ -41,17 +42,32 @@ class JobLifecycle:
         self.runtimes = RuntimePredictor()
         self.notice_observers: list[Callable[[float, Booking, Notice], None]] = []
         self.assessments: dict[int, Assessment] = {}
-        self.queued_ids = {job_id for job_id, status in self._statuses.items() if status.state is JobState.QUEUED}
+        self.queued_ids: set[int] = set()
+        self.blocked_ids: set[int] = set()
+        """Queued jobs that have nothing to plan, and so are not in `queued_ids`. `JobDependencies` advances them."""
+        for status in self._statuses.values():
+            self._observe_change(None, status)
         self._context.state.observers.append(self._observe_change)
 
     def _observe_change(self, old: Change | None, new: Change | None) -> None:
         if isinstance(new, JobStatus) and not (isinstance(old, JobStatus) and old.state is new.state):
-            (self.queued_ids.add if new.state is JobState.QUEUED else self.queued_ids.discard)(new.job_id)
+            self.queued_ids.discard(new.job_id)
+            self.blocked_ids.discard(new.job_id)
+            if new.state is JobState.QUEUED:
+                job = self._context.state.jobs[new.job_id]
+                is_blocked = not job.file_ids or (job.excluded_tasks and not list_unfinished_tasks(job, new))
+                (self.blocked_ids if is_blocked else self.queued_ids).add(new.job_id)
             self.assessments.pop(new.job_id, None)
 
     def _set_state(self, job_id: int, state: JobState, reason: Reason, **fields: object) -> None:
         status = self._statuses[job_id]
         self._context.apply(replace(status, state=state, reason_code=reason.code, reason=reason.text, **fields))
+
+    def unblock_job(self, job: Job) -> None:
+        """`job` has the files that its dataset matches now that its dependencies have completed."""
+        self._context.apply(job)
+        self._set_state(job.job_id, JobState.QUEUED, Reason(str(Wait.PLANNING), "its dependencies have completed"))
+        self._observe_change(None, self._statuses[job.job_id])
 
     def admit_job(self, booking: Booking) -> None:
         self.table.commit_plan(booking, booking.plan)
@@ -75,7 +91,7 @@ class JobLifecycle:
     def _has_finished_all_tasks(self, job_id: int) -> bool:
         """Such a job has its whole result, so a revocation, a cancellation or the loss of its site comes too late."""
         job = self._context.state.jobs[job_id]
-        return job.spec.kind is JobKind.COMPUTE and not list_unfinished_tasks(job, self._statuses[job_id])
+        return count_tasks(job) > 0 and not list_unfinished_tasks(job, self._statuses[job_id])
 
     @staticmethod
     def _has_workers(booking: Booking) -> bool:
@@ -202,5 +218,5 @@ class JobLifecycle:
                 and not self._index.sealed[file_id]
                 and file_id in job_input.file_ids[self.table.find_needed_files(job_input)]
             ):
-                return Reason("recall_failed", failure.message)
+                return Reason("recall_failed", f"{failure.message}; `costage retry --exclude` runs the job without it")
         return None

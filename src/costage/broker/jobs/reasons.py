@@ -11,6 +11,7 @@ class Wait(enum.StrEnum):
     """What a job waits for. The value is its `reason_code`."""
 
     PLANNING = "planning"
+    DEPENDENCY = "dependency"
     STARTING = "starting"
     SLOTS = "slots"
     BANDWIDTH = "bandwidth"

@@ -4,6 +4,7 @@ import contextlib
 import re
 
 from costage.broker.context import BrokerContext
+from costage.broker.jobs.datasets import resolve_files
 from costage.model.errors import ConflictError, PathNotFoundError
 from costage.model.identity import Identity
 from costage.model.jobs import Job, JobSpec, JobStatus
@@ -20,14 +21,16 @@ def check_repetition(context: BrokerContext, identity: Identity, spec: JobSpec, 
     """Raise ConflictError if `spec` asks for other work than `job` does. Return the note for the submitter."""
     conflict = f"the name {spec.name!r} already belongs to job {job.job_id}, which has"
     for field in JobSpec.__struct_fields__:
-        if field != "environment" and getattr(job.spec, field) != getattr(spec, field):
+        if field != "environment" and job.submitted_options.get(field, getattr(job.spec, field)) != getattr(
+            spec, field
+        ):
             raise ConflictError(f"{conflict} a different {field.replace('_', ' ')}")
     # A script may have removed the inputs of a finished step before it is run again.
     with contextlib.suppress(PathNotFoundError):
-        files = context.namespace.resolve_columns(spec.dataset, identity, allow_incomplete=spec.allow_incomplete)
-        file_ids = files.rows["file_id"].tolist()
-        if set(file_ids) != set(job.file_ids):
-            new_count, lost_count = len(set(file_ids) - set(job.file_ids)), len(set(job.file_ids) - set(file_ids))
+        old_ids = {*job.file_ids, *(file.file_id for file in job.excluded_files)}
+        file_ids = old_ids and set(resolve_files(context.namespace, identity, spec).columns.rows["file_id"].tolist())
+        if file_ids != old_ids:
+            new_count, lost_count = len(file_ids - old_ids), len(old_ids - file_ids)
             raise ConflictError(
                 f"{conflict} different input files: the dataset has since gained {new_count} and lost {lost_count}"
             )

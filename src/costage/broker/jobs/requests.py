@@ -1,8 +1,6 @@
 """Users' requests about jobs."""
 
-import contextlib
 import itertools
-import posixpath
 from collections import deque
 from typing import Protocol
 
@@ -10,22 +8,34 @@ from msgspec.structs import replace
 
 from costage.broker.cache.replica_index import ReplicaIndex
 from costage.broker.context import BrokerContext, Handlers
+from costage.broker.jobs.datasets import check_access, resolve_files
+from costage.broker.jobs.dependencies import JobDependencies
 from costage.broker.jobs.inputs import JobInput
 from costage.broker.jobs.lifecycle import JobLifecycle
 from costage.broker.jobs.reasons import Assessment, Reason, Wait, WaitReason
 from costage.broker.jobs.repetitions import check_repetition
-from costage.broker.jobs.specs import MAX_NAME_LENGTH, build_job, check_output_size, validate_spec
+from costage.broker.jobs.retries import change_resources, exclude_files
+from costage.broker.jobs.specs import MAX_NAME_LENGTH, assign_files, build_job, check_output_size, validate_spec
 from costage.broker.tape.catalog_changes import update_replaced_inputs
-from costage.model.errors import AccessDeniedError, ConflictError, JobNotFoundError, QuotaExceededError, UsageError
+from costage.model.errors import ConflictError, JobNotFoundError, QuotaExceededError, UsageError
 from costage.model.identity import Identity
 from costage.model.jobs import Job, JobKind, JobState, JobStatus
-from costage.model.paths import get_job_output_directory, is_output_path
+from costage.model.paths import get_job_output_directory
 from costage.model.records import FileFailure
 from costage.model.segments import SegmentKind
 from costage.model.state import Change
-from costage.model.tasks import count_finished_tasks, count_tasks
+from costage.model.tasks import count_finished_tasks, count_tasks, list_unfinished_tasks
 from costage.protocol.admin_api import SetJobPriority
-from costage.protocol.job_api import CancelJob, GetJob, JobView, ListJobs, ReleaseReservation, RetryJob, SubmitJob
+from costage.protocol.job_api import (
+    CancelJob,
+    GetJob,
+    JobView,
+    ListJobs,
+    ReleaseReservation,
+    ResourceChanges,
+    RetryJob,
+    SubmitJob,
+)
 from costage.store.environments import RETRY_WINDOW, may_run_again
 from costage.store.namespace import MAX_SCANNED_ENTRY_COUNT
 
@@ -58,6 +68,7 @@ class JobRequests:
         for job in self._state.jobs.values():
             self._observe_change(None, job)
         self._state.observers.append(self._observe_change)
+        self.dependencies = JobDependencies(context, lifecycle, self._resolve_blocked_job)
         self.handlers: Handlers = {
             SubmitJob: self._submit_job,
             GetJob: self._get_job,
@@ -88,33 +99,29 @@ class JobRequests:
             return found
         raise JobNotFoundError(f"no such job: {reference[:MAX_NAME_LENGTH]!r}")
 
-    def _check_access(self, identity: Identity, job: Job) -> None:
-        namespace, kind, end_ids = self._context.namespace, job.spec.kind, {job.file_ids[0], job.file_ids[-1]}
-        # A scope that covers the directory of all files covers each. Outputs may have been renamed or removed.
-        end_paths = [file.path for file in namespace.get_files(end_ids).values()]
-        directory = posixpath.commonpath(end_paths) if len(end_paths) == len(end_ids) else "/"
-        if directory != "/" and not is_output_path(directory):
-            with contextlib.suppress(AccessDeniedError):
-                identity.require_read(directory)
-                return identity.require_stage(directory)
-        sealed = self._index.sealed
-        for file in namespace.get_files(job.file_ids).values():
-            if kind is not JobKind.STAGE:
-                identity.require_read(file.path)
-            if kind is JobKind.STAGE or not sealed[file.file_id]:
-                identity.require_stage(file.path)
+    def _resolve_input(self, identity: Identity, job: Job) -> JobInput:
+        files = resolve_files(self._context.namespace, identity, job.spec)
+        job = assign_files(self._context.config, job, files, self._previewer.get_total_rate)
+        return self._check_input(identity, JobInput(job, files.columns))
+
+    def _resolve_blocked_job(self, job: Job) -> Job:
+        return self._resolve_input(Identity(job.user, job.scopes), job).job
+
+    def _check_input(self, identity: Identity, job_input: JobInput) -> JobInput:
+        check_access(self._context.namespace, self._index, identity, job_input.job)
+        self._previewer.check_job(job_input)
+        return job_input
 
     def _check_queue_length(self, user: str) -> None:
-        queued_ids = self._lifecycle.queued_ids
-        if len(queued_ids) >= MAX_QUEUED_JOB_COUNT:
+        groups = self._lifecycle.queued_ids, self._lifecycle.blocked_ids
+        if (count := sum(map(len, groups))) >= MAX_QUEUED_JOB_COUNT:
             raise QuotaExceededError(f"the queue is at its limit of {MAX_QUEUED_JOB_COUNT} jobs")
         limit = MAX_QUEUED_JOB_COUNT_PER_USER
-        if len(queued_ids) >= limit and sum(self._state.jobs[job_id].user == user for job_id in queued_ids) >= limit:
+        if count >= limit and sum(self._state.jobs[job_id].user == user for ids in groups for job_id in ids) >= limit:
             raise QuotaExceededError(f"{user} is at the limit of {limit} queued jobs")
 
     def _assess_submission(self, now: float, job_input: JobInput, is_dry_run: bool) -> Assessment:
-        """In a burst, check only that the job can ever run, and leave its estimate to the next planning round."""
-        self._previewer.check_job(job_input)
+        """In a burst, leave the estimate to the next planning round."""
         self._submission_times.append(now)
         # An overloaded broker falls below the rate, and previews would then slow it further.
         window = _LONG_BURST_WINDOW if len(self._lifecycle.queued_ids) > LONG_QUEUE_JOB_COUNT else 1.0
@@ -132,24 +139,23 @@ class JobRequests:
             note = check_repetition(self._context, identity, request.spec, *found)
             return replace(self._build_view(*found), repetition_note=note)
         self._check_queue_length(identity.user)
-        files = self._context.namespace.resolve_columns(
-            request.spec.dataset, identity, allow_incomplete=request.spec.allow_incomplete
-        )
-        job = build_job(now, self._context, identity, request, files, self._previewer.get_total_rate)
-        self._index.extend_columns(max(job.file_ids))
-        self._check_access(identity, job)
+        after_ids = {self._require_readable_job(identity, reference)[0].job_id for reference in request.spec.after}
+        job = replace(build_job(now, self._context, identity, request), after_ids=tuple(sorted(after_ids)))
         check_output_size(self._context, job)
         job, environment_entries = self._context.environment_cipher.detach_environment(job)
-        job_input = JobInput(job, files)
-        assessment = self._assess_submission(now, job_input, request.is_dry_run)
+        job_input, assessment = None, Assessment(self.dependencies.find_wait_reason(job))
+        if not assessment.reason:
+            job_input = self._resolve_input(identity, job)
+            job, assessment = job_input.job, self._assess_submission(now, job_input, request.is_dry_run)
         code, text = assessment.reason or ("", "")
         status = JobStatus(job.job_id, JobState.QUEUED, str(code), text)
         if not request.is_dry_run:
             self._context.unsaved_environments |= environment_entries
             self._context.apply(job)
             self._context.apply(status)
-            self._lifecycle.table.inputs.add_input(job_input)
-            self._lifecycle.assessments[job.job_id] = assessment
+            if job_input:
+                self._lifecycle.table.inputs.add_input(job_input)
+                self._lifecycle.assessments[job.job_id] = assessment
         return self._build_view(job, status, assessment)
 
     @staticmethod
@@ -157,10 +163,14 @@ class JobRequests:
         """A token with only storage scopes may stage, and so may follow and cancel its staging."""
         return job.spec.kind is JobKind.STAGE and job.user == identity.user
 
-    def _get_job(self, now: float, identity: Identity, request: GetJob) -> JobView:
-        job, status = self._require_job(identity, request.job)
+    def _require_readable_job(self, identity: Identity, reference: str) -> tuple[Job, JobStatus]:
+        job, status = self._require_job(identity, reference)
         if not self._is_own_staging(identity, job):
             identity.require_jobs("read", job.user)
+        return job, status
+
+    def _get_job(self, now: float, identity: Identity, request: GetJob) -> JobView:
+        job, status = self._require_readable_job(identity, request.job)
         return self._build_view(job, status)
 
     def _list_jobs(self, now: float, identity: Identity, request: ListJobs) -> list[JobView]:
@@ -222,8 +232,19 @@ class JobRequests:
         self._check_queue_length(job.user)
         last_attempt = self._find_last_saving_attempt(job)
         job, status = update_replaced_inputs(self._context.namespace, job, status)
-        self._index.extend_columns(max(job.file_ids))
-        self._check_access(identity, job)
+        if request.exclude:
+            job, status = exclude_files(self._context.namespace, identity, job, status, request.exclude)
+        job = change_resources(self._context, job, request.resources)
+        check_access(self._context.namespace, self._index, identity, job)
+        check_output_size(self._context, job)
+        if job.file_ids and request.resources != ResourceChanges():
+            indexes = None if job.spec.files_per_task else list_unfinished_tasks(job, status) or None
+            job_input = JobInput(job, self._context.namespace.get_columns(job.file_ids), indexes)
+            if (
+                len(job_input.file_ids) == len(job.file_ids)
+                and self._lifecycle.table.find_needed_files(job_input).any()
+            ):
+                self._previewer.check_job(job_input)
         if self._state.jobs.get(job.job_id) is not job:
             self._context.apply(job)
             self._context.apply(status)
@@ -231,9 +252,11 @@ class JobRequests:
             self._context.remove_record(FileFailure, file_id)
         if last_attempt > status.attempt:
             self._context.apply(status := replace(status, attempt=last_attempt))
+        reason = Reason("retry", f"attempt {status.attempt + 2}, after the job was {status.state}")
+        code, text = self.dependencies.find_wait_reason(job) or reason
         self._lifecycle.requeue_job(
             job.job_id,
-            Reason("retry", f"attempt {status.attempt + 2}, after the job was {status.state}"),
+            Reason(str(code), text),
             retry_id=request.condition.request_id,
             notices=(),
         )
@@ -278,7 +301,10 @@ class JobRequests:
             worker_count=job.worker_count,
             rate=job.rate,
             time_limit=job.time_limit,
-            file_count=len(job.file_ids),
+            file_count=job.primary_count,
+            secondary_file_count=job.secondary_count,
+            excluded_file_count=len(job.excluded_files),
+            after=job.after_ids,
             total_size=job.total_size,
             staged_size=assessment.staged_size,
             submitted_at=job.submitted_at,

@@ -6,6 +6,8 @@ from collections.abc import Callable
 import msgspec
 
 from costage.broker.context import BrokerContext
+from costage.broker.jobs.datasets import JobFiles
+from costage.model.config import ClusterConfig
 from costage.model.errors import JobRefusedError, UsageError
 from costage.model.identity import Identity
 from costage.model.jobs import ANY_SITE, Job, JobKind, JobSpec
@@ -13,7 +15,6 @@ from costage.model.paths import get_job_output_directory
 from costage.model.shares import list_placeholders
 from costage.model.units import format_size
 from costage.protocol.job_api import SubmitJob
-from costage.store.file_columns import FileColumns
 
 DEFAULT_WORKER_COUNT = 20
 DEFAULT_RATE = 50e6
@@ -21,8 +22,9 @@ MIN_DEFAULT_TIME_LIMIT = 3600.0
 MAX_WORKER_COUNT = 100_000
 MAX_TIME_LIMIT = 365 * 86400.0
 MAX_NAME_LENGTH = 256
+MAX_DEPENDENCY_COUNT = 1000
 MAX_COMMAND_SIZE = 512 * 1024
-"""The limit on everything in a specification but its dataset."""
+"""The limit on everything in a specification but its datasets."""
 
 
 def validate_spec(spec: JobSpec) -> None:
@@ -45,12 +47,16 @@ def validate_spec(spec: JobSpec) -> None:
             raise UsageError(f"invalid job {name} {text[:40]!r}: expected 1 to {MAX_NAME_LENGTH} printable characters")
     if spec.name and spec.name.isdecimal():
         raise UsageError(f"invalid job name {spec.name!r}: a number would be taken for a job id")
+    if len(spec.after) > MAX_DEPENDENCY_COUNT:
+        raise UsageError(f"--after names {len(spec.after)} jobs, above the limit of {MAX_DEPENDENCY_COUNT}")
     for pattern in spec.output_globs:
         if not pattern or pattern.startswith("/") or ".." in pattern.split("/"):
             raise UsageError(f"invalid output pattern {pattern!r}: expected a relative path without '..'")
     if spec.kind is JobKind.COMPUTE and not spec.command:
         raise UsageError("the job has no command")
-    if (size := len(msgspec.msgpack.encode(msgspec.structs.replace(spec, dataset=())))) > MAX_COMMAND_SIZE:
+    if (
+        size := len(msgspec.msgpack.encode(msgspec.structs.replace(spec, dataset=(), secondary=())))
+    ) > MAX_COMMAND_SIZE:
         raise UsageError(f"the command and environment take {size} bytes, above the limit of {MAX_COMMAND_SIZE}")
 
 
@@ -73,49 +79,56 @@ def _choose_job_id(context: BrokerContext, user: str) -> int:
     return job_id
 
 
-def build_job(
-    now: float,
-    context: BrokerContext,
-    identity: Identity,
-    request: SubmitJob,
-    files: FileColumns,
-    get_total_rate: Callable[[str, int], float],
-) -> Job:
-    """`get_total_rate` gives a rate that is feasible for a site and a dataset size."""
-    config, spec = context.config, request.spec
-    site = _choose_site(context, identity.user, request)
-    sites = [item for item in config.sites if site in (item.name, ANY_SITE)]
-    largest_site = max(sites, key=lambda item: item.slots)
-    slots_per_worker = max(
-        (item.count_slots(spec.cpu_count, spec.memory_size) for item in sites if item.slots), default=1
-    )
-    total_size = sum(files.rows["size"].tolist())
-    total_rate = get_total_rate(largest_site.name, total_size)
-    slot_count = largest_site.slots // slots_per_worker if spec.kind is JobKind.COMPUTE else math.inf
-    default_count = int(
-        min(DEFAULT_WORKER_COUNT, len(files.rows), slot_count, total_rate / (spec.rate or DEFAULT_RATE))
-    )
-    worker_count = spec.worker_count or max(default_count, spec.process_count or 1)
-    # Such a command does not run for an empty share, and `COSTAGE_WORKER_COUNT` must count the processes that do.
-    needs_files = {"file", "files"} & set(list_placeholders(spec.command))
-    if needs_files and (spec.process_count or worker_count) > len(files.rows):
-        worker_count = len(files.rows)
-    if spec.files_per_task:
-        worker_count = min(worker_count, -(-len(files.rows) // spec.files_per_task))
-    rate = spec.rate or float(max(int(min(DEFAULT_RATE, total_rate / worker_count)), 1))
+def count_worker_slots(config: ClusterConfig, site: str, spec: JobSpec) -> int:
+    sites = [item for item in config.sites if item.slots and site in (item.name, ANY_SITE)]
+    return max((item.count_slots(spec.cpu_count, spec.memory_size) for item in sites), default=1)
+
+
+def build_job(now: float, context: BrokerContext, identity: Identity, request: SubmitJob) -> Job:
+    """Return the job without its files, and without the defaults that depend on them."""
+    spec, site = request.spec, _choose_site(context, identity.user, request)
     return Job(
-        job_id=0 if request.is_dry_run else _choose_job_id(context, identity.user),
+        job_id=0 if request.is_dry_run else context.state.next_job_id,
         user=identity.user,
         scopes=identity.scopes,
         spec=spec,
         site=site,
+        worker_count=spec.worker_count or spec.process_count or 1,
+        rate=spec.rate or DEFAULT_RATE,
+        time_limit=spec.time_limit or MIN_DEFAULT_TIME_LIMIT,
+        file_ids=(),
+        total_size=0,
+        submitted_at=now,
+        slots_per_worker=count_worker_slots(context.config, site, spec),
+    )
+
+
+def assign_files(config: ClusterConfig, job: Job, files: JobFiles, get_total_rate: Callable[[str, int], float]) -> Job:
+    """`get_total_rate` gives a rate that is feasible for a site and a dataset size."""
+    spec, rows = job.spec, files.columns.rows
+    largest_site = max(
+        (item for item in config.sites if job.site in (item.name, ANY_SITE)), key=lambda item: item.slots
+    )
+    file_count, total_size = len(rows) - files.secondary_count, sum(rows["size"].tolist())
+    total_rate = get_total_rate(largest_site.name, total_size)
+    slot_count = largest_site.slots // job.slots_per_worker if spec.kind is JobKind.COMPUTE else math.inf
+    default_count = int(min(DEFAULT_WORKER_COUNT, file_count, slot_count, total_rate / (spec.rate or DEFAULT_RATE)))
+    worker_count = spec.worker_count or max(default_count, spec.process_count or 1)
+    # Such a command does not run for an empty share, and `COSTAGE_WORKER_COUNT` must count the processes that do.
+    needs_files = {"file", "files"} & set(list_placeholders(spec.command))
+    if needs_files and (spec.process_count or worker_count) > file_count:
+        worker_count = file_count
+    if spec.files_per_task:
+        worker_count = min(worker_count, -(-file_count // spec.files_per_task))
+    rate = spec.rate or float(max(int(min(DEFAULT_RATE, total_rate / worker_count)), 1))
+    return msgspec.structs.replace(
+        job,
         worker_count=worker_count,
         rate=rate,
         time_limit=spec.time_limit or max(MIN_DEFAULT_TIME_LIMIT, 4 * total_size / (worker_count * rate)),
-        file_ids=tuple(files.rows["file_id"].tolist()),
+        file_ids=tuple(rows["file_id"].tolist()),
         total_size=total_size,
-        submitted_at=now,
-        slots_per_worker=slots_per_worker,
+        secondary_count=files.secondary_count,
     )
 
 

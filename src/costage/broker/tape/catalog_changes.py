@@ -9,6 +9,7 @@ from costage.broker.tape.queue import TapeQueue
 from costage.model.jobs import Job, JobStatus
 from costage.model.records import FileFailure, Recall
 from costage.model.segments import SegmentKind
+from costage.model.tasks import encode_task_set
 from costage.store.namespace import Namespace
 
 _BATCH_SIZE = 2000
@@ -69,4 +70,6 @@ def update_replaced_inputs(namespace: Namespace, job: Job, status: JobStatus) ->
         return job, status
     file_ids = tuple(new_ids.get(file_id, file_id) for file_id in job.file_ids)
     job = replace(job, file_ids=file_ids, total_size=int(namespace.get_columns(file_ids).rows["size"].sum()))
-    return job, replace(status, finished_tasks=b"", worker_indexes=None, failed_worker_indexes=())
+    return job, replace(
+        status, finished_tasks=encode_task_set(job.excluded_tasks), worker_indexes=None, failed_worker_indexes=()
+    )

@@ -1,0 +1,61 @@
+"""Queued jobs that wait for other jobs, and have no files until then."""
+
+from collections.abc import Callable
+
+from costage.broker.context import BrokerContext
+from costage.broker.jobs.lifecycle import JobLifecycle
+from costage.broker.jobs.reasons import Reason, Wait, WaitReason
+from costage.model.errors import CostageError, JobRefusedError, UnavailableError
+from costage.model.jobs import Job, JobState, JobStatus
+from costage.model.state import Change
+
+_BATCH_SIZE = 8
+"""The jobs that one tick examines. Each may need the resolution of a dataset."""
+
+
+class JobDependencies:
+    def __init__(self, context: BrokerContext, lifecycle: JobLifecycle, resolve_job: Callable[[Job], Job]) -> None:
+        self._context, self._lifecycle, self._resolve_job = context, lifecycle, resolve_job
+        self._due_ids = set(lifecycle.blocked_ids)
+        context.state.observers.append(self._observe_change)
+
+    def _observe_change(self, old: Change | None, new: Change | None) -> None:
+        jobs, blocked_ids = self._context.state.jobs, self._lifecycle.blocked_ids
+        if isinstance(new, JobStatus) and new.job_id in blocked_ids:
+            self._due_ids.add(new.job_id)
+        elif isinstance(new, JobStatus) and new.state.is_final:
+            self._due_ids.update(job_id for job_id in blocked_ids if new.job_id in jobs[job_id].after_ids)
+
+    def _get_incomplete_states(self, job: Job) -> dict[int, JobState]:
+        """A job that a restore has lost counts as failed."""
+        found = {job_id: self._context.namespace.find_job(job_id) for job_id in job.after_ids}
+        states = {job_id: pair[1].state if pair else JobState.FAILED for job_id, pair in found.items()}
+        return {job_id: state for job_id, state in states.items() if state is not JobState.COMPLETED}
+
+    def find_wait_reason(self, job: Job) -> WaitReason | None:
+        names = ", ".join(f"job {job_id}" for job_id in self._get_incomplete_states(job))
+        return WaitReason(Wait.DEPENDENCY, f"waits for the completion of {names}") if names else None
+
+    def handle_tick(self, now: float) -> None:
+        self._due_ids &= self._lifecycle.blocked_ids
+        for job_id in sorted(self._due_ids - self._context.output_scan_cursors.keys())[:_BATCH_SIZE]:
+            self._examine_job(now, self._context.state.jobs[job_id])
+            self._due_ids.discard(job_id)
+
+    def _examine_job(self, now: float, job: Job) -> None:
+        if job.file_ids:
+            # A retry has excluded all remaining files, and the earlier attempt's outputs are now moved aside.
+            return self._lifecycle.end_job(now, job.job_id, JobState.COMPLETED)
+        states = self._get_incomplete_states(job)
+        if ended_id := next((job_id for job_id, state in states.items() if state.is_final), None):
+            text = f"it runs after job {ended_id}, which ended as {states[ended_id]}: retry that job, then this one"
+            self._lifecycle.end_job(now, job.job_id, JobState.FAILED, Reason("dependency_failed", text))
+        elif not states:
+            try:
+                self._lifecycle.unblock_job(self._resolve_job(job))
+            except UnavailableError:
+                raise
+            except JobRefusedError as error:
+                self._lifecycle.end_job(now, job.job_id, JobState.REFUSED, Reason("refused", str(error)))
+            except CostageError as error:
+                self._lifecycle.end_job(now, job.job_id, JobState.FAILED, Reason("invalid_dataset", str(error)))

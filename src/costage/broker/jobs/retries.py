@@ -1,0 +1,69 @@
+"""What a retry may change about a job: its resources, and the files of its unfinished tasks."""
+
+from msgspec.structs import asdict, replace
+
+from costage.broker.context import BrokerContext
+from costage.broker.jobs.specs import count_worker_slots, validate_spec
+from costage.model.errors import ConflictError, PathNotFoundError, UsageError
+from costage.model.identity import Identity
+from costage.model.jobs import ANY_SITE, ExcludedFile, Job, JobKind, JobStatus
+from costage.model.tasks import count_tasks, encode_task_set, list_original_indexes, list_unfinished_tasks, split_tasks
+from costage.protocol.job_api import ResourceChanges
+from costage.store.namespace import Namespace
+
+
+def change_resources(context: BrokerContext, job: Job, resources: ResourceChanges) -> Job:
+    if not (changes := {name: value for name, value in asdict(resources).items() if value is not None}):
+        return job
+    validate_spec(spec := replace(job.spec, **changes))
+    worker_count, site = resources.worker_count or job.worker_count, resources.site or job.site
+    if job.file_ids and spec.files_per_task:
+        worker_count = min(worker_count, count_tasks(job))
+    elif job.file_ids and spec.kind is JobKind.COMPUTE and worker_count != job.worker_count:
+        raise UsageError(
+            f"the {job.worker_count} workers of job {job.job_id} define its shares: "
+            "only a job with --files-per-task can be retried with other --workers"
+        )
+    return replace(
+        job,
+        spec=spec,
+        submitted_options={name: getattr(job.spec, name) for name in changes} | job.submitted_options,
+        site=site if site == ANY_SITE else context.config.get_site(site).name,
+        worker_count=worker_count,
+        rate=resources.rate or job.rate,
+        time_limit=resources.time_limit or job.time_limit,
+        slots_per_worker=count_worker_slots(context.config, site, spec),
+    )
+
+
+def exclude_files(
+    namespace: Namespace, identity: Identity, job: Job, status: JobStatus, dataset: tuple[str, ...]
+) -> tuple[Job, JobStatus]:
+    """Remove the files of `dataset` from the job. Every other file stays in its task."""
+    if len(sizes := namespace.get_columns(job.file_ids).rows["size"].tolist()) < len(job.file_ids):
+        raise ConflictError(f"{len(job.file_ids) - len(sizes)} input files of job {job.job_id} were removed")
+    paths = {file.file_id: file.path for file in namespace.resolve_dataset(dataset, identity, allow_incomplete=True)}
+    indexes = {index for index, file_id in enumerate(job.file_ids) if file_id in paths}
+    if not indexes and not any(file.file_id in paths for file in job.excluded_files):
+        raise PathNotFoundError(f"--exclude {dataset[0]} matches no input file of job {job.job_id}")
+    if indexes.issuperset(range(job.primary_count)):
+        raise UsageError(f"--exclude matches all {job.primary_count} files of job {job.job_id}")
+    tasks = split_tasks(job, sizes) if count_tasks(job) else []
+    finished_tasks = set(range(len(tasks))).difference(list_unfinished_tasks(job, status))
+    for task_index in sorted(finished_tasks):
+        for index in indexes.intersection(tasks[task_index]):
+            raise ConflictError(
+                f"cannot exclude {paths[job.file_ids[index]]}: it is in the result of the finished task {task_index}"
+            )
+    empty_tasks = {task_index for task_index, task in enumerate(tasks) if task and indexes.issuperset(task)}
+    original_indexes = [*list_original_indexes(job), *[None] * job.secondary_count]
+    excluded = [ExcludedFile(original_indexes[index], job.file_ids[index], sizes[index]) for index in sorted(indexes)]
+    job = replace(
+        job,
+        file_ids=tuple(file_id for file_id in job.file_ids if file_id not in paths),
+        total_size=job.total_size - sum(file.size for file in excluded),
+        secondary_count=job.secondary_count - sum(index >= job.primary_count for index in indexes),
+        excluded_files=(*job.excluded_files, *excluded),
+        excluded_tasks=(*job.excluded_tasks, *sorted(empty_tasks)),
+    )
+    return job, replace(status, finished_tasks=encode_task_set(finished_tasks | empty_tasks))
