@@ -138,6 +138,8 @@ def _run_job(run: Run, job: Job) -> JobResult:
             result.are_outputs_saved = _fetch_outputs(client, f"/outputs/{job.user}/{handle.id}", expected_size)
     except costage.CostageError as error:
         result.reason, result.end_time = repr(error), min(result.end_time, time.time())
+        if isinstance(error, costage.JobRefusedError):
+            result.state = "refused"
     return result
 
 
