@@ -5,6 +5,7 @@ import statistics
 from collections.abc import Callable
 
 from costage.model.errors import CostageError
+from costage.model.striping.geometry import MAX_PARITY_COUNT
 from costage.transfer.connection import ServerEndpoint
 from costage.transfer.read.parts import Fetch, Load, Ping, Request
 from costage.transfer.read.routes import RouteFinder
@@ -87,6 +88,10 @@ class StallDetector:
         """Compare the `delay` of a server's ping with those of other servers, which are pinged for that."""
         health, site = request.health, request.health.site
         witnesses = _list_other_servers(request)
+        # Behind a router with a short queue, only the pings of busy connections are late.
+        late_count = sum(now < self._routes.get_health(each).avoided_until for each in witnesses)
+        if site.round_trip and late_count >= MAX_PARITY_COUNT and now >= site.avoided_until:
+            site.avoided_until = now + _LINK_AVOIDANCE_TIME
         witnesses = [each for each in witnesses if self._routes.get_health(each).error is None][:_WITNESS_COUNT]
         for witness in witnesses:
             self._ping_server(now, witness, health.pinged_at)
