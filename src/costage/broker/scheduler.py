@@ -81,6 +81,7 @@ class Scheduler:
         self._complete_round: PlanningRound | None = None
         self._plan_times: dict[int, float] = {}
         self._next_round_time = self._next_staging_time = self._rest_end_time = self._round_start_time = now
+        self._next_search_time = now
         context.state.observers.append(self._observe_change)
         self._lifecycle.notice_observers.append(self._observe_notice)
 
@@ -184,7 +185,11 @@ class Scheduler:
                 self._prefetcher.feed_drives(now)
                 if self._active and self.stager.is_busy:
                     return
-            if not self._active and now >= max(self._next_round_time, self._rest_end_time):
+            is_round_due = now >= max(self._next_round_time, self._rest_end_time)
+            if not self._active and (not is_round_due or now >= self._next_search_time):
+                self._next_search_time = now + PLANNING_INTERVAL / 2
+                self._prefetcher.improve_plan(now)
+            if not self._active and is_round_due:
                 self._start_round(now)
             self._run_slice(now)
 
@@ -223,14 +228,6 @@ class Scheduler:
             planning_round,
             now + min(now - self._round_start_time, PLANNING_INTERVAL / 2),
         )
-        horizon, intervals = now + self._tape.max_wait_time, planning_round.timeline.expected_intervals
-        lasting_sizes = {
-            (booking.job.file_ids[0], booking.job.total_size): booking.job.total_size
-            for job_id, booking in self._table.bookings.items()
-            if booking.started_at is not None
-            and not booking.job.spec.files_per_task
-            and intervals[job_id].end > horizon
-        }
-        self._prefetcher.set_requests(now, planning_round.prefetch_requests, sum(lasting_sizes.values()))
+        self._prefetcher.set_requests(now, planning_round.prefetch_requests)
         self._release_pins()
         self.stager.cancel_abandoned_transfers()

@@ -14,10 +14,11 @@ from costage.broker.jobs.bookings import Booking, Proposal
 from costage.broker.jobs.reasons import Wait
 from costage.model.jobs import Job, JobKind
 
-_WARMUP_TIME = 4.0
-"""Until then, read-ahead takes more than the workers are given."""
-_MEMORY_TIME = 8.0
-_SMOOTHING = 0.3
+_READ_AHEAD_SIZE = 200e6
+_MAX_WARMUP_TIME = 4.0
+"""While a worker fills its read-ahead, the servers deliver more than it is given."""
+_RISE_WEIGHT, _FALL_WEIGHT = 1.5, 0.5
+"""The weight, in the mean of similar jobs, of one that runs for its whole time limit."""
 _MAX_HISTORY_LENGTH = 50_000
 
 _HistoryKey = tuple[str, int]
@@ -58,24 +59,33 @@ class CostModel:
         if job.job_id in self._costs:
             return self._costs[job.job_id]
         costs = [self._history[key] for key in _list_keys(job) if key in self._history] or [ReadCost()]
-        # Disks serve earlier jobs first, but a job that exceeds its link booking slows all others there.
-        return ReadCost(costs[0].disk_factor, max(cost.link_factor for cost in costs[:2]))
+        # Booking too much delays a start until the first measurement, but booking too little starves a job.
+        return ReadCost(*map(max, zip(*costs[:2], strict=True)))
 
     def measure_job(self, now: float, booking: Booking, read_size: int | None) -> None:
         job_id, reports = booking.job.job_id, self._context.agent_reports
         loads = {site: report.disk_loads[job_id] for site, report in reports.items() if job_id in report.disk_loads}
-        if booking.started_at is None or now < booking.started_at + _WARMUP_TIME:
+        warmup_time = min(_READ_AHEAD_SIZE / booking.job.rate, _MAX_WARMUP_TIME)
+        if booking.started_at is None or now < booking.started_at + warmup_time:
             return
         meter = self._meters.setdefault(job_id, _Meter(now, read_size or 0, np.zeros(3)))
         duration, get_disk_rate = now - meter.measured_at, self._forecast.disk_rates.get
         sent_size = duration * sum(load.sent_rate for load in loads.values())
         disk_size = duration * sum(load.disk_count * get_disk_rate(site, 0) for site, load in loads.items())
         new_size = sent_size if read_size is None else max(read_size - meter.read_size, 0)
-        meter.totals = meter.totals * math.exp(-duration / _MEMORY_TIME) + (new_size, sent_size, disk_size)
+        meter.totals = meter.totals * math.exp(-duration / (2 * warmup_time)) + (new_size, sent_size, disk_size)
         meter.measured_at, meter.read_size = now, read_size or 0
-        if loads and meter.totals[0] > booking.job.rate:
+        if loads and meter.totals[0] > booking.job.rate * warmup_time / 4:
             _, link_factor, disk_factor = np.maximum(meter.totals / meter.totals[0], 1).tolist()
             self._costs[job_id] = self._history[_list_keys(booking.job)[0]] = ReadCost(disk_factor, link_factor)
+            for key in _list_keys(booking.job)[1:]:
+                self._add_sample(key, self._costs[job_id], duration / booking.job.time_limit)
+
+    def _add_sample(self, key: _HistoryKey, cost: ReadCost, weight: float) -> None:
+        """The mean rises faster than it falls."""
+        pairs = zip(self._history.get(key, cost), cost, strict=True)
+        steps = ((old, new - old, _RISE_WEIGHT if new > old else _FALL_WEIGHT) for old, new in pairs)
+        self._history[key] = ReadCost(*(old + min(weight * factor, 1) * step for old, step, factor in steps))
 
     def record_starvation(self, job: Job) -> None:
         if job.job_id in self._costs:
@@ -83,13 +93,10 @@ class CostModel:
 
     def record_end(self, job: Job) -> None:
         self._meters.pop(job.job_id, None)
-        if cost := self._costs.pop(job.job_id, None):
-            for key in _list_keys(job):
-                pairs = zip(self._history.pop(key, cost), cost, strict=True)
-                self._history[key] = ReadCost(*(old + _SMOOTHING * (new - old) for old, new in pairs))
-            while len(self._history) > _MAX_HISTORY_LENGTH:
-                del self._history[key := next(iter(self._history))]
-                self._starved_keys.discard(key)
+        self._costs.pop(job.job_id, None)
+        while len(self._history) > _MAX_HISTORY_LENGTH:
+            del self._history[key := next(iter(self._history))]
+            self._starved_keys.discard(key)
 
     def _compute_disk_counts(self, proposal: Proposal, worker_count: int, rate: float) -> dict[str, float]:
         total_size = sum(use.size for use in proposal.uses.values()) or 1

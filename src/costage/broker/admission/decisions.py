@@ -116,7 +116,11 @@ class Decider:
     def _try_remote_start(self, job_input: JobInput, site: str) -> Decision | None:
         get_free_amount = partial(self.timeline.get_free_amount, job_input.job.job_id)
         proposal = self.proposer.propose_reads(job_input, site, get_free_amount)
-        if proposal and (decision := self._decide_start(proposal)).action is Action.START:
+        if (
+            proposal
+            and self.space.has_space(self.timeline.now, proposal, Allowance())
+            and (decision := self._decide_start(proposal)).action is Action.START
+        ):
             return decision
         return None
 
@@ -130,7 +134,7 @@ class Decider:
             decision = self._build_wait(proposal, self.gate.describe_staging(now, proposal, is_missing))
             max_wait = _MAX_FILL_WAIT_FRACTION * self.runtimes.predict_runtime(proposal.job)
             is_stalled = now - booking.progressed_at > 2 * (decision.ready_at - now) + _FILL_LATENCY
-            is_final = decision.ready_at - now <= max_wait and not is_stalled
+            is_final = decision.ready_at - now <= max_wait and not (is_stalled or self.space.is_scarce)
         return decision if is_final else self._try_remote_start(proposal.job_input, proposal.site) or decision
 
     def _list_last_allowances(self, job: Job, site: str, urgency: int) -> list[Allowance]:
@@ -183,7 +187,7 @@ class Decider:
     def _decide_shares(self, plan: Proposal, urgency: int, promised_size: int) -> Decision:
         job_input, now = plan.job_input, self.timeline.now
         if obstacle := self.gate.find_obstacle(now, job_input, plan.sources > 0, promised_size):
-            return self._build_wait(plan, *obstacle)
+            return self._build_wait(plan, *obstacle)._replace(needs_prefetch=self.gate.is_transient(now, obstacle))
         is_cold = self.index.find_cold_files(job_input.file_ids)
         if is_cold.any() and not self.gate.may_request_all(job_input, is_cold):
             return self._wait_for_prefetch(plan, is_cold)
@@ -192,6 +196,8 @@ class Decider:
             decision = self._decide_admission(Staging(plan), is_missing)
             if decision.reason and decision.reason.code is Wait.SLOTS:
                 return decision
+        if self.space.is_scarce and (start := self._try_remote_start(job_input, plan.site)):
+            return start
         last_allowances = self._list_last_allowances(plan.job, plan.site, urgency)
         staging = self.proposer.propose_staging(
             now, job_input, plan.site, self.timeline.capacities.__getitem__, *last_allowances
@@ -231,8 +237,8 @@ class Decider:
         is_needed = self.table.find_needed_files(job_input)
         is_cold = is_needed & index.find_cold_files(job_input.file_ids)
         obstacle = self.gate.find_obstacle(now, job_input, is_needed, promised_size)
-        needs_prefetch = bool(is_cold.any()) and not obstacle
-        may_recall = needs_prefetch and self.gate.may_request_all(job_input, is_cold)
+        needs_prefetch = bool(is_cold.any()) and (not obstacle or self.gate.is_transient(now, obstacle))
+        may_recall = needs_prefetch and not obstacle and self.gate.may_request_all(job_input, is_cold)
         is_unreachable = (index.sealed[job_input.file_ids] > 0) & (index.get_reachable(job_input.file_ids) == 0)
         is_eligible = is_needed & ~is_unreachable & (~is_cold | may_recall)
         window = self.proposer.trim_window(now, window, is_needed, self.timeline.capacities)

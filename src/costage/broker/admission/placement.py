@@ -58,6 +58,22 @@ class Placer:
         self, job_input: JobInput, site: str, held: SiteMasks, get_budget: SiteLimit, get_reader_limit: SiteLimit
     ) -> Proposal | None:
         """Return a proposal for the whole dataset, or None."""
+        arguments = job_input, site, held, get_budget, get_reader_limit
+        # A local first file hides the round trips of a worker's start, but whole local shares need less of a link.
+        proposal = self._place_shares(*arguments, job_input.is_read_later)
+        if proposal is None and job_input.is_read_later.any():
+            return self._place_shares(*arguments, np.zeros_like(job_input.is_read_later))
+        return proposal
+
+    def _place_shares(
+        self,
+        job_input: JobInput,
+        site: str,
+        held: SiteMasks,
+        get_budget: SiteLimit,
+        get_reader_limit: SiteLimit,
+        is_copied_last: Booleans,
+    ) -> Proposal | None:
         sources = np.zeros_like(held)
         for source, budget in self._iterate_steps(job_input.job, site, held, get_budget):
             bit, reader_limit = self._index.site_bits[source], get_reader_limit(source) + 1e-9
@@ -67,10 +83,8 @@ class Placer:
             indexes = np.flatnonzero(job_input.limit_readers(is_selected, sources == bit, reader_limit))
             footprints = self._cache.compute_footprints(source, job_input.sizes[indexes]) * (held[indexes] & bit == 0)
             if footprints.sum() > max(budget, 0):
-                # Files without a copy go first, then those that workers start with, then whole shares.
-                order = np.lexsort(
-                    [key[indexes] for key in (job_input.process_indexes, job_input.is_read_later, held > 0)]
-                )
+                # Files without a copy go first, and shares stay whole.
+                order = np.lexsort([key[indexes] for key in (job_input.process_indexes, is_copied_last, held > 0)])
                 indexes = indexes[order][footprints[order].cumsum() <= budget]
             sources[indexes] = bit
             if sources.all():

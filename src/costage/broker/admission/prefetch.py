@@ -1,122 +1,42 @@
-"""Keeps the drives busy when space is scarce: chooses each mount, and requests its files just before they are read.
+"""Keeps the drives busy when space is scarce: plans the mounts, and requests files just before they are read."""
 
-A mount serves every waiting job, as far as the cache then still lets the jobs complete one after another.
-"""
-
-import heapq
 import itertools
 import math
+import random
 from collections import defaultdict
-from typing import NamedTuple
 
 import numpy as np
 
+from costage.broker.admission.read_model import FileGroup, PrefetchRequest, build_jobs, group_files
 from costage.broker.admission.space import SpacePlanner
-from costage.broker.cache.replica_index import Booleans, ReplicaIndex
+from costage.broker.cache.replica_index import ReplicaIndex
 from costage.broker.cache.staging import Stager
 from costage.broker.context import BrokerContext
 from costage.broker.jobs.bookings import Proposal, SourceUse
-from costage.broker.jobs.inputs import JobInput
-from costage.broker.storage.space import Integers
 from costage.broker.tape.queue import TapeQueue
 from costage.broker.tape.quotas import RecallQuotas
+from costage.broker.tape.read_plan import ReadModel, ReadPlanSearch
 from costage.model.jobs import Job, JobKind
 
 _FEED_INTERVAL = 0.25
 _LEAD_TIME = 3.0
 """A drive's orders must last this long, which covers an eviction, a commit and the mover's next report."""
 _MAX_JOB_COUNT = 96
-_MAX_FILE_COUNT = 100_000
+_MAX_FILE_COUNT = 40_000
 _MAX_JOB_FRACTION = 0.6
 """A job that needs more of all caches could be blocked by its own misplaced replicas."""
-_SAFE_FRACTION = 0.9
-"""The part of all caches that the files of waiting jobs may need at once."""
-_TASK_FRACTION = 0.3
-"""The part of all caches that the files of one task job may take."""
-_COMPARED_CARTRIDGE_COUNT = 8
-
-
-class PrefetchRequest(NamedTuple):
-    job_input: JobInput
-    site: str
-    is_needed: Booleans
-    may_recall: bool
-    """False for a job that only holds space."""
-
-
-class _Backlog:
-    """The waiting jobs in the order in which they would be complete, and the space that each would leave."""
-
-    def __init__(self, index: ReplicaIndex, requests: list[PrefetchRequest], capacity: float) -> None:
-        pairs = [(request, _select_cold_files(index, request, capacity)) for request in requests]
-        self.entries = sorted(pairs, key=lambda pair: pair[0].job_input.sizes[pair[1]].sum())
-        self.loads = [request.job_input.sum_by_cartridge(is_cold) for request, is_cold in self.entries]
-        # A task releases its files at once, so only the other jobs hold space from their first file to their end.
-        holders = [
-            (rank, each.job_input)
-            for rank, (each, _) in enumerate(self.entries)
-            if not each.job_input.job.spec.files_per_task
-        ]
-        self._slacks = np.full(len(pairs), math.inf)
-        self._held_ids: Integers = np.zeros(0, np.int64)
-        if holders:
-            file_ids = np.concatenate([each.file_ids for _, each in holders])
-            ranks = np.concatenate([np.full(len(each.file_ids), rank) for rank, each in holders])
-            self._held_ids, first_indexes, inverse = np.unique(file_ids, return_index=True, return_inverse=True)
-            sizes, last_ranks = np.concatenate([each.sizes for _, each in holders])[first_indexes], ranks[first_indexes]
-            last_ranks[inverse] = ranks
-            self._first_ranks = ranks[first_indexes] * index.find_cold_files(self._held_ids)
-            steps = np.bincount(self._first_ranks, sizes, len(pairs) + 1) - np.bincount(
-                last_ranks + 1, sizes, len(pairs) + 1
-            )
-            cold_ranks = [rank for rank, _ in holders if self.loads[rank]]
-            self._slacks[cold_ranks] = (_SAFE_FRACTION * capacity - steps.cumsum())[cold_ranks]
-
-    def list_reads(self, cartridge: str) -> list[tuple[int, Integers]]:
-        """Return the rank of each job that may read from `cartridge`, with the indexes of its cold files there."""
-        reads, slacks, known_ids = [], self._slacks.copy(), np.zeros(0, np.int64)
-        for rank, (request, is_cold) in enumerate(self.entries):
-            if cartridge in self.loads[rank]:
-                job_input = request.job_input
-                indexes = np.flatnonzero(
-                    is_cold & (job_input.cartridge_indexes == job_input.cartridges.index(cartridge))
-                )
-                file_ids = job_input.file_ids[indexes]
-                if (is_held := np.isin(file_ids, self._held_ids) & ~np.isin(file_ids, known_ids)).any():
-                    first_ranks = self._first_ranks[self._held_ids.searchsorted(file_ids[is_held])]
-                    sizes = np.bincount(first_ranks, job_input.sizes[indexes[is_held]], len(slacks))
-                    early_sizes = sizes.sum() - sizes.cumsum()
-                    if (early_sizes > slacks.clip(0)).any():
-                        continue
-                    slacks -= early_sizes
-                known_ids = np.append(known_ids, file_ids)
-                reads.append((rank, indexes))
-        return reads
-
-    def compute_progress(self, rank: int, cartridge: str) -> float:
-        """Return the part of the job's cold bytes that is on `cartridge`."""
-        return (
-            (self.loads[rank][cartridge].size + 1) / sum(load.size + 1 for load in self.loads[rank].values())
-        ) ** _POWER
-
-
-_POWER = 1
-
-
-def _select_cold_files(index: ReplicaIndex, request: PrefetchRequest, capacity: float) -> Booleans:
-    job_input, job = request.job_input, request.job_input.job
-    is_cold = request.is_needed & index.find_cold_files(job_input.file_ids) & ~index.is_deferred[job_input.file_ids]
-    if not job.spec.files_per_task:
-        return is_cold & (request.may_recall and job.total_size <= capacity)
-    spare_size = _TASK_FRACTION * capacity - job_input.sizes[request.is_needed & ~is_cold].sum()
-    if job.spec.files_per_task > 1:
-        # The files of one task may lie on several cartridges, and only whole tasks release space.
-        return (
-            is_cold
-            & job_input.expand_tasks(job_input.sum_by_task(job_input.sizes * is_cold).cumsum() <= spare_size)
-            & request.may_recall
-        )
-    return is_cold & bool(request.may_recall and spare_size > 0)
+_USABLE_FRACTION = 0.85
+"""The part of all caches that the plan counts on. Uneven servers, outputs and second replicas take the rest."""
+_MAX_WAIT_FACTOR = 3
+"""The plan may pass over the first job for this many of the times that a cartridge may wait."""
+_SCARCE = 0.5
+_MODEL_INTERVAL = 2.0
+_MAX_CARTRIDGE_COUNT = 400
+_SLICE_WORK = 8000
+"""The moves of one tick, times the groups and jobs that each move simulates."""
+_MIN_GAIN = 0.003
+_SLICE_COUNTS = (3, 20)
+"""For a model that follows a search with less than `_MIN_GAIN` and has the same jobs, and for any other."""
 
 
 class Prefetcher:
@@ -133,10 +53,18 @@ class Prefetcher:
     ) -> None:
         self._context, self._index, self._tape = context, index, tape
         self._space, self.stager, self._quotas = space, stager, quotas
+        self._all_requests: list[PrefetchRequest] = []
         self._requests: list[PrefetchRequest] = []
         self._cartridges: dict[int, set[str]] = {}
         """By job id, in queue order, those of its cold files."""
-        self._lasting_size = self._next_feed_time = 0.0
+        self._next_feed_time = self._next_model_time = 0.0
+        self._groups: list[FileGroup] = []
+        self._search: ReadPlanSearch | None = None
+        self._generator, self._slice_count = random.Random(0), 0
+        self.cold_size = 0
+        """That of the first jobs. A file counts once for each job."""
+        self.has_requests = False
+        """False until a round of this term has seen the whole queue."""
         self._chunks: dict[str, dict[int, int]] = {}
         """By mover, the sizes of the requested files that wait for evictions, and so have no recall yet."""
         self._first_job = 0, math.inf
@@ -155,52 +83,99 @@ class Prefetcher:
         is_too_large = not job.spec.files_per_task and job.total_size > _MAX_JOB_FRACTION * self.sum_capacities()
         return not (is_too_large or job.spec.kind is JobKind.STAGE or job.job_id == self._unserved_id)
 
-    def set_requests(self, now: float, requests: list[PrefetchRequest], lasting_size: float) -> None:
-        """`requests` are in queue order. `lasting_size` is what running jobs will pin for a long time."""
-        file_counts = np.cumsum([len(request.is_needed) for request in requests[:_MAX_JOB_COUNT]])
-        self._requests, self._lasting_size = (
-            requests[: max(int(file_counts.searchsorted(_MAX_FILE_COUNT)), 1)],
-            lasting_size,
-        )
-        self._cartridges = {
-            job_input.job.job_id: set(loads)
-            for job_input, _, is_needed, may_recall in self._requests
-            if may_recall
-            and (loads := job_input.sum_by_cartridge(is_needed & self._index.find_cold_files(job_input.file_ids)))
-        }
-        if self._unserved_id not in {
-            request.job_input.job.job_id
-            for request in requests
-            if self._index.find_cold_files(request.job_input.file_ids[request.is_needed]).any()
-        }:
+    def set_requests(self, now: float, requests: list[PrefetchRequest]) -> None:
+        """`requests` has the waiting jobs in queue order, and then the running ones."""
+        self._all_requests, self._requests, self._cartridges, self.has_requests = requests, [], {}, True
+        file_count = cartridge_count = self.cold_size = 0
+        for request in requests[:_MAX_JOB_COUNT]:
+            if file_count < _MAX_FILE_COUNT and cartridge_count < _MAX_CARTRIDGE_COUNT:
+                self._requests.append(request)
+                job_input = request.job_input
+                is_cold = request.is_needed & self._index.find_cold_files(job_input.file_ids)
+                indexes = np.flatnonzero(np.bincount(job_input.cartridge_indexes[is_cold])).tolist()
+                if cartridges := {job_input.cartridges[index] for index in indexes}:
+                    self._cartridges[job_input.job.job_id] = cartridges
+                    self.cold_size += int(job_input.sizes[is_cold].sum())
+                file_count, cartridge_count = file_count + len(request.is_needed), cartridge_count + len(cartridges)
+        self._space.is_scarce = self.cold_size > _SCARCE * self.sum_capacities()
+        if self._unserved_id not in self._cartridges:
             self._unserved_id = None
-        if (first_id := next(iter(self._cartridges), 0)) != self._first_job[0]:
+        waiting_ids = (each.job_input.job.job_id for each in self._requests if each.end_time is None)
+        if (first_id := next(filter(self._cartridges.__contains__, waiting_ids), 0)) != self._first_job[0]:
+            self._next_model_time *= bool(self._first_job[0])
             self._first_job = first_id, now
-        elif first_id and now > self._first_job[1] + self._tape.max_wait_time:
+        elif first_id and now > self._first_job[1] + _MAX_WAIT_FACTOR * self._tape.max_wait_time:
             self._unserved_id, self._first_job = first_id, (first_id, now)
 
+    def _start_search(self, now: float) -> None:
+        """Continue the search on a model of the present state."""
+        tape, requests, sites = self._context.config.tape, self._requests, list(self._index.site_bits)
+        capacity = _USABLE_FRACTION * sum(map(self._space.get_input_capacity, self._space.list_writable_sites(now)))
+        site_times = [0.0] * len(sites)
+        for position, request in enumerate(self._all_requests):
+            job = request.job_input.job
+            if request.end_time and job.job_id in self._context.state.job_plans:
+                site_times[sites.index(request.site)] += (
+                    min(request.end_time - now, request.runtime) * request.site_fraction
+                )
+                capacity -= job.total_size * (position >= len(requests))
+        previous, mounts = self._search, defaultdict(list)
+        ranks = {
+            key: rank
+            for rank, mount in enumerate(self._list_mounts())
+            for group in mount
+            for key in group.file_ids.tolist()
+        }
+        self._groups = groups = group_files(now, self._index, requests, max(capacity, self.sum_capacities() / 4, 1))
+        for index, group in enumerate(groups):
+            if group.model.cartridge:
+                first_job_index = min(group.model.holder_indexes + group.model.task_job_indexes)
+                mounts[ranks.get(int(group.file_ids[0]), len(ranks) + first_job_index), group.model.cartridge].append(
+                    index
+                )
+        movers = list(self._tape.get_drives(now)) or [""]
+        model = ReadModel(
+            build_jobs(requests, groups, sites),
+            [group.model for group in groups],
+            [self._sum_ordered_size(mover) / tape.drive_rate for mover in movers],
+            list(map(self._get_latest_cartridge, movers)),
+            site_times,
+            capacity,
+            tape.drive_rate,
+            tape.mount_time,
+            tape.seek_time,
+        )
+        self._search = ReadPlanSearch(model, [mount for _, mount in sorted(mounts.items())])
+        has_converged = previous and previous.best_cost > (1 - _MIN_GAIN) * previous.initial_cost
+        self._slice_count = _SLICE_COUNTS[not has_converged or any(rank >= len(ranks) for rank, _ in mounts)]
+
+    def _list_mounts(self) -> list[list[FileGroup]]:
+        return [[self._groups[index] for index in mount] for mount in self._search.best_mounts] if self._search else []
+
+    def improve_plan(self, now: float) -> None:
+        if not self._first_job[0]:
+            self._search, self.is_short_of_space = None, False
+        elif now >= self._next_model_time:
+            self._next_model_time = now + _MODEL_INTERVAL
+            self._start_search(now)
+        elif self._search and self._slice_count:
+            self._slice_count, item_count = self._slice_count - 1, len(self._groups) + len(self._requests)
+            for _ in range(min(_SLICE_WORK // item_count, 4 * sum(map(len, self._search.best_mounts)))):
+                self._search.try_move(self._generator)
+
     def feed_drives(self, now: float) -> None:
-        statuses = self._context.state.job_statuses
-        if now < self._next_feed_time or not self._cartridges:
+        if now < self._next_feed_time or not self._search:
             return
-        self._next_feed_time, self.is_short_of_space = now + _FEED_INTERVAL, False
-        self._requests = [
-            each
-            for each in self._requests
-            if (status := statuses.get(each.job_input.job.job_id)) and not status.state.is_final
-        ]
-        capacity = sum(map(self._space.get_input_capacity, self._space.list_writable_sites(now))) - self._lasting_size
-        backlog, drives = None, self._tape.get_drives(now)
-        for mover in drives:
+        self._next_feed_time, self.is_short_of_space, state = now + _FEED_INTERVAL, False, self._context.state
+        for mover in self._tape.get_drives(now):
             if (size := _LEAD_TIME * self._context.config.tape.drive_rate - self._sum_ordered_size(mover)) > 0:
-                backlog = backlog or _Backlog(self._index, self._requests, capacity)
-                self._feed_drive(now, mover, size, backlog)
-        state = self._context.state
-        if self.is_short_of_space and not (
+                self._feed_drive(now, mover, math.inf if self._tape.queue_depth else size)
+        is_active = (
             state.recalls
             or self.stager.count_pending_replicas()
             or any(plan.source_rates for plan in state.job_plans.values())
-        ):
+        )
+        if self.is_short_of_space and not is_active:
             self._unserved_id = self._unserved_id or self._first_job[0]
 
     def _get_latest_cartridge(self, mover: str) -> str:
@@ -214,7 +189,7 @@ class Prefetcher:
         queues = (queue for queue in self._tape.list_queues() if queue.file_counts[mover] or queue.name == latest)
         return sum(chunk.values()) + sum(queue.load.size for queue in queues)
 
-    def _feed_drive(self, now: float, mover: str, size: float, backlog: _Backlog) -> None:
+    def _feed_drive(self, now: float, mover: str, size: float) -> None:
         cartridge, queues = self._get_latest_cartridge(mover), self._tape.list_queues()
         others = {name: mounted for name, mounted in self._tape.get_drives(now).items() if name != mover}
         taken = {
@@ -225,55 +200,47 @@ class Prefetcher:
         waiting = [queue for queue in queues if queue.file_counts[None] and queue.name not in {cartridge, *taken}]
         if waiting and now > waiting[0].requested_at + self._tape.max_wait_time:
             return
-        if not (reads := backlog.list_reads(cartridge)):
-            if waiting:
-                return
-            cartridge = self._choose_cartridge(backlog, taken)
-            reads = backlog.list_reads(cartridge)
-        if self._request_chunk(now, mover, size, backlog, reads):
-            if cartridge != self._get_latest_cartridge(mover):
-                self._tape.latest_cartridges[mover] = cartridge, now
-        elif self.list_cartridges(0) - taken:
+        mounts = (mount for mount in map(self._select_cold_files, self._list_mounts()) if mount)
+        # The order of the mounts that run side by side says nothing about which drive should have which.
+        first_mounts = list(itertools.islice(mounts, len(others) + 1))
+        first_mounts.sort(key=lambda mount: mount[0].model.cartridge != cartridge)
+        taken.discard(cartridge)
+        mount = next(
+            (each for each in itertools.chain(first_mounts, mounts) if each[0].model.cartridge not in taken), None
+        )
+        if not mount or (waiting and mount[0].model.cartridge != cartridge):
+            return
+        if not self._request_chunk(now, mover, size, mount):
             self.is_short_of_space = True
+        elif mount[0].model.cartridge != cartridge:
+            self._tape.latest_cartridges[mover] = mount[0].model.cartridge, now
 
-    def _choose_cartridge(self, backlog: _Backlog, taken: set[str | None]) -> str:
-        """Return the cartridge that brings the jobs closest to their start, for its drive time."""
-        progress: defaultdict[str, float] = defaultdict(float)
-        for rank, loads in enumerate(backlog.loads):
-            for cartridge in loads:
-                if cartridge not in taken:
-                    progress[cartridge] += backlog.compute_progress(rank, cartridge)
+    def _select_cold_files(self, mount: list[FileGroup]) -> list[FileGroup]:
+        index, statuses = self._index, self._context.state.job_statuses
+        return [
+            group._replace(indexes=indexes)
+            for group in mount
+            if (status := statuses.get(group.request.job_input.job.job_id))
+            and not status.state.is_final
+            and len(
+                indexes := group.indexes[index.find_cold_files(group.file_ids) & ~index.is_deferred[group.file_ids]]
+            )
+        ]
 
-        def compute_score(cartridge: str) -> float:
-            reads, sizes = backlog.list_reads(cartridge), dict[int, int]()
-            for rank, indexes in reads:
-                job_input = backlog.entries[rank][0].job_input
-                sizes.update(zip(job_input.file_ids[indexes].tolist(), job_input.sizes[indexes].tolist(), strict=True))
-            duration = max(self._tape.positioning_time, 1) + sum(sizes.values()) / self._context.config.tape.drive_rate
-            return sum(backlog.compute_progress(rank, cartridge) for rank, _ in reads) / duration
-
-        return max(
-            heapq.nlargest(_COMPARED_CARTRIDGE_COUNT, progress, key=progress.__getitem__), key=compute_score, default=""
+    def _request_chunk(self, now: float, mover: str, size: float, mount: list[FileGroup]) -> bool:
+        """Request the next `size` bytes of `mount` by position, and return whether any fit."""
+        files = sorted(
+            (group.request.job_input.positions.item(index), group_index, index)
+            for group_index, group in enumerate(mount)
+            for index in group.indexes.tolist()
         )
-
-    def _request_chunk(
-        self, now: float, mover: str, size: float, backlog: _Backlog, reads: list[tuple[int, Integers]]
-    ) -> bool:
-        """Request the next `size` bytes of `reads` by position, each for its first job. Return whether any fit."""
-        files: dict[int, tuple[int, int, int]] = {}
-        for rank, indexes in reads:
-            job_input = backlog.entries[rank][0].job_input
-            for index in indexes.tolist():
-                files.setdefault(job_input.file_ids.item(index), (job_input.positions.item(index), rank, index))
         chunk: defaultdict[int, list[int]] = defaultdict(list)
-        for _, rank, index in sorted(files.values()):
+        for _, group_index, index in files:
             if size > 0:
-                size -= backlog.entries[rank][0].job_input.sizes.item(index)
-                chunk[rank].append(index)
-        requests = (
-            self._request_files(now, mover, backlog.entries[rank][0], indexes) for rank, indexes in chunk.items()
-        )
-        return bool(list(itertools.takewhile(bool, requests)))
+                size -= mount[group_index].request.job_input.sizes.item(index)
+                chunk[group_index].append(index)
+        results = (self._request_files(now, mover, mount[key].request, indexes) for key, indexes in chunk.items())
+        return bool(list(itertools.takewhile(bool, results)))
 
     def _is_near(self, request: PrefetchRequest, site: str) -> bool:
         """Return whether the job gets files from `site` at least half as fast as directly from a mover."""

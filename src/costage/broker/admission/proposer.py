@@ -20,6 +20,7 @@ from costage.broker.storage.space import Integers
 from costage.model.config import ClusterConfig
 from costage.model.jobs import Job
 
+_T = 1
 _BUDGET_FRACTIONS = (1.0, 0.85, 0.6, 0.0)
 """Budgets are estimates, and a proposal that uses all of one may overfill a server."""
 
@@ -119,6 +120,8 @@ class Proposer:
             return Staging(window)
         job_input, held = window.job_input, self._find_held_replicas(now, window.job_input.file_ids)
         get_reader_limit = partial(self._count_readers, window.job, window.site, get_capacity)
+        if self._space.is_scarce and _T:
+            window = self._placer.place_tasks(window, is_eligible, held, lambda source: 0, get_reader_limit)
         for allowance in (*self._space.allowances, *last_allowances):
             for get_budget in self._iterate_budgets(now, job_input, allowance):
                 proposal = self._placer.place_tasks(window, is_eligible, held, get_budget, get_reader_limit)

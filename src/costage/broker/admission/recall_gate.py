@@ -50,6 +50,12 @@ class RecallGate:
             return WaitReason(Wait.DATA_UNREACHABLE, text), now + config.server_lost_timeout
         if index.find_stored_files(file_ids).all():
             return None
+        size = int(sizes[index.find_cold_files(file_ids)].sum())
+        promised_size = int(min(promised_size, max(self._quotas.get_quota(user) - size, 0)))
+        if size and (quota_time := self._quotas.find_user_time(now, user, size + promised_size)) > now:
+            text = self._quotas.describe_excess(user, size)
+            text += f", and earlier jobs need {format_size(promised_size)} first" * bool(promised_size)
+            return WaitReason(Wait.RECALL_QUOTA, text), quota_time
         if len(deferred_ids := file_ids[index.is_deferred[file_ids]]):
             window_end = float(index.retention_ends[deferred_ids].max())
             text = (
@@ -60,28 +66,26 @@ class RecallGate:
         if not self._tape.get_drives(now):
             text = f"0 of {len(config.movers)} movers are reachable with a working drive"
             return WaitReason(Wait.TAPE, f"needs {format_size(sizes[sealed == 0].sum())} from tape; {text}"), math.inf
-        size = int(sizes[index.find_cold_files(file_ids)].sum())
-        promised_size = int(min(promised_size, max(self._quotas.get_quota(user) - size, 0)))
-        if size and (quota_time := self._quotas.find_user_time(now, user, size + promised_size)) > now:
-            text = self._quotas.describe_excess(user, size)
-            text += f", and earlier jobs need {format_size(promised_size)} first" * bool(promised_size)
-            return WaitReason(Wait.RECALL_QUOTA, text), quota_time
         return None
+
+    def is_transient(self, now: float, obstacle: tuple[WaitReason, float]) -> bool:
+        """Return whether the read plan keeps a job with this obstacle."""
+        (code, _), end = obstacle
+        return code is Wait.TAPE or (code is Wait.RECALL_WINDOW and end < now + self._tape.max_wait_time)
 
     def may_request_all(self, job_input: JobInput, is_cold: Booleans) -> bool:
         """Requests reserve space and fix the order of mounts, so they are early only where that costs nothing."""
         job, prefetcher, state, queues = job_input.job, self._prefetcher, self._context.state, self._tape.list_queues()
         if len(state.recalls) + prefetcher.stager.count_pending_replicas() >= _MAX_RECALL_COUNT:
             return False
-        size = job_input.sizes[is_cold].sum() + sum(queue.load.size for queue in queues)
+        size = max(int(job_input.sizes[is_cold].sum()), prefetcher.cold_size) + sum(queue.load.size for queue in queues)
         size += sum(map(prefetcher.stager.get_pending_size, self._index.site_bits))
         has_priority = job.job_id in state.job_statuses and state.job_statuses[job.job_id].priority > 0
         if self._tape.queue_depth or has_priority or size <= _MAX_RESERVED_FRACTION * prefetcher.sum_capacities():
             return True
         cartridges = prefetcher.list_cartridges(job.job_id) | {queue.name for queue in queues}
-        is_contended = cartridges and len(cartridges.union(job_input.sum_by_cartridge(is_cold))) > len(
-            self._tape.mounted_cartridges
-        )
+        is_contended = len(cartridges.union(job_input.sum_by_cartridge(is_cold))) > len(self._tape.mounted_cartridges)
+        is_contended |= not prefetcher.has_requests
         return not (is_contended and prefetcher.serves_job(job))
 
     def describe_wait(self, now: float, size: int) -> WaitReason:

@@ -8,15 +8,15 @@ from collections.abc import Iterator
 from costage.broker.admission.booker import Booker, get_stop_time
 from costage.broker.admission.decisions import Action, Decider, Decision
 from costage.broker.admission.feasibility import FeasibilityCheck
-from costage.broker.admission.prefetch import PrefetchRequest
+from costage.broker.admission.read_model import PrefetchRequest
 from costage.broker.admission.supervisor import Supervisor
 from costage.broker.admission.timeline import get_start_duration
 from costage.broker.cache.replica_index import Booleans
 from costage.broker.context import SILENCE_TIMEOUT
-from costage.broker.jobs.bookings import Booking, Proposal
+from costage.broker.jobs.bookings import Booking, Proposal, SourceUse
 from costage.broker.jobs.inputs import JobInput
 from costage.broker.jobs.reasons import Assessment, Reason, Wait, WaitReason
-from costage.model.jobs import Job, JobState
+from costage.model.jobs import Job, JobKind, JobState
 from costage.model.units import format_size
 
 SLICE_WORK = 20.0
@@ -97,6 +97,10 @@ class PlanningRound:
                 self._skipped_times[job.site] += job.slot_count * job.time_limit / 2
                 if not position % 1000:
                     yield 1.0
+        for job_id, booking in bookings.items():
+            if not self._is_planned(job_id):
+                end_time = self.timeline.expected_intervals[job_id].end
+                self._add_prefetch_request(booking.proposal, booking.proposal.sources > 0, end_time)
         for job_id in plan_times.keys() - lifecycle.queued_ids - bookings.keys():
             del plan_times[job_id]
         if self._urgencies.keys() - lifecycle.queued_ids - bookings.keys():
@@ -210,7 +214,9 @@ class PlanningRound:
         self.decider.estimator.add_job(proposal, is_needed, is_admitted=bool(booking))
         if cold_size := int(job_input.sizes[is_needed & self._index.find_cold_files(job_input.file_ids)].sum()):
             self._promised_sizes[job.user] += cold_size * (code is not Wait.SITE_UNREACHABLE)
-        self.prefetch_requests.append(PrefetchRequest(job_input, proposal.site, is_needed, decision.needs_prefetch))
+        is_blocked = cold_size and (not decision.needs_prefetch or job.spec.kind is JobKind.STAGE)
+        end_time = min(decision.expected_start, timeline.now + self._context.config.recall_window) + job.time_limit
+        self._add_prefetch_request(proposal, is_needed, end_time if is_blocked else None)
         if decision.action is Action.START:
             return
         if not (booking and booking.started_at is not None):
@@ -228,6 +234,14 @@ class PlanningRound:
             self._protect_start(decision, booking)
         elif booking and is_next and booking.booked_start <= timeline.now:
             self._supervisor.overruns.revoke_for_start(timeline, job, decision.demand)
+
+    def _add_prefetch_request(self, proposal: Proposal, is_needed: Booleans, end_time: float | None) -> None:
+        job, site, capacities = proposal.job, proposal.site, self.timeline.capacities
+        local = Proposal(proposal.job_input, site, proposal.sources, {site: SourceUse(1, job.worker_count)})
+        demand = self.decider.costs.compute_demand(local, proposal.job_input.worker_count)
+        fraction = max((amount / capacities[key] for key, amount in demand.items() if capacities[key]), default=0)
+        runtime = self._lifecycle.runtimes.predict_runtime(job)
+        self.prefetch_requests.append(PrefetchRequest(proposal.job_input, site, is_needed, runtime, fraction, end_time))
 
     def _protect_start(self, decision: Decision, booking: Booking | None) -> None:
         timeline, proposal, job = self.timeline, decision.staging.proposal, decision.staging.proposal.job

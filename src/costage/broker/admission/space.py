@@ -32,6 +32,12 @@ class SpaceClaim:
     """Since when nothing in the cluster has been about to free space."""
 
 
+def _get_output_size(proposal: Proposal) -> int:
+    """Return the declared size of the outputs of the pinned files."""
+    job = proposal.job
+    return (job.spec.output_size or 0) * (sum(use.size for use in proposal.uses.values()) + 1) // (job.total_size + 1)
+
+
 class SpacePlanner:
     def __init__(
         self, context: BrokerContext, index: ReplicaIndex, cache: CacheSpace, stager: Stager, table: BookingTable
@@ -41,6 +47,8 @@ class SpacePlanner:
         self.claims: dict[str, SpaceClaim] = {}
         self.allowances = Allowance(0, cache.order.short_deferral), UNNEEDED
         """In the order in which they are tried, each at all sites."""
+        self.is_scarce = False
+        """Whether recalls compete for space, so that a remote read is better than a second replica."""
         self._output_sites: dict[str, list[str]] = {}
         self._output_sizes: Counter[str] = Counter()
 
@@ -56,7 +64,7 @@ class SpacePlanner:
             ]
         for booking in self._bookings.values():
             self._output_sizes.update(
-                dict.fromkeys(self._output_sites[booking.plan.site], booking.job.spec.output_size or 0)
+                dict.fromkeys(self._output_sites[booking.plan.site], _get_output_size(booking.proposal))
             )
 
     def get_input_capacity(self, site: str) -> int:
@@ -103,7 +111,7 @@ class SpacePlanner:
             return True
         output_size = self._output_sizes[site]
         if job.job_id not in self._bookings and site in self._output_sites.get(proposal.site, ()):
-            output_size += job.spec.output_size or 0
+            output_size += _get_output_size(proposal)
         demand = self.cache.compute_demand(site, Contents(job_input.content_ids[is_new], job_input.sizes[is_new]))
         demand += self.cache.compute_output_demand(site, output_size) + self._stager.compute_pending_demand(site)
         # The job needs its planned replicas, and the replicas that its fills will read.
@@ -161,7 +169,7 @@ class SpacePlanner:
 
     def record_admission(self, proposal: Proposal) -> None:
         self.release_claims(proposal.job.job_id)
-        self._output_sizes.update(dict.fromkeys(self._output_sites[proposal.site], proposal.job.spec.output_size or 0))
+        self._output_sizes.update(dict.fromkeys(self._output_sites[proposal.site], _get_output_size(proposal)))
         for site in self.claims.keys() & proposal.uses:
             self.claims[site].overtake_count += 1
             if self.claims[site].overtake_count > MAX_OVERTAKE_COUNT:
