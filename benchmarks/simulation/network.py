@@ -61,17 +61,20 @@ class NetworkModel:
         return sent_size
 
     def advance(self, duration: float, read_rates: Mapping[LinkKey, float], spare_rates: Mapping[str, float]) -> None:
-        """`spare_rates` has what each site's disks have left for fills."""
+        """`spare_rates` has what each site's disks have left for writes."""
         self.saturated_links = {link for link, rate in read_rates.items() if rate > self.get_rate(link)}
         self.read_fractions = {link: self.get_rate(link) / read_rates[link] for link in self.saturated_links}
         for link, rate in read_rates.items():
             self.received_sizes[link[1]] += int(min(rate, self.get_rate(link)) * duration) * (link[0] != link[1])
-        fill_budgets = {site: min(rate, spare_rates.get(site, 0)) * duration for site, rate in self.fill_rates.items()}
+        fill_budgets = {site: rate * duration for site, rate in self.fill_rates.items()}
+        disk_budgets = {site: spare_rates.get(site, 0) * duration for site in self.fill_rates}
         self.write_rates.clear()
         for link in sorted({link for link, queue in (*self.writes.items(), *self.fills.items()) if queue}):
             rate, site = self.get_rate(link), link[1]
             budget = max(rate - read_rates.get(link, 0), _MIN_UNRESERVED_FRACTION * rate) * self.efficiency * duration
-            written_size = self._send_bytes(link, self.writes[link], budget)
+            written_size = self._send_bytes(link, self.writes[link], min(budget, disk_budgets[site]))
+            disk_budgets[site] -= written_size
+            fill_budgets[site] = min(fill_budgets[site], disk_budgets[site])
             self.write_rates[site] += written_size / duration
             budget -= written_size
             is_link_bound = budget <= fill_budgets[site]

@@ -30,7 +30,7 @@ class SiteModel:
         self.disk_speeds: dict[str, float] = {}
         self._disk_loads: dict[int, DiskLoad] = {}
         self.spare_rate = float("inf")
-        """What the disks have left for fills."""
+        """What the disks have left for writes."""
         self.runs: dict[tuple[int, int], JobRun] = {}
         """By job id and attempt, until the plan is removed."""
         state.observers.append(self._observe_change)
@@ -72,7 +72,7 @@ class SiteModel:
             return {}
         names = [server.name for server in self._servers if server.name not in self.stopped_servers]
         total_rate = self.disk_rate * sum(self.disk_speeds.get(name, 1) for name in names)
-        free_rate = max(total_rate - _WRITE_FACTOR * self._network.write_rates[self.name], total_rate / 2)
+        free_rate = total_rate
         speeds, self._disk_loads = {}, {}
         for run in sorted(rates, key=lambda run: run.plan.admission_order):
             served_rate = min(rates[run] * run.profile.disk_factor, free_rate)

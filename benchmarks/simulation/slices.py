@@ -45,7 +45,15 @@ def measure_ticks(model: TimedModel) -> list[float]:
     while model.now < end_time:
         for _ in range(JOBS_PER_STEP * (len(model.state.jobs) < JOB_COUNT)):
             dataset, site = f"/data/{generator.randrange(DATASET_COUNT):09d}", generator.choice(model.config.sites).name
-            spec = JobSpec((dataset,), ("analysis",), site=site, worker_count=40, rate=50e6, time_limit=2000)
+            spec = JobSpec(
+                (dataset,),
+                ("analysis",),
+                site=site,
+                worker_count=40,
+                rate=50e6,
+                time_limit=2000,
+                files_per_task=generator.choice((None, 1)),
+            )
             model.submit_job(spec, generator.uniform(0.2, 1) * DURATION, f"user{generator.randrange(600)}")
         model.step()
         tick_times.append(model.tick_time)

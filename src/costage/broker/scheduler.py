@@ -48,6 +48,7 @@ PLANNING_INTERVAL = 0.5
 """The longest time between two planning rounds. A job's arrival or end, or a sealed input, starts one at once."""
 STAGING_INTERVAL = 0.15
 """The time between two steps of staging during a round, whose slices would otherwise each wait for one."""
+_SEARCH_STEP_WORK = 0.3
 _BOOKED_STATES = (JobState.ADMITTED, JobState.RUNNING)
 
 
@@ -209,7 +210,7 @@ class Scheduler:
                 now, site, f"it pins cache space that outputs or lost replicas need at {site}"
             )
         self.stager.full_sites.clear()
-        self._space.update_output_sizes()
+        self._space.begin_round()
         planning_round = self._create_round(now)
         self._active = planning_round, planning_round.iterate_steps(self._plan_times)
 
@@ -218,9 +219,9 @@ class Scheduler:
             return
         # A step that raises ends its round.
         (planning_round, steps), self._active = self._active, None
-        planning_round.timeline.now, work = now, 0.0
+        planning_round.timeline.now, work = now, -_SEARCH_STEP_WORK * self.cache.search_step_count
         for step_work in steps:
-            if (work := work + step_work) >= SLICE_WORK:
+            if (work := work + step_work) + _SEARCH_STEP_WORK * self.cache.search_step_count >= SLICE_WORK:
                 self._active = planning_round, steps
                 return
         # Rounds over a large cluster leave at least as much time to requests.

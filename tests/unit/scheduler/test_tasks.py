@@ -89,3 +89,12 @@ def test_slow_share_holds_only_its_own_slot(create_model):
     model.profiles[job_id] = model.profiles[job_id]._replace(task_times=[100] + [2] * 19)
     started_at = model.wait_for_state(job_id, "running").started_at
     assert model.run_job("/data/a", worker_count=19).started_at < started_at + 3
+
+
+def test_task_job_leaves_a_lost_site_before_its_time_limit(create_model):
+    model = create_model({"a": 20})
+    job_id = model.submit("/data/a", site="any", files_per_task=1, worker_count=2, time_limit=3600)
+    model.advance_until(lambda: model.get_job(job_id).completed_task_count)
+    model.unreachable.add(site := model.get_job(job_id).site)
+    view = model.wait_for_state(job_id, "completed", timeout=120)
+    assert view.site != site and view.attempt == 1

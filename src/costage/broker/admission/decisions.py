@@ -116,11 +116,7 @@ class Decider:
     def _try_remote_start(self, job_input: JobInput, site: str) -> Decision | None:
         get_free_amount = partial(self.timeline.get_free_amount, job_input.job.job_id)
         proposal = self.proposer.propose_reads(job_input, site, get_free_amount)
-        if (
-            proposal
-            and self.space.has_space(self.timeline.now, proposal, Allowance())
-            and (decision := self._decide_start(proposal)).action is Action.START
-        ):
+        if proposal and (decision := self._decide_start(proposal)).action is Action.START:
             return decision
         return None
 
@@ -134,19 +130,19 @@ class Decider:
             decision = self._build_wait(proposal, self.gate.describe_staging(now, proposal, is_missing))
             max_wait = _MAX_FILL_WAIT_FRACTION * self.runtimes.predict_runtime(proposal.job)
             is_stalled = now - booking.progressed_at > 2 * (decision.ready_at - now) + _FILL_LATENCY
-            is_final = decision.ready_at - now <= max_wait and not (is_stalled or self.space.is_scarce)
+            is_final = decision.ready_at - now <= max_wait and not is_stalled
         return decision if is_final else self._try_remote_start(proposal.job_input, proposal.site) or decision
 
     def _list_last_allowances(self, job: Job, site: str, urgency: int) -> list[Allowance]:
         """The claimant evicts the files of later jobs, unless waiting for space is quicker than recalling them."""
-        tape, is_claimant = (
-            self.context.config.tape,
-            any(each.job_id == job.job_id for each in self.space.claims.values()),
-        )
-        if not is_claimant:
+        tape, now = self.context.config.tape, self.timeline.now
+        recall_time = tape.mount_time + job.total_size / tape.drive_rate
+        if not any(
+            each.job_id == job.job_id and now > each.claimed_at + recall_time for each in self.space.claims.values()
+        ):
             return []
-        release_time = self._estimate_release_time(job, site) - self.timeline.now
-        return [Allowance(urgency, release_time)] * (release_time > tape.mount_time + job.total_size / tape.drive_rate)
+        release_time = self._estimate_release_time(job, site) - now
+        return [Allowance(urgency, release_time)] * (release_time > recall_time)
 
     def _estimate_release_time(self, job: Job, site: str) -> float:
         """Return when the next other job releases space that the job could use."""
@@ -196,8 +192,6 @@ class Decider:
             decision = self._decide_admission(Staging(plan), is_missing)
             if decision.reason and decision.reason.code is Wait.SLOTS:
                 return decision
-        if self.space.is_scarce and (start := self._try_remote_start(job_input, plan.site)):
-            return start
         last_allowances = self._list_last_allowances(plan.job, plan.site, urgency)
         staging = self.proposer.propose_staging(
             now, job_input, plan.site, self.timeline.capacities.__getitem__, *last_allowances

@@ -29,7 +29,6 @@ _USABLE_FRACTION = 0.85
 """The part of all caches that the plan counts on. Uneven servers, outputs and second replicas take the rest."""
 _MAX_WAIT_FACTOR = 3
 """The plan may pass over the first job for this many of the times that a cartridge may wait."""
-_SCARCE = 0.5
 _MODEL_INTERVAL = 2.0
 _MAX_CARTRIDGE_COUNT = 400
 _SLICE_WORK = 8000
@@ -97,7 +96,6 @@ class Prefetcher:
                     self._cartridges[job_input.job.job_id] = cartridges
                     self.cold_size += int(job_input.sizes[is_cold].sum())
                 file_count, cartridge_count = file_count + len(request.is_needed), cartridge_count + len(cartridges)
-        self._space.is_scarce = self.cold_size > _SCARCE * self.sum_capacities()
         if self._unserved_id not in self._cartridges:
             self._unserved_id = None
         waiting_ids = (each.job_input.job.job_id for each in self._requests if each.end_time is None)

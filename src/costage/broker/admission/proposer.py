@@ -20,9 +20,8 @@ from costage.broker.storage.space import Integers
 from costage.model.config import ClusterConfig
 from costage.model.jobs import Job
 
-_T = 1
-_BUDGET_FRACTIONS = (1.0, 0.85, 0.6, 0.0)
-"""Budgets are estimates, and a proposal that uses all of one may overfill a server."""
+_MAX_TRY_COUNT = 4
+"""Budgets are estimates. A proposal that overfills a server lowers that site's budget for the next try."""
 
 
 class Staging(NamedTuple):
@@ -57,8 +56,9 @@ class Proposer:
     def _iterate_budgets(
         self, now: float, job_input: JobInput, allowance: Allowance
     ) -> Iterator[Callable[[str], float]]:
-        get_budget = functools.cache(partial(self._space.estimate_budget, now, job_input, allowance))
-        return (partial(lambda fraction, site: fraction * get_budget(site), fraction) for fraction in _BUDGET_FRACTIONS)
+        get_budget = partial(self._space.estimate_budget, now, job_input, allowance)
+        yield from (functools.cache(get_budget) for _ in range(_MAX_TRY_COUNT))
+        yield lambda site: 0
 
     def propose_reads(
         self, job_input: JobInput, site: str, get_capacity: Callable[[Resource], float]
@@ -120,8 +120,6 @@ class Proposer:
             return Staging(window)
         job_input, held = window.job_input, self._find_held_replicas(now, window.job_input.file_ids)
         get_reader_limit = partial(self._count_readers, window.job, window.site, get_capacity)
-        if self._space.is_scarce and _T:
-            window = self._placer.place_tasks(window, is_eligible, held, lambda source: 0, get_reader_limit)
         for allowance in (*self._space.allowances, *last_allowances):
             for get_budget in self._iterate_budgets(now, job_input, allowance):
                 proposal = self._placer.place_tasks(window, is_eligible, held, get_budget, get_reader_limit)

@@ -261,7 +261,7 @@ class PlanningRound:
             plan = next(
                 (each for each in self._feasibility.list_idle_plans(plan.job_input) if each.site == plan.site), plan
             )
-        if not space.claim_space(plan):
+        if not space.claim_space(now, plan):
             return
         is_idle = not (
             context.state.recalls or context.servers.unavailable - context.servers.lost or context.servers.draining

@@ -18,6 +18,7 @@ from costage.broker.storage.space import OUTPUT_RESERVE
 from costage.model.striping.geometry import get_stored_size
 from costage.model.units import format_size
 
+_RETRY_FRACTION = 0.8
 MAX_OVERTAKE_COUNT = 8
 """Jobs that need no new space release some by running, so this many may pin replicas beside a claim."""
 
@@ -25,6 +26,7 @@ MAX_OVERTAKE_COUNT = 8
 @dataclass
 class SpaceClaim:
     job_id: int
+    claimed_at: float
     spare_size: float
     """What other jobs may still take. They get no more once it is used up, so the claimed space becomes free."""
     overtake_count: int = 0
@@ -47,17 +49,17 @@ class SpacePlanner:
         self.claims: dict[str, SpaceClaim] = {}
         self.allowances = Allowance(0, cache.order.short_deferral), UNNEEDED
         """In the order in which they are tried, each at all sites."""
-        self.is_scarce = False
-        """Whether recalls compete for space, so that a remote read is better than a second replica."""
+        self._budget_limits: dict[tuple[str, Allowance], float] = {}
+        """What exact checks have shown in this round, which spares later jobs the same failures."""
         self._output_sites: dict[str, list[str]] = {}
         self._output_sizes: Counter[str] = Counter()
 
     def list_writable_sites(self, now: float) -> list[str]:
         return [site for site in self._index.site_bits if self.cache.is_site_writable(now, site)]
 
-    def update_output_sizes(self) -> None:
+    def begin_round(self) -> None:
         """Sum the declared output sizes of the bookings at the two sites that will store each."""
-        context, self._output_sizes = self._context, Counter()
+        context, self._output_sizes, self._budget_limits = self._context, Counter(), {}
         for site in self._index.site_bits:
             self._output_sites[site] = [
                 each.site for each in context.servers.list_output_layouts(context.config, site, 0)[:2]
@@ -90,7 +92,9 @@ class SpacePlanner:
             if not job_input.job.spec.files_per_task:
                 file_ids = file_ids[~np.isin(file_ids, job_input.file_ids)]
             size += int(cache.compute_footprints(site, self._index.sizes[file_ids]).sum())
-        return min(size, self.get_spare_size(site, job_input.job.job_id))
+        return min(
+            size, self._budget_limits.get((site, allowance), math.inf), self.get_spare_size(site, job_input.job.job_id)
+        )
 
     def find_new_files(self, proposal: Proposal, site: str) -> Booleans:
         """Return which files need space at `site` that they do not have yet."""
@@ -117,6 +121,8 @@ class SpacePlanner:
         # The job needs its planned replicas, and the replicas that its fills will read.
         is_kept = (proposal.sources == self._index.site_bits[site]) | proposal.find_missing_files(self._index)
         victims = self.cache.select_victims(now, site, demand, allowance, job_input.file_ids[is_kept])
+        if victims is None:
+            self._budget_limits[site, allowance] = _RETRY_FRACTION * int(job_input.sizes[is_new].sum())
         return victims is not None and self.cache.is_site_writable(now, site)
 
     def has_space(self, now: float, proposal: Proposal, allowance: Allowance) -> bool:
@@ -153,7 +159,7 @@ class SpacePlanner:
             return WaitReason(Wait.CACHE, f"{text}, and job {claim.job_id} has booked the next free space")
         return WaitReason(Wait.CACHE, f"{text}, {format_size(queued_size)} kept for queued jobs or not recallable")
 
-    def claim_space(self, proposal: Proposal) -> bool:
+    def claim_space(self, now: float, proposal: Proposal) -> bool:
         """Return whether the job holds the claim at each site of `proposal`."""
         job = proposal.job
         if any(self.claims[site].job_id != job.job_id for site in self.claims.keys() & proposal.uses):
@@ -161,7 +167,7 @@ class SpacePlanner:
         for site in proposal.uses.keys() - self.claims.keys():
             # Files spread unevenly over servers, so the job may need more than its size.
             size = 1.2 * proposal.uses[site].size + (job.spec.output_size or 0)
-            self.claims[site] = SpaceClaim(job.job_id, self.get_input_capacity(site) - size)
+            self.claims[site] = SpaceClaim(job.job_id, now, self.get_input_capacity(site) - size)
         return True
 
     def release_claims(self, job_id: int) -> None:

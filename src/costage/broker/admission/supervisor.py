@@ -20,7 +20,7 @@ from costage.broker.jobs.bookings import Booking
 from costage.broker.jobs.lifecycle import JobLifecycle
 from costage.broker.jobs.reasons import Reason, Wait, describe_silence
 from costage.broker.tape.dispatch import RecallDispatcher
-from costage.model.jobs import OVERRUN_CODE, TASKS_LOST_CODE, JobKind, JobState, RevokePolicy
+from costage.model.jobs import ANY_SITE, OVERRUN_CODE, TASKS_LOST_CODE, JobKind, JobState, RevokePolicy
 from costage.model.units import format_duration, format_rate
 
 STARVATION_FRACTION = 0.5
@@ -76,25 +76,20 @@ class Supervisor:
 
     def _enforce_time_limit(self, now: float, booking: Booking, started_at: float) -> None:
         job, context = booking.job, self._context
-        if now < started_at + job.time_limit:
-            return
         silence = now - context.agent_report_times.get(booking.plan.site, context.started_at)
+        text, limit = describe_silence(context, now, booking.plan.site).text, format_duration(job.time_limit)
         if job.spec.kind is JobKind.RESERVE:
-            text = f"the reservation reached its time limit of {format_duration(job.time_limit)}"
-            self._lifecycle.revoke_job(now, job.job_id, Reason(OVERRUN_CODE, text))
-        elif silence > context.config.server_lost_timeout and now > started_at + job.time_limit + get_stop_time(
-            context.config
-        ):
-            text = (
-                f"the agent of {booking.plan.site} has been silent for {format_duration(silence)}, "
-                f"and the time limit of {format_duration(job.time_limit)} has passed"
-            )
-            self._lifecycle.end_attempt(
-                now,
-                booking,
-                JobState.REVOKED,
-                Reason(TASKS_LOST_CODE if job.spec.files_per_task else "site_unreachable", text),
-            )
+            if now >= started_at + job.time_limit:
+                reason = Reason(OVERRUN_CODE, f"the reservation reached its time limit of {limit}")
+                self._lifecycle.revoke_job(now, job.job_id, reason)
+        elif silence > context.config.server_lost_timeout:
+            has_ended = now > started_at + job.time_limit + get_stop_time(context.config)
+            # A task that runs twice counts once, so its job need not wait for the end of its workers.
+            if job.spec.files_per_task and (has_ended or job.site == ANY_SITE):
+                self._lifecycle.end_attempt(now, booking, JobState.REVOKED, Reason(TASKS_LOST_CODE, text))
+            elif has_ended:
+                reason = Reason("site_unreachable", f"{text}, and the time limit of {limit} has passed")
+                self._lifecycle.end_attempt(now, booking, JobState.REVOKED, reason)
 
     def _repair_sources(self, booker: Booker, booking: Booking, is_missing: Booleans) -> None:
         """Move reads from a source that has failed or is overbooked, and to local replicas once they are sealed."""

@@ -19,8 +19,7 @@ from costage.model.striping.bulk import compute_cell_sizes, compute_parity_sizes
 from costage.model.striping.geometry import BLOCK_OVERHEAD, Layout
 
 _NO_FILES: Integers = np.zeros(0, np.int64)
-_BULK_COUNT = 48
-_MAX_RECORD_COUNT = 50_000
+_EXACT_STEP_COUNT = 8
 
 
 class Contents(NamedTuple):
@@ -36,7 +35,8 @@ class CacheSpace:
         self._index = index
         self.order = order
         self._candidates: dict[str, Candidates] = {}
-        self._replicas: dict[tuple[int, str], Replica] = {}
+        self.search_step_count = 0
+        """The work of all selections of victims so far, by which planning slices are shortened."""
         self._capacities: dict[str, int] = {}
         self._free_sizes: dict[str, int] = {}
         context.state.observers.append(self._observe_change)
@@ -130,8 +130,8 @@ class CacheSpace:
         *,
         allows_shortfall: bool = False,
         is_urgent: bool = False,
-    ) -> list[Replica] | None:
-        """Return the replicas to evict so that `demand` fits on each server, or None if no eviction achieves that."""
+    ) -> list[int] | None:
+        """Return the file ids to evict so that `demand` fits on each server, or None if no eviction achieves that."""
         if not (deficits := self._compute_deficits(site, demand)):
             return []
         if is_urgent:
@@ -141,55 +141,48 @@ class CacheSpace:
         # The order may be stale, but whether a replica is protected is always decided on the present state.
         is_evictable = self.order.classify_replicas(now, file_ids, site, is_urgent=is_urgent) < Tier.PROTECTED
         state, file_ids = self._context.state, file_ids[is_evictable & ~np.isin(file_ids, kept_file_ids)]
-        victims: list[Replica] = []
-        footprints = self.compute_footprints(site, self._index.sizes[file_ids])
-        # Most victims of a large job are certain to be needed, and are summed in bulk.
-        while (count := footprints[len(victims) :].cumsum().searchsorted(0.85 * sum(deficits.values()))) > _BULK_COUNT:
-            replicas = [self._get_replica(file_id, site) for file_id in file_ids[len(victims) :][:count].tolist()]
-            victims += replicas
-            for layout_id in sorted({replica.layout_id for replica in replicas}):
-                members = (replica for replica in replicas if replica.layout_id == layout_id)
-                deficits = Counter(deficits) - Counter(
-                    self._context.space.compute_demand(state.layouts[layout_id], members)
-                )
-        for file_id in file_ids[len(victims) :].tolist():
-            if not deficits:
+        rows, victim_ids = state.files.get_rows(file_ids, site), [_NO_FILES]
+        layout_ids, content_ids, sizes = (rows[name].astype(np.int64) for name in ("layout_id", "content_id", "size"))
+        indexes, step_count = np.arange(len(file_ids)), 0
+        while deficits:
+            short_ids = [key for key in np.unique(layout_ids).tolist() if deficits.keys() & state.layouts[key].servers]
+            if not len(indexes := indexes[np.isin(layout_ids[indexes], short_ids)]):
                 break
-            replica = self._get_replica(file_id, site)
-            if deficits.keys().isdisjoint(state.layouts[replica.layout_id].servers):
-                continue
-            stored_sizes = state.layouts[replica.layout_id].compute_stored_bytes(replica.content_id, replica.size)
-            if not deficits.keys().isdisjoint(stored_sizes):
-                victims.append(replica)
-                deficits = {
-                    name: rest for name, size in deficits.items() if (rest := size - stored_sizes.get(name, 0)) > 0
-                }
-        return None if deficits and not allows_shortfall else victims
-
-    def _get_replica(self, file_id: int, site: str) -> Replica:
-        """Every queued job examines the same first candidates, so their records are kept until one changes."""
-        if (replica := self._replicas.get((file_id, site))) is None:
-            if len(self._replicas) >= _MAX_RECORD_COUNT:
-                self._replicas.clear()
-            replica = self._context.state.files.get_replica(file_id, site)
-            assert replica is not None
-            self._replicas[file_id, site] = replica
-        return replica
+            # Most victims of a large job are certain to be needed. Later steps grow, to bound their number.
+            count = int(sizes[indexes].cumsum().searchsorted(sum(deficits.values()) / 2))
+            count = max(
+                count,
+                1,
+                min(len(indexes), sum(map(len, victim_ids))) // _EXACT_STEP_COUNT,
+                step_count - _EXACT_STEP_COUNT,
+            )
+            batch, indexes, step_count = indexes[:count], indexes[count:], step_count + 1
+            for layout_id in np.unique(layout_ids[batch]).tolist():
+                layout, members = state.layouts[layout_id], batch[layout_ids[batch] == layout_id]
+                freed = self._context.space.sum_by_server(
+                    layout, compute_cell_sizes(layout, content_ids[members], sizes[members])
+                )
+                if any(map(freed.get, deficits)):
+                    victim_ids.append(file_ids[members])
+                    deficits = {
+                        name: rest for name, size in deficits.items() if (rest := size - freed.get(name, 0)) > 0
+                    }
+        self.search_step_count += 2 + step_count
+        return None if deficits and not allows_shortfall else np.concatenate(victim_ids).tolist()
 
     def _observe_change(self, old: Change | None, new: Change | None) -> None:
         if isinstance(old, Replica):
-            self._replicas.pop((old.file_id, old.site), None)
             self._candidates.clear()
         if isinstance(record := new or old, Replica | Server | Layout):
             self._free_sizes.pop(record.site, None)
             if not isinstance(record, Replica):
                 self._capacities.pop(record.site, None)
 
-    def evict_replicas(self, now: float, victims: list[Replica]) -> None:
+    def evict_replicas(self, now: float, site: str, victims: list[int]) -> None:
         """Evict `victims`, and defer the next recall of each retained file that thereby leaves the disks."""
-        index, file_ids = self._index, np.array([replica.file_id for replica in victims], np.int64)
+        index, file_ids = self._index, np.array(victims, np.int64)
         file_ids = file_ids[(index.retention_ends[file_ids] > now) & index.find_stored_files(file_ids)]
-        for replica in victims:
+        for replica in filter(None, (self._context.state.files.get_replica(file_id, site) for file_id in victims)):
             self._context.set_replica_state(replica, ReplicaState.DELETING)
         for file_id in file_ids[index.sealed[file_ids] == 0].tolist():
             self._context.apply(RecallDeferral(file_id))

@@ -3,6 +3,7 @@
 import math
 from collections import Counter
 from collections.abc import Iterable, Sequence
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -220,11 +221,11 @@ class Stager:
                 if file_id not in state.recalls:
                     self.discard_incomplete_replicas(file_id, site_mask | int(index.durable[file_id]))
 
-    def _evict_batch(self, now: float, victims: list[Replica]) -> None:
+    def _evict_batch(self, now: float, site: str, victims: list[int]) -> None:
         """A later tick selects the remaining victims again, so that it spares those that are protected by then."""
         if batch := victims[: self._remaining_eviction_count]:
             self._remaining_eviction_count -= len(batch)
-            self._space.evict_replicas(now, batch)
+            self._space.evict_replicas(now, site, batch)
 
     def _evict_for_pending(self, now: float, site: str) -> None:
         if not (self._pending[site] and self._remaining_eviction_count):
@@ -238,7 +239,7 @@ class Stager:
             for file_id in list(self._pending[site]):
                 if not self._index.pinned[file_id] & self._index.site_bits[site]:
                     self._remove_pending(file_id, site)
-        self._evict_batch(now, victims or [])
+        self._evict_batch(now, site, victims or [])
 
     def _evict_for_outputs(self, now: float) -> None:
         """Make space for each request in one of its layouts. Retained files go only where no layout has other data."""
@@ -263,7 +264,7 @@ class Stager:
             allowance = Allowance(math.inf, self._space.order.short_deferral)
             victims = self._space.select_victims(now, layout.site, demand, allowance, is_urgent=is_urgent)
             if victims is not None:
-                self._space.evict_replicas(now, victims)
+                self._space.evict_replicas(now, layout.site, victims)
                 break
             self.full_sites.add(layout.site)
             del files[len(files) // 2 :]
@@ -277,7 +278,7 @@ class Stager:
 
     def _evict_for_rebuilds(self, now: float) -> None:
         """A server that took over another's cells may lack the space to rebuild their blocks."""
-        allowance = Allowance(math.inf, self._space.order.short_deferral)
+        allowance = Allowance(0, self._space.order.short_deferral)
         for site in self._pending:
             demand = {
                 name: 1
@@ -288,9 +289,8 @@ class Stager:
                 if size < 0
             }
             # At a large site, the candidates of one pass may cover only a part of the shortage.
-            self._evict_batch(
-                now, self._space.select_victims(now, site, demand, allowance, allows_shortfall=True) or []
-            )
+            select_victims = partial(self._space.select_victims, now, site, demand, allows_shortfall=True)
+            self._evict_batch(now, site, select_victims(allowance) or select_victims(UNRETAINED) or [])
             if not self._remaining_eviction_count:
                 self._next_rebuild_check_time = now
                 return

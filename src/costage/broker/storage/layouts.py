@@ -19,6 +19,7 @@ from costage.model.striping.domains import (
 )
 from costage.model.striping.geometry import Layout
 
+_MIN_CAPACITY_GAIN = 1.15
 _BALANCED_HOST_COUNT = 5
 """The hosts that the widest stripes need."""
 
@@ -110,6 +111,10 @@ class LayoutManager:
             if best.exceeds(assess_protection(layout, hosts)) or layout.stripes_per_row < choose_stripes_per_row(
                 capacities
             ):
+                return False
+            # After a disk's loss, a stripe that needs every host equally is limited by the smallest one.
+            is_too_wide = shape.data_count < layout.data_count
+            if is_too_wide and shape.data_capacity > _MIN_CAPACITY_GAIN * context.space.estimate_capacity(layout):
                 return False
             self._current_inputs[layout.layout_id] = inputs
         return True

@@ -13,7 +13,9 @@ _DELIVERY_TIME = 3.0
 """From the end of a read until a worker has the file, and from that worker's end until the space is free."""
 _OVERFLOW_PRICE = 4.0
 """The cost of space that no job will release, in multiples of the time to read as many bytes."""
-_TEMPERATURE = 0.004
+_MOUNT_PRICE = 1.0
+"""The further cost of a mount, in mount times. The model knows its cost well, and what it gains only roughly."""
+_TEMPERATURE = 0.01
 """The typical increase in cost that the search accepts, as a fraction."""
 
 Mounts = list[list[int]]
@@ -118,11 +120,12 @@ class ReadPlanSearch:
         """Return the last end time plus the weighted end times."""
         model, groups, schedule = self._model, self._model.groups, _Schedule(self._model, self._initial)
         times, cartridges = model.drive_times.copy(), model.drive_cartridges.copy()
-        free_size, overflow_size, releases = self._free_size, 0.0, schedule.releases
+        free_size, cost, releases = self._free_size, 0.0, schedule.releases
         for mount in mounts:
             cartridge, mask, size = groups[mount[0]].cartridge, 0, 1
             drive = cartridges.index(cartridge) if cartridge in cartridges else times.index(min(times))
             time, mount_time = times[drive], model.mount_time * (cartridge != cartridges[drive])
+            cost += _MOUNT_PRICE * mount_time
             for index in mount:
                 mask |= groups[index].position_mask
                 size += groups[index].size
@@ -134,11 +137,11 @@ class ReadPlanSearch:
                     release_time, released_size = heappop(releases)
                     start, free_size = max(start, release_time), free_size + released_size
                 if free_size < 0:
-                    overflow_size -= free_size
+                    cost += _OVERFLOW_PRICE * min(-free_size, size) / model.drive_rate
                 time, mount_time = (time if time > start else start) + mount_time + size * byte_time, 0
                 schedule.add_group(index, time + _DELIVERY_TIME)
             times[drive], cartridges[drive] = time, cartridge
-        cost = max(schedule.end_times, default=0) + _OVERFLOW_PRICE * overflow_size / model.drive_rate
+        cost += max(schedule.end_times, default=0)
         return cost + sum([job.weight * end for job, end in zip(model.jobs, schedule.end_times, strict=True)])
 
     def try_move(self, generator: random.Random) -> None:
