@@ -89,7 +89,7 @@ def test_job_outlives_its_token_during_a_recall(testbed, dataset):
     assert dataset.finish_load().read_size == 2 * FILE_SIZE
 
 
-def test_full_cache_queues_a_job_instead_of_evicting_within_the_window(start_testbed):
+def test_full_cache_defers_a_second_recall_to_the_end_of_the_window(start_testbed):
     # Only east has room for a dataset, and for no more than one.
     sites = (Site("archive", servers=(Server(capacity=10**6),)), Site("east", 8, (Server(capacity=80 * 10**6),)))
     tape = Tape(drives=1, mount_time=0.1, seek_time=0.0)
@@ -100,4 +100,4 @@ def test_full_cache_queues_a_job_instead_of_evicting_within_the_window(start_tes
         dataset.finish_load()
     assert first.summarize_reads().repeated_paths != []
     assert summarize_tape_log(testbed.read_tape_log(), recall_window=6.0).repeated_paths == []
-    assert second.list_reads()[-1]["time"] > first.list_reads()[0]["time"] + 6.0
+    assert first.list_reads()[-1]["time"] > first.list_reads()[0]["time"] + 6.0

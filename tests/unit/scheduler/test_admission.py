@@ -252,3 +252,9 @@ def test_congested_link_revokes_the_fewest_jobs(create_model):
     model.network.congestion["archive", "east"] = 0.2
     for job_id, state in zip(job_ids, ("completed", "revoked", "completed"), strict=True):
         model.wait_for_state(job_id, state)
+
+
+def test_mixed_plan_keeps_whole_shares_local_if_the_link_requires_it(create_model):
+    sites = (Site("archive", 0, SERVERS), Site("east", 20, SERVERS), Site("west", 0, (Server(capacity=10**6),)))
+    model = create_model({"a": 110}, sites=sites)
+    assert not model.run_job("/data/a", worker_count=20, rate=50e6).notices

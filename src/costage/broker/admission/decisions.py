@@ -134,7 +134,7 @@ class Decider:
         return decision if is_final else self._try_remote_start(proposal.job_input, proposal.site) or decision
 
     def _list_last_allowances(self, job: Job, site: str, urgency: int) -> list[Allowance]:
-        """The claimant evicts the files of later jobs, unless waiting for space is quicker than recalling them."""
+        """The claimant evicts the files of later jobs, if waiting for space is much slower than recalling them."""
         tape, now = self.context.config.tape, self.timeline.now
         recall_time = tape.mount_time + job.total_size / tape.drive_rate
         if not any(
@@ -142,15 +142,19 @@ class Decider:
         ):
             return []
         release_time = self._estimate_release_time(job, site) - now
-        return [Allowance(urgency, release_time)] * (release_time > recall_time)
+        return [Allowance(urgency, release_time)] * (release_time > recall_time + self.space.cache.order.short_deferral)
 
     def _estimate_release_time(self, job: Job, site: str) -> float:
         """Return when the next other job releases space that the job could use."""
         intervals, has_cache = self.timeline.expected_intervals, self.space.get_input_capacity(site) > 0
-        holder_ids = (key for key, each in self.table.bookings.items() if site in each.proposal.uses or not has_cache)
-        return min(
-            (intervals[key].end for key in holder_ids if key in intervals and key != job.job_id), default=math.inf
+        ends = (
+            intervals[key].end
+            if key in intervals
+            else max(each.ready_at, self.timeline.now) + self.runtimes.predict_runtime(each.job)
+            for key, each in self.table.bookings.items()
+            if key != job.job_id and (site in each.proposal.uses or not has_cache)
         )
+        return min(ends, default=math.inf)
 
     def _wait_for_space(self, plan: Proposal) -> Decision:
         sizes = {site: int(plan.job_input.sizes[self.space.find_new_files(plan, site)].sum()) for site in plan.uses}

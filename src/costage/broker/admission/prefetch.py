@@ -38,6 +38,10 @@ _SLICE_COUNTS = (3, 20)
 """For a model that follows a search with less than `_MIN_GAIN` and has the same jobs, and for any other."""
 
 
+def _sum_sizes(groups: list[FileGroup]) -> int:
+    return sum(int(group.request.job_input.sizes[group.indexes].sum()) for group in groups)
+
+
 class Prefetcher:
     """Its replicas are not pinned, but eviction spares the files of queued jobs."""
 
@@ -208,10 +212,23 @@ class Prefetcher:
         )
         if not mount or (waiting and mount[0].model.cartridge != cartridge):
             return
-        if not self._request_chunk(now, mover, size, mount):
+        if not (self._leaves_space(mount, size) and self._request_chunk(now, mover, size, mount)):
             self.is_short_of_space = True
         elif mount[0].model.cartridge != cartridge:
             self._tape.latest_cartridges[mover] = mount[0].model.cartridge, now
+
+    def _leaves_space(self, mount: list[FileGroup], size: float) -> bool:
+        """The plan gives space to one mount after another, so a later one may not take what the earlier ones need."""
+        earlier = list(
+            itertools.takewhile(
+                lambda each: all(group.model is not mount[0].model for group in each), self._list_mounts()
+            )
+        )
+        if not (cold_size := _sum_sizes(self._select_cold_files(list(itertools.chain(*earlier))))):
+            return True
+        held = [group for group in self._groups if group.model.holder_indexes]
+        held_size = _sum_sizes(held) - _sum_sizes(self._select_cold_files(held))
+        return held_size + cold_size + min(size, _sum_sizes(mount)) <= _USABLE_FRACTION * self.sum_capacities()
 
     def _select_cold_files(self, mount: list[FileGroup]) -> list[FileGroup]:
         index, statuses = self._index, self._context.state.job_statuses

@@ -9,7 +9,7 @@ from costage.broker.cache.replica_index import Booleans, ReplicaIndex, SiteMasks
 from costage.broker.context import BrokerContext
 from costage.broker.jobs.inputs import JobInput, JobInputs
 from costage.broker.storage.space import Integers
-from costage.model.jobs import Job, JobPlan, TaskGrant
+from costage.model.jobs import Job, JobPlan, TaskGrant, find_stop_notice
 from costage.model.tasks import count_tasks, get_unfinished_tasks, subtract_task_set, unite_task_sets
 from costage.protocol.service_api import JobReport
 
@@ -165,6 +165,9 @@ class BookingTable:
 
     def record_progress(self, booking: Booking, report: JobReport) -> bool:
         """Return whether the report releases anything."""
+        status = self._context.state.job_statuses[report.job_id]
+        if status.state.is_final or find_stop_notice(status.notices, booking.job.spec.on_revoke):
+            return False  # A job that is stopped keeps its resources until it has ended.
         previous = booking.exited_tasks, booking.held_worker_count
         booking.exited_tasks = unite_task_sets(booking.exited_tasks or b"", report.exited_tasks)
         if report.held_worker_count is not None and report.grant_version >= min(booking.widths, default=0):
