@@ -16,7 +16,7 @@ from costage.broker.admission.proposer import Proposer, Staging
 from costage.broker.admission.recall_gate import RecallGate
 from costage.broker.admission.space import SpacePlanner
 from costage.broker.admission.timeline import Timeline, get_start_duration, get_task_time_limit
-from costage.broker.cache.eviction import Allowance
+from costage.broker.cache.eviction import UNPINNED, Allowance
 from costage.broker.cache.replica_index import Booleans, ReplicaIndex
 from costage.broker.context import BrokerContext
 from costage.broker.jobs.bookings import Booking, BookingTable, Proposal, build_proposal
@@ -183,6 +183,9 @@ class Decider:
             resource.kind, f"needs {describe_resource(resource, amount)}, which earlier jobs will use first"
         )
         return decision._replace(reason=reason, needs_prefetch=True)
+
+    def force_admission(self, plan: Proposal) -> Decision:
+        return self._build_wait(plan, None)._replace(action=Action.ADMIT, staging=Staging(plan, UNPINNED))
 
     def _decide_shares(self, plan: Proposal, urgency: int, promised_size: int) -> Decision:
         job_input, now = plan.job_input, self.timeline.now

@@ -203,7 +203,7 @@ class PlanningRound:
             self._claim_space(proposal)
         elif code not in _START_WAITS or booking:
             self._space.release_claims(job.job_id)
-        if self._is_planned(job.job_id):
+        if self._is_planned(job.job_id) and booking is self._table.bookings.get(job.job_id):
             self._hold_position(decision, booking, self._table.find_needed_files(job_input))
 
     def _hold_position(self, decision: Decision, booking: Booking | None, is_needed: Booleans) -> None:
@@ -274,7 +274,11 @@ class PlanningRound:
             is_idle &= space.cache.is_site_writable(now, site) and not space.sum_pinned_size(site)
         claim = space.claims[site]
         claim.idle_since = min(claim.idle_since, now) if is_idle else math.inf
-        if now > claim.idle_since + _IDLE_TIMEOUT:
+        fits = all(use.size <= space.get_input_capacity(name) for name, use in plan.uses.items())
+        if fits and not job.spec.files_per_task and now > claim.idle_since + _IDLE_TIMEOUT / 4:
+            # Its own replicas are at the wrong sites. They become evictable as their copies are sealed.
+            self._booker.admit_job(self.decider.force_admission(plan))
+        elif now > claim.idle_since + _IDLE_TIMEOUT:
             text = (
                 f"needs {format_size(use.size + (job.spec.output_size or 0))} of cache, but {site} holds "
                 f"{format_size(space.cache.estimate_capacity(site))}, of which saved outputs take "
