@@ -34,6 +34,9 @@ The rewrite kept every job on rate. With tasks its mean 299 s hold 70 s of mount
 failure) and 31 after the last read. Cache space is the limit: scattered datasets span up to five of six cartridges, so
 mounting each once would hold most of 60 GB in 29 GB. One failed disk also took a quarter of a site's capacity.
 
+On separate machines the same seeds gave 50, 36 and 35%, with one job refused and one revoked as an overrun. The drives
+idle for 44% of the time, because one dataset can take most of the caches.
+
 The first user, seed 101. Turnarounds count only completed jobs, which favors the release.
 
 | | Revoked | On rate | Mean, p95 of all jobs | Mean, p95 of cold jobs |

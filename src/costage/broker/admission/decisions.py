@@ -241,7 +241,7 @@ class Decider:
         needs_prefetch = bool(is_cold.any()) and (not obstacle or self.gate.is_transient(now, obstacle))
         may_recall = needs_prefetch and not obstacle and self.gate.may_request_all(job_input, is_cold)
         is_unreachable = (index.sealed[job_input.file_ids] > 0) & (index.get_reachable(job_input.file_ids) == 0)
-        is_eligible = is_needed & ~is_unreachable & (~is_cold | may_recall)
+        is_eligible = is_needed & ~is_unreachable & (~is_cold | may_recall | job_input.is_secondary & (not obstacle))
         window = self.proposer.trim_window(now, window, is_needed, self.timeline.capacities)
         staging = self.proposer.extend_window(now, window, is_eligible, partial(self._get_task_capacity, job.job_id))
         if not staging.proposal.uses:
