@@ -70,7 +70,7 @@ These were decided on earlier entries' figures:
 ## Results
 
 `python -m benchmarks.disks waiting --file-count 3 --file-size 600MB`, which is far below the admitted load. A sparse worker
-runs for only 4.2 s, so its start is most of its wait. The sequential rows precede the mount for each worker.
+runs for only 4.2 s, so its start is most of its wait. The runs are of several commits during this work.
 
 | Slowest worker | No fault | Slow disk | Host down |
 | --- | --- | --- | --- |
@@ -78,6 +78,22 @@ runs for only 4.2 s, so its start is most of its wait. The sequential rows prece
 | Sequential, mount | 4.4% | 4.3% | 4.8% |
 | Sparse, API | 3.3%, 5.2% | 5.1%, 7.5% | 6.6% |
 | Sparse, mount | 11.5%, 14.1% | | 11.6% |
+
+From 30 ms away with 0.1% loss (`remote --file-count 2 --link-rate 625MB/s --faults none`), sequential workers wait 1.6% (API) and
+5.1% (mount), and sparse ones 11.3% and 23.2%. We did not separate loss from the shaper's own limit of about 340 MB/s.
+
+Unpaced readers on five disks with files of 500 MB get 162 MB/s a disk, and sparse ones 58.5; that machine was not idle.
+
+`python -m benchmarks.reading.formats` reads a third of the columns of 1 GB, and computes in turn, without a reservation:
+
+| Time against a local file | fsspec | Mount | fsspec, 30 ms | Mount, 30 ms |
+| --- | --- | --- | --- | --- |
+| TTree in a subdirectory | 1.02 | 1.22 | 1.49 | 2.74, cause unknown |
+| RNTuple | 1.03 | 1.09 | 1.27 | 1.56 |
+| HDF5, whose local run was slow | 0.93 | 0.93 | 1.01 | 0.92 |
+
+When a link drops to 5%, sequential readers do not wait, and sparse ones are on rate after 0.75 s. Random ones wait 0.8 s in all,
+the last of it after 11 s. Before three late servers counted as a late link, the waits were 0.6 s and 1.6 s, over 5 s.
 
 A paused server costs a paced reader 1 ms, and an unbuffered read up to 101 ms. A worker takes 120 MB at 50 MB/s, and 171 MB at
 200 MB/s. Paced reads cost 1.3 CPU-s/GB in the servers and 1.8 on the workers' host, against a target of 1.0 in all.
