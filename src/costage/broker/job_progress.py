@@ -53,7 +53,7 @@ class JobProgressViews:
 
     def handle_agent_report(self, now: float, report: AgentReport) -> None:
         state = self._context.state
-        for job_report in report.jobs:
+        for job_report in report.jobs if report.site in self._batch_sites else ():
             plan, status = state.job_plans.get(job_report.job_id), state.job_statuses.get(job_report.job_id)
             if not (plan and status and (wait := job_report.backend_wait)):
                 continue
