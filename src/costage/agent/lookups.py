@@ -97,8 +97,17 @@ class LookupService:
         await self._synchronize_state(any(map(is_output_path, paths)))
         return read()
 
+    async def _add_shared_paths(self, identity: Identity, paths: list[str]) -> Identity:
+        """A lookup of another user's outputs must see every acknowledged change of their sharing."""
+        # A running job keeps reading its inputs during an outage.
+        may_wait = identity.job_id is None or self._follower.is_etcd_reachable
+        if may_wait and any(is_output_path(path) and not identity.can_read(path) for path in paths):
+            await self._synchronize_state(True)
+        return self._state.add_shared_paths(identity)
+
     async def stat_path(self, identity: Identity, request: StatPath) -> Entry:
         path = normalize_path(request.path)
+        identity = await self._add_shared_paths(identity, [path])
         if request.is_locality_only and identity.can_poll(path):
             entry = await self.stat_path(replace(identity, is_admin=True), StatPath(path))
             return Entry(path, entry.is_directory, sites=entry.sites, is_on_tape=entry.is_on_tape)
@@ -118,8 +127,9 @@ class LookupService:
 
     async def list_directory(self, identity: Identity, request: ListDirectory) -> Listing:
         path = normalize_path(request.path)
-        identity.require_stat(path)
         await self._synchronize_state(is_output_path(path) or (path == "/" and request.is_recursive))
+        identity = self._state.add_shared_paths(identity)
+        identity.require_stat(path)
         if path == f"{OUTPUT_ROOT}/{identity.user}" and not self._namespace.is_directory(path):
             return Listing([], has_more=False)
         listing = self._namespace.list_directory(request)
@@ -183,6 +193,7 @@ class LookupService:
         if len(raw_paths) > MAX_LOCATE_PATH_COUNT:
             raise UsageError(f"{len(raw_paths)} paths exceed the limit of {MAX_LOCATE_PATH_COUNT} for one lookup")
         paths = list(map(normalize_path, raw_paths))
+        identity = await self._add_shared_paths(identity, paths)
         for path in paths:
             identity.require_read(path)
         # A job's inputs need no confirmation, so it keeps reading earlier outputs while etcd is down.

@@ -1,6 +1,7 @@
 """The broker's state machine: requests and the time go in, replies and state changes come out."""
 
 from collections import Counter
+from functools import partial
 from typing import Any, TypeVar
 
 from costage.broker.context import Handlers
@@ -16,9 +17,11 @@ from costage.broker.storage.layouts import LayoutManager
 from costage.broker.storage.maintenance import MaintenanceTable
 from costage.broker.storage.migration import LayoutMigrator
 from costage.broker.storage.outputs import OutputNames
+from costage.broker.storage.quotas import get_quota
 from costage.broker.storage.replicas import ReplicaTracker
 from costage.broker.storage.restriping import RestripeManager
 from costage.broker.storage.servers import ServerMonitor
+from costage.broker.storage.sharing import OutputSharing
 from costage.broker.storage.uploads import UploadManager
 from costage.broker.tape.catalog_changes import CatalogChanges
 from costage.broker.tape.failures import RecallFailures
@@ -42,6 +45,7 @@ from costage.protocol.monitoring_api import GetOverview
 from costage.protocol.mover_api import MoverOrders, MoverReport
 from costage.protocol.rpc_base import BrokerRequest, GetRevision
 from costage.protocol.service_api import AgentReply, AgentReport
+from costage.protocol.user_api import GetQuota
 from costage.store.environments import EnvironmentCipher
 from costage.store.namespace import Namespace
 
@@ -85,6 +89,7 @@ class BrokerCore:
         self.handlers: Handlers = {
             **RecallFailures(context, self._overview.mover_reports).handlers,
             **names.handlers,
+            **OutputSharing(context).handlers,
             **self._uploads.handlers,
             **self._tasks.handlers,
             **self.scheduler.handlers,
@@ -93,6 +98,7 @@ class BrokerCore:
             ContinueDrain: self._drains.continue_drain,
             GetClusterStatus: self._get_cluster_status,
             GetOverview: self._overview.get_overview,
+            GetQuota: partial(get_quota, context),
             GetRevision: lambda now, identity, request: self.guard.tracker.get_revision(now),
             SetDraining: self._drains.set_draining,
             SetMaintenance: self._maintenance.set_maintenance,
@@ -111,7 +117,7 @@ class BrokerCore:
             self.context.mover_report_times[message.mover] = now
             self._overview.mover_reports[message.mover] = message
             self._seal_waits.handle_mover_report(message)
-        reply: ReplyT = self.handlers[type(request)](now, identity, request)
+        reply: ReplyT = self.handlers[type(request)](now, self.context.state.add_shared_paths(identity), request)
         if isinstance(reply, MoverOrders):
             self._seal_waits.mark_orders(now, reply)
         return reply

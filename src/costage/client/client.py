@@ -22,7 +22,7 @@ from costage.client.reservation_monitor import get_monitor
 from costage.client.session import Session
 from costage.client.snapshots import attach_snapshot
 from costage.model.errors import ConflictError, UsageError
-from costage.model.identity import Identity
+from costage.model.identity import Identity, format_grantee
 from costage.model.jobs import ANY_SITE, JobKind, JobSpec, JobState
 from costage.model.paths import normalize_path
 from costage.model.records import Dataset
@@ -138,6 +138,21 @@ class Client:
     def rename_output(self, path: PathArgument, new_path: PathArgument, *, overwrite: bool = False) -> None:
         paths = _normalize_argument(path), _normalize_argument(new_path)
         self.session.call(user_api.RenameOutput(*paths, overwrite))
+
+    def share_output(
+        self, path: PathArgument, *, user: str | None = None, group: str | None = None, remove: bool = False
+    ) -> None:
+        """Let `user` or `group` read an output, or all below a directory. `remove` ends that access."""
+        if bool(user) == bool(group):
+            raise UsageError("expected either a user or a group to share with")
+        grantee = format_grantee("user", user) if user else format_grantee("group", group or "")
+        self.session.call(user_api.SetShare(_normalize_argument(path), grantee, not remove))
+
+    def list_shares(self) -> list[user_api.OutputShare]:
+        return self.session.call(user_api.ListShares())
+
+    def get_quota(self) -> user_api.Quota:
+        return self.session.call(user_api.GetQuota())
 
     def register_dataset(self, name: str, dataset: DatasetArgument) -> None:
         self.session.call(user_api.RegisterDataset(name, normalize_dataset(dataset)))

@@ -229,7 +229,7 @@ def _check_command(command: Sequence[PathArgument], directory: str, environment:
             if not hint and " " in executable:
                 hint = ": give each word as an argument of its own, or put 'sh -c' before a quoted command line"
             raise UsageError(f"the executable {executable!r} is not in PATH{hint}")
-    if needs_mount(arguments) and not (shutil.which("fusermount3") and os.path.exists("/dev/fuse")):
+    if needs_mount(arguments) and not (shutil.which("fusermount3") and os.access("/dev/fuse", os.R_OK | os.W_OK)):
         raise UsageError(
             "{files}, {file} and {file_list} need /dev/fuse and fusermount3: install fuse3, or read $COSTAGE_FILE_LIST"
         )

@@ -42,6 +42,10 @@ def derive_user_name(subject: str) -> str:
     return name
 
 
+def format_grantee(kind: Literal["user", "group"], name: str) -> str:
+    return f"{kind} {name.removeprefix('/')}"
+
+
 def _split_components(path: str) -> list[str]:
     return [component for component in path.split("/") if component not in ("", ".")]
 
@@ -56,6 +60,12 @@ class Identity(msgspec.Struct, frozen=True):
     is_admin: bool = False
     attempt: int = 0
     """The attempt of `job_id`, with which the token ends."""
+    groups: tuple[str, ...] = ()
+    shared_paths: tuple[str, ...] = ()
+    """What other users share with the caller. It comes from the control state, never from a token."""
+
+    def list_grantees(self) -> list[str]:
+        return [format_grantee("user", self.user), *(format_grantee("group", name) for name in self.groups)]
 
     @property
     def is_privileged(self) -> bool:
@@ -116,6 +126,12 @@ class Identity(msgspec.Struct, frozen=True):
         if reason is not None:
             raise AccessDeniedError(f"{path}: access denied to {self.user}: {reason}")
 
+    def _is_shared(self, components: list[str], allow_ancestor: bool) -> bool:
+        path = f"/{'/'.join(components)}/"
+        return any(
+            path.startswith(f"{each}/") or (allow_ancestor and each.startswith(path)) for each in self.shared_paths
+        )
+
     def _find_denial(
         self, actions: tuple[str, ...], path: str, *, allow_ancestor: bool = False, is_file: bool = False
     ) -> str | None:
@@ -134,7 +150,7 @@ class Identity(msgspec.Struct, frozen=True):
             if prefix and components == prefix and scope_path.endswith("/") and is_file:
                 continue
             # A scope on "/" is what every user has, so it does not open other users' outputs.
-            if is_foreign_output and not prefix:
+            if is_foreign_output and not prefix and not self._is_shared(components, allow_ancestor):
                 continue
             if components[: len(prefix)] == prefix or (allow_ancestor and prefix[: len(components)] == components):
                 return None

@@ -110,6 +110,7 @@ class Job(Record, frozen=True):
     """The environment is stored apart from the state, and `spec` lacks it."""
     environment_digests: dict[int, int] = msgspec.field(default_factory=dict)
     """For a job with a name: by the keyed hash of each variable's name, that of its value."""
+    groups: tuple[str, ...] = ()
     secondary_count: int = 0
     after_ids: tuple[int, ...] = ()
     excluded_files: tuple[ExcludedFile, ...] = ()

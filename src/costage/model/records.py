@@ -293,6 +293,14 @@ class Receipt(Record, frozen=True):
     is_error: bool = False
 
 
+class SharedPaths(Record, frozen=True):
+    """The outputs, and the directories of outputs, that their owners let `grantee` read."""
+
+    grantee: str
+    """`user NAME` or `group NAME`"""
+    paths: tuple[str, ...]
+
+
 class UserPolicy(Record, frozen=True):
     user: str
     share: float = 1.0

@@ -6,6 +6,7 @@ from typing import Any
 import msgspec
 
 from costage.model.file_table import FileTable
+from costage.model.identity import Identity
 from costage.model.jobs import Job, JobPlan, JobStatus, RecallCharge, TaskGrant
 from costage.model.records import (
     PROVISIONAL_GENERATION_BASE,
@@ -26,6 +27,7 @@ from costage.model.records import (
     ReplicaRemoval,
     Restripe,
     Server,
+    SharedPaths,
     Upload,
     UserPolicy,
 )
@@ -58,6 +60,7 @@ Change = (
     | ReplicaRemoval
     | Restripe
     | Server
+    | SharedPaths
     | TaskGrant
     | Upload
     | UserPolicy
@@ -130,6 +133,7 @@ class ClusterState:
         self.recoveries: dict[int, Recovery] = {}
         self.removed_contents: dict[int, RemovedContent] = {}
         self.outputs: dict[str, Output] = {}
+        self.shared_paths: dict[str, SharedPaths] = {}
         self.user_policies: dict[str, UserPolicy] = {}
         self.jobs: dict[int, Job] = {}
         self.job_statuses: dict[int, JobStatus] = {}
@@ -158,12 +162,22 @@ class ClusterState:
             "RemovedContent": self.removed_contents,
             "Output": self.outputs,
             "OutputTombstone": self.output_tombstones,
+            "SharedPaths": self.shared_paths,
             "UserPolicy": self.user_policies,
             "Job": self.jobs,
             "JobPlan": self.job_plans,
             "TaskGrant": self.task_grants,
             "JobStatus": self.job_statuses,
         }
+
+    def add_shared_paths(self, identity: Identity) -> Identity:
+        """Return `identity` with what is shared with it. A job has the groups of its submitter."""
+        if not self.shared_paths:
+            return identity
+        if (job := self.jobs.get(identity.job_id or 0)) and job.user == identity.user:
+            identity = msgspec.structs.replace(identity, groups=job.groups)
+        records = filter(None, map(self.shared_paths.get, identity.list_grantees()))
+        return msgspec.structs.replace(identity, shared_paths=tuple(path for each in records for path in each.paths))
 
     def apply_delta(self, delta: Delta) -> None:
         self.sequence, self.epoch, self.time = delta.sequence, delta.epoch, delta.time

@@ -35,6 +35,7 @@ class _Claims(msgspec.Struct):
     profile_version: Annotated[str, msgspec.Meta(pattern=r"^1\.")] = msgspec.field(name="wlcg.ver")
     nbf: _Timestamp = 0
     scope: str = ""
+    groups: tuple[str, ...] = msgspec.field(name="wlcg.groups", default=())
     costage_scope_exp: _Timestamp | None = None
     """From this time, the token has no scopes: it reads only the dataset of its job."""
 
@@ -70,6 +71,8 @@ class TokenIssuer:
             "scope": " ".join(identity.scopes),
             "costage": [identity.job_id, identity.is_service, identity.is_admin],
         }
+        if identity.groups:
+            claims["wlcg.groups"] = identity.groups
         if identity.job_id is not None:
             claims |= {"costage_attempt": identity.attempt, "costage_scope_exp": scopes_expire_at}
         return jwt.encode(claims, self._key, algorithm="ES256")
@@ -157,7 +160,8 @@ class TokenVerifier:
         for scope in claims.scope.split():
             if scope.startswith("storage.") and not scope.partition(":")[2].startswith("/"):
                 raise AuthenticationError(f"invalid token: the scope {scope!r} has no absolute path")
-        return Identity(user, tuple(claims.scope.split()), *privileges), claims
+        identity = Identity(user, tuple(claims.scope.split()), *privileges)
+        return msgspec.structs.replace(identity, groups=claims.groups), claims
 
 
 def get_token_expiry(verified_token: str) -> float:

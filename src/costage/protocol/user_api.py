@@ -153,3 +153,37 @@ class RegisterDataset(ChangeRequest[None], frozen=True):
 
 class ListDatasets(BrokerRequest[list[Dataset]], frozen=True):
     pass
+
+
+class OutputShare(msgspec.Struct, frozen=True):
+    path: str
+    grantee: str
+    """`user NAME` or `group NAME`"""
+
+
+class SetShare(ChangeRequest[None], frozen=True):
+    path: str
+    grantee: str
+    is_shared: bool
+
+    def list_subjects(self) -> list[str]:
+        return [f"share {self.grantee} {normalize_path(self.path)}"]
+
+
+class ListShares(BrokerRequest[list[OutputShare]], frozen=True):
+    """Lists what the caller shares, and what is shared with the caller."""
+
+
+class Quota(msgspec.Struct, frozen=True):
+    user: str
+    output_size: int
+    output_quota: int | None
+    free_output_size: int
+    """For all users together."""
+    recall_size: int
+    recall_quota: int | None
+    recall_window: float
+
+
+class GetQuota(BrokerRequest[Quota], frozen=True):
+    pass

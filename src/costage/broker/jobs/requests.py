@@ -15,7 +15,14 @@ from costage.broker.jobs.lifecycle import JobLifecycle
 from costage.broker.jobs.reasons import Assessment, Reason, Wait, WaitReason
 from costage.broker.jobs.repetitions import check_repetition
 from costage.broker.jobs.retries import change_resources, exclude_files
-from costage.broker.jobs.specs import MAX_NAME_LENGTH, assign_files, build_job, check_output_size, validate_spec
+from costage.broker.jobs.specs import (
+    MAX_NAME_LENGTH,
+    assign_files,
+    build_job,
+    check_free_output_size,
+    check_output_size,
+    validate_spec,
+)
 from costage.broker.tape.catalog_changes import update_replaced_inputs
 from costage.model.errors import ConflictError, JobNotFoundError, QuotaExceededError, UsageError
 from costage.model.identity import Identity
@@ -105,7 +112,10 @@ class JobRequests:
         return self._check_input(identity, JobInput(job, files.columns))
 
     def _resolve_blocked_job(self, job: Job) -> Job:
-        return self._resolve_input(Identity(job.user, job.scopes), job).job
+        check_free_output_size(self._context, job)
+        return self._resolve_input(
+            self._state.add_shared_paths(Identity(job.user, job.scopes, groups=job.groups)), job
+        ).job
 
     def _check_input(self, identity: Identity, job_input: JobInput) -> JobInput:
         check_access(self._context.namespace, self._index, identity, job_input.job)
@@ -142,6 +152,7 @@ class JobRequests:
         after_ids = {self._require_readable_job(identity, reference)[0].job_id for reference in request.spec.after}
         job = replace(build_job(now, self._context, identity, request), after_ids=tuple(sorted(after_ids)))
         check_output_size(self._context, job)
+        check_free_output_size(self._context, job)
         job, environment_entries = self._context.environment_cipher.detach_environment(job)
         job_input, assessment = None, Assessment(self.dependencies.find_wait_reason(job))
         if not assessment.reason:

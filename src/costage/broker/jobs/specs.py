@@ -7,6 +7,7 @@ import msgspec
 
 from costage.broker.context import BrokerContext
 from costage.broker.jobs.datasets import JobFiles
+from costage.broker.storage.quotas import get_free_output_size, get_output_quota
 from costage.model.config import ClusterConfig
 from costage.model.errors import JobRefusedError, UsageError
 from costage.model.identity import Identity
@@ -91,6 +92,7 @@ def build_job(now: float, context: BrokerContext, identity: Identity, request: S
         job_id=0 if request.is_dry_run else context.state.next_job_id,
         user=identity.user,
         scopes=identity.scopes,
+        groups=identity.groups,
         spec=spec,
         site=site,
         worker_count=spec.worker_count or spec.process_count or 1,
@@ -146,4 +148,20 @@ def check_output_size(context: BrokerContext, job: Job) -> None:
         if isinstance(limit, int | float) and size > limit:
             raise JobRefusedError(
                 f"job refused: its output size of {format_size(size)} exceeds {subject}, {format_size(limit)}"
+            )
+
+
+def check_free_output_size(context: BrokerContext, job: Job) -> None:
+    """Raise JobRefusedError if the saved outputs leave too little space for those of a new job."""
+    size = job.spec.output_size or int(bool(job.spec.output_globs))
+    if not size or (quota := get_output_quota(context, job.user)) is None:
+        return
+    free_sizes = {f"the output quota of {job.user}": max(quota - context.namespace.get_output_size(job.user), 0)}
+    if any(context.space.output_sizes.values()):
+        free_sizes["the space for outputs at two sites"] = get_free_output_size(context)
+    for subject, free_size in free_sizes.items():
+        if size > free_size:
+            raise JobRefusedError(
+                f"job refused: its outputs need {format_size(size) if job.spec.output_size else 'space'}, "
+                f"but {format_size(free_size)} is left of {subject}: see `costage quota`"
             )

@@ -8,6 +8,7 @@ from costage.broker.context import BrokerContext, Handlers
 from costage.broker.request_guard import RECEIPT_RETENTION
 from costage.broker.storage.durability import choose_output_layouts, get_output_allowance
 from costage.broker.storage.outputs import OutputNames
+from costage.broker.storage.quotas import get_output_quota
 from costage.model.attempts import is_attempt_running
 from costage.model.checksums import parse_checksum
 from costage.model.errors import ConflictError, QuotaExceededError, UnavailableError, UploadExpiredError, UsageError
@@ -113,16 +114,18 @@ class UploadManager:
         return upload
 
     def _check_quota(self, upload: Upload, replaced: Output | None) -> None:
-        policy = self._context.get_user_policy(upload.owner)
-        if policy.output_quota is None:
+        quota = get_output_quota(self._context, upload.owner)
+        if quota is None:
             return
         used_size = self._context.namespace.get_output_size(upload.owner) - (replaced.size if replaced else 0)
         used_size += sum(other.size for other in self._open_uploads.values() if other.owner == upload.owner)
         used_size += self._staged_sizes[upload.owner]
-        if used_size + upload.size > policy.output_quota:
+        if used_size + upload.size > quota:
+            if self._context.get_user_policy(upload.owner).output_quota is None:
+                self._check_site_limits(upload)  # A larger quota would not help then.
             raise QuotaExceededError(
                 f"{upload.path}: {format_size(upload.size)} exceeds the output quota of {upload.owner}, who uses "
-                f"{format_size(used_size)} of {format_size(policy.output_quota)}"
+                f"{format_size(used_size)} of {format_size(quota)}"
             )
 
     def _reserve_upload(self, now: float, identity: Identity, request: ReserveUpload) -> UploadReservation:

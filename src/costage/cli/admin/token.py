@@ -21,8 +21,11 @@ _SCOPE_PATTERN = re.compile(r"storage\.(read|create|modify|stage|poll):/\S*|comp
 @add_config_option
 @click.option("--lifetime", default="24h", show_default=True, help=f"At most {_MAX_LIFETIME}.")
 @click.option("--scope", "scopes", multiple=True, help="Such as storage.read:/data; repeatable. By default all scopes.")
+@click.option("--group", "groups", multiple=True, help="A group for `costage share`, such as /cms; repeatable.")
 @click.option("--admin", "is_admin", is_flag=True, help="Allow the operator commands, and access to all users' data.")
-def command(user: str, config_path: Path, lifetime: str, scopes: tuple[str, ...], is_admin: bool) -> None:
+def command(
+    user: str, config_path: Path, lifetime: str, scopes: tuple[str, ...], groups: tuple[str, ...], is_admin: bool
+) -> None:
     """Print a bearer token for USER. A token cannot be revoked before it expires."""
     seconds = parse_duration(lifetime)
     if not 0 < seconds <= parse_duration(_MAX_LIFETIME):
@@ -32,5 +35,5 @@ def command(user: str, config_path: Path, lifetime: str, scopes: tuple[str, ...]
     for scope in scopes:
         if not _SCOPE_PATTERN.fullmatch(scope):
             raise UsageError(f"invalid scope {scope!r}: expected one such as storage.read:/data or compute.create")
-    identity = Identity(validate_name("user", user), scopes or DEFAULT_SCOPES, is_admin=is_admin)
+    identity = Identity(validate_name("user", user), scopes or DEFAULT_SCOPES, is_admin=is_admin, groups=groups)
     click.echo(TokenIssuer(load_config(config_path).security_directory).issue_token(identity, seconds))

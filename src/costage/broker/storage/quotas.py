@@ -1,0 +1,38 @@
+"""Users' limits and their use."""
+
+import math
+
+from costage.broker.context import BrokerContext
+from costage.broker.storage.durability import get_output_allowance
+from costage.model.identity import Identity
+from costage.protocol.user_api import GetQuota, Quota
+
+DEFAULT_QUOTA_FRACTION = 0.9
+"""The part of the output space that one user may fill if no quota is set."""
+
+
+def get_output_quota(context: BrokerContext, user: str) -> int | None:
+    """Return None only while fewer than two sites have servers."""
+    if (quota := context.get_user_policy(user).output_quota) is not None:
+        return quota
+    sizes = sorted(context.space.get_data_capacity(site.name, with_lost_servers=True) for site in context.config.sites)
+    return math.ceil(DEFAULT_QUOTA_FRACTION * context.config.output_fraction * sizes[-2:][0]) or None
+
+
+def get_free_output_size(context: BrokerContext) -> int:
+    """Return the further output bytes, of all users, that two sites may take."""
+    sizes = sorted(get_output_allowance(context, site.name, with_lost_servers=True) for site in context.config.sites)
+    return max(sizes[-2:][0], 0)
+
+
+def get_quota(context: BrokerContext, now: float, identity: Identity, request: GetQuota) -> Quota:
+    charges = (charge for charge in context.state.recall_charges.values() if charge.user == identity.user)
+    return Quota(
+        user=identity.user,
+        output_size=context.namespace.get_output_size(identity.user),
+        output_quota=get_output_quota(context, identity.user),
+        free_output_size=get_free_output_size(context),
+        recall_size=sum(charge.size for charge in charges if charge.expires_at > now),
+        recall_quota=context.get_user_policy(identity.user).recall_quota,
+        recall_window=context.config.recall_window,
+    )
