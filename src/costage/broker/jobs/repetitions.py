@@ -4,7 +4,7 @@ import contextlib
 import re
 
 from costage.broker.context import BrokerContext
-from costage.broker.jobs.datasets import resolve_files
+from costage.broker.jobs.datasets import resolve_files, summarize_dataset
 from costage.model.errors import ConflictError, PathNotFoundError
 from costage.model.identity import Identity
 from costage.model.jobs import Job, JobSpec, JobStatus
@@ -21,9 +21,9 @@ def check_repetition(context: BrokerContext, identity: Identity, spec: JobSpec, 
     """Raise ConflictError if `spec` asks for other work than `job` does. Return the note for the submitter."""
     conflict = f"the name {spec.name!r} already belongs to job {job.job_id}, which has"
     for field in JobSpec.__struct_fields__:
-        if field != "environment" and job.submitted_options.get(field, getattr(job.spec, field)) != getattr(
-            spec, field
-        ):
+        old, new = job.submitted_options.get(field, getattr(job.spec, field)), getattr(spec, field)
+        is_same = summarize_dataset(job.spec.dataset) == summarize_dataset(new) if field == "dataset" else old == new
+        if field != "environment" and not is_same:
             raise ConflictError(f"{conflict} a different {field.replace('_', ' ')}")
     # A script may have removed the inputs of a finished step before it is run again.
     with contextlib.suppress(PathNotFoundError):

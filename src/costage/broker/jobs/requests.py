@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from costage.broker.cache.replica_index import ReplicaIndex
 from costage.broker.context import BrokerContext, Handlers
-from costage.broker.jobs.datasets import check_access, resolve_files
+from costage.broker.jobs.datasets import check_access, check_argument_size, resolve_files
 from costage.broker.jobs.dependencies import JobDependencies
 from costage.broker.jobs.inputs import JobInput
 from costage.broker.jobs.lifecycle import JobLifecycle
@@ -109,6 +109,7 @@ class JobRequests:
     def _resolve_input(self, identity: Identity, job: Job) -> JobInput:
         files = resolve_files(self._context.namespace, identity, job.spec)
         job = assign_files(self._context.config, job, files, self._previewer.get_total_rate)
+        check_argument_size(self._context.namespace, job, files.columns)
         return self._check_input(identity, JobInput(job, files.columns))
 
     def _resolve_blocked_job(self, job: Job) -> Job:

@@ -1,12 +1,13 @@
 """Validates a job's specification and chooses its defaults."""
 
+import functools
 import math
 from collections.abc import Callable
 
 import msgspec
 
 from costage.broker.context import BrokerContext
-from costage.broker.jobs.datasets import JobFiles
+from costage.broker.jobs.datasets import JobFiles, summarize_dataset
 from costage.broker.storage.quotas import get_free_output_size, get_output_quota
 from costage.model.config import ClusterConfig
 from costage.model.errors import JobRefusedError, UsageError
@@ -105,6 +106,12 @@ def build_job(now: float, context: BrokerContext, identity: Identity, request: S
     )
 
 
+@functools.lru_cache(16)
+def _decode_file_ids(data: bytes) -> tuple[int, ...]:
+    """Cached, so that the jobs of a production share one tuple."""
+    return tuple(memoryview(data).cast("q"))
+
+
 def assign_files(config: ClusterConfig, job: Job, files: JobFiles, get_total_rate: Callable[[str, int], float]) -> Job:
     """`get_total_rate` gives a rate that is feasible for a site and a dataset size."""
     spec, rows = job.spec, files.columns.rows
@@ -125,10 +132,11 @@ def assign_files(config: ClusterConfig, job: Job, files: JobFiles, get_total_rat
     rate = spec.rate or float(max(int(min(DEFAULT_RATE, total_rate / worker_count)), 1))
     return msgspec.structs.replace(
         job,
+        spec=msgspec.structs.replace(spec, dataset=summarize_dataset(spec.dataset)),
         worker_count=worker_count,
         rate=rate,
         time_limit=spec.time_limit or max(MIN_DEFAULT_TIME_LIMIT, 4 * total_size / (worker_count * rate)),
-        file_ids=tuple(rows["file_id"].tolist()),
+        file_ids=_decode_file_ids(rows["file_id"].tobytes()),
         total_size=total_size,
         secondary_count=files.secondary_count,
     )
