@@ -34,8 +34,10 @@ The rewrite kept every job on rate. With tasks its mean 299 s hold 70 s of mount
 failure) and 31 after the last read. Cache space is the limit: scattered datasets span up to five of six cartridges, so
 mounting each once would hold most of 60 GB in 29 GB. One failed disk also took a quarter of a site's capacity.
 
-On separate machines the same seeds gave 50, 36 and 35%, with one job refused and one revoked as an overrun. The drives
-idle for 44% of the time, because one dataset can take most of the caches.
+On separate machines the same seeds give 50, 39 and 39% with tasks, and 38, 22 and 38% without. The drives idle for
+over 40% of the time, because one dataset can take most of the caches. Moving misplaced replicas, and starting first a
+staged job that pins half of a cache, together gained 3 points and ended five refusals. Two jobs are still revoked: an
+overrun (seed 103, with tasks), and one whose staging stalls behind its own misplaced replicas (seed 102, without).
 
 The first user, seed 101. Turnarounds count only completed jobs, which favors the release.
 
