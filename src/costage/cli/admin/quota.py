@@ -25,10 +25,10 @@ def _parse_quota(text: str) -> int | None:
     return size
 
 
-def _format_quota(size: int | None, default_size: int | None) -> str:
+def _format_quota(size: int | None, default_size: int | None, unset_text: str = "unlimited") -> str:
     if size is not None:
         return format_size(size)
-    return "unlimited" if default_size is None else f"{format_size(default_size)} ({_DEFAULT})"
+    return unset_text if default_size is None else f"{format_size(default_size)} ({_DEFAULT})"
 
 
 @click.command("quota")
@@ -64,7 +64,7 @@ def command(
         return
     rows = [("USER", "SHARE", "OUTPUTS", "OUTPUT QUOTA", "RECALL QUOTA")]
     for policy in policies:
-        output_quota = _format_quota(policy.output_quota, config.output_quota)
+        output_quota = _format_quota(policy.output_quota, config.output_quota, _DEFAULT)
         recall_quota = _format_quota(policy.recall_quota, config.recall_quota)
         rows.append((policy.user, f"{policy.share:g}", format_size(sizes[policy.user]), output_quota, recall_quota))
     print_table(rows)
