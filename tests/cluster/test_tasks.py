@@ -180,6 +180,18 @@ def test_tasks_run_once_across_a_restart_of_the_agent(testbed, tmp_path, finishe
     assert list_repeated_tasks(tmp_path) == []
 
 
+def test_worker_that_gets_sigterm_before_its_supervisor_takes_no_more_tasks(testbed, tmp_path):
+    """Slurm signals the processes of a job one by one."""
+    job_id = testbed.run_function("east", start_waiting_job, tmp_path)
+    command = psutil.Process(int((tmp_path / "waiting-6").read_text()))
+    command.parent().terminate()
+    command.wait(TIMEOUT)
+    (tmp_path / "finish").touch()
+    testbed.run_function("east", check_result, job_id)
+    assert list_repeated_tasks(tmp_path) == [6]
+    assert (tmp_path / "runs").read_text().split()[-1] == "6", "other tasks were left to the second attempt"
+
+
 def test_status_shows_each_workers_usage_during_and_after_the_job(testbed, tmp_path):
     def read_usages():
         job = costage.Client().get_job(start_waiting_job(tmp_path))

@@ -217,7 +217,8 @@ class Supervisor:
         try:
             yield
         except ShareError as error:
-            self._has_failed |= error.reason_code == "workers_lost"
+            # A worker that got SIGTERM before its supervisor would fail every task that it took.
+            self._has_failed |= error.reason_code in ("workers_lost", "terminated")
             self._append_result(ShareResult(task.index, error.reason_code, str(error)))
         except OSError as error:
             self._has_failed = True
