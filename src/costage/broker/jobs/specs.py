@@ -90,7 +90,7 @@ def build_job(now: float, context: BrokerContext, identity: Identity, request: S
     """Return the job without its files, and without the defaults that depend on them."""
     spec, site = request.spec, _choose_site(context, identity.user, request)
     return Job(
-        job_id=0 if request.is_dry_run else context.state.next_job_id,
+        job_id=0 if request.is_dry_run else _choose_job_id(context, identity.user),
         user=identity.user,
         scopes=identity.scopes,
         groups=identity.groups,
