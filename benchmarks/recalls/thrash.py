@@ -49,7 +49,8 @@ if __name__ == "__main__":
     parser = scenario.build_parser("thrash", __doc__)
     parser.add_argument("--fractions", nargs="*", type=float, default=[0.5, 0.7, 0.95, 2.0])
     options = parser.parse_args()
-    scenario.run_scenario(options, "one job of 90%", partial(generate_workload, 0.9, 1, 1), compute_figures)
+    generate = partial(generate_workload, 0.9 * 8 / 9, 1, 1)
+    scenario.run_scenario(options, "one job of 90% with its parity", generate, compute_figures)
     for fraction in options.fractions:
         generate = partial(generate_workload, fraction, BACKLOG_JOB_COUNT, 3 * BACKLOG_JOB_COUNT)
         scenario.run_scenario(options, f"working sets of {fraction:.0%}", generate, compute_figures)
