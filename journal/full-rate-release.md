@@ -47,3 +47,21 @@ take 114 to 135 s, where the bound allows 30.
 
 XCache ran without the congested link, which we applied too late; that favours it. One of its jobs failed because `srun`, started once
 a worker, ran out of ports in a range of 1,000; counting it as completed would give 34 jobs an hour instead of 31.
+
+## First runs after the rewrite
+
+One run each, seed 101, with half of the jobs using tasks. XCache has not run with tasks, so these give no fair ratio.
+
+| | Of the bound | On-rate | Completed, revoked, unfinished | Makespan | Jobs an hour |
+| --- | --- | --- | --- | --- | --- |
+| One machine, 448eca7 | 33.9% | 16 of 26 | 25, 1, 0 | 322 s | 280 |
+| Separate machines, 24f0933 | 3.9% | 2 of 20 | 4, 5, 10; one refused | the timeout, 1,380 s | 10 |
+
+`cold-job` at 448eca7 took 1.21 times its tape time (145 s).
+
+On one machine, east's disks now move 125 MB/s while busy. The median mounted scan still waits 13%, and the other kinds under 3%.
+The drive spends 75 s on 15 mounts, 28 s on seeks and 62 s idle.
+
+On separate machines the drives were idle for 77% of the run. At 524 s, two staged jobs of 56 workers pinned 116 of east's 122 GB
+while later tasks held 6 of its 60 slots; cb656bb addresses that, and cf97843 the refusal, so seed 101 has influenced the scheduler.
+At the end, 99 GB there was kept for queued jobs or not recallable, and none could start. The link was congested two minutes late.

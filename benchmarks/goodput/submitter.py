@@ -1,7 +1,9 @@
 """Submits a workload's jobs as their users would, and records what they see. It needs only a running cluster."""
 
+import functools
 import os
 import sys
+import tempfile
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -63,6 +65,12 @@ def build_worker_environment(job_file: worker.JobFile) -> dict[str, str]:
     return {"PYTHONPATH": str(SOURCE_DIRECTORY), worker.JOB_VARIABLE: msgspec.json.encode(job_file).decode()}
 
 
+@functools.cache
+def _get_submit_directory() -> tempfile.TemporaryDirectory[str]:
+    """It is empty, because each task gets a copy of it."""
+    return tempfile.TemporaryDirectory(prefix="goodput-submit-")
+
+
 def submit_workers(client: costage.Client, job_file: worker.JobFile, **options: Any) -> JobHandle:
     """`options` are those of `Client.submit`."""
     return client.submit(
@@ -72,6 +80,7 @@ def submit_workers(client: costage.Client, job_file: worker.JobFile, **options: 
         output=f"*{worker.OUTPUT_SUFFIX}",
         output_size=f"{max(job_file.compute_output_size(job_file.sizes), _MIN_OUTPUT_RESERVATION)}B",
         environment=os.environ | build_worker_environment(job_file),
+        directory=_get_submit_directory().name,
         **options,
     )
 
@@ -149,5 +158,6 @@ def submit_jobs(run: Run, run_job: Callable[[Run, Job], JobResult] = _run_job) -
         sys.stderr.write(f"{result.end_time - run.start_time:.0f} s: {job.name} {result.state} {result.reason}\n")
         return result
 
+    _get_submit_directory()  # Before the threads, which could each create one.
     with ThreadPoolExecutor(len(run.workload.jobs)) as pool:
         return list(pool.map(report_progress, run.workload.jobs))
