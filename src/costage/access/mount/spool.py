@@ -16,8 +16,9 @@ from costage.client.write.updates import UpdateUploader
 from costage.model.errors import PathNotFoundError
 from costage.model.records import Output
 from costage.model.striping.geometry import BLOCK_SIZE
+from costage.protocol.incidents import record_incident
 from costage.protocol.unfinished_outputs import mark_output, unmark_output
-from costage.protocol.user_api import ABSENT_CONTENT_ID
+from costage.protocol.user_api import ABSENT_CONTENT_ID, build_overwrite_error
 
 
 class Spool:
@@ -68,6 +69,12 @@ class Spool:
 
     def replace_content(self) -> None:
         """Start content that replaces whichever version is saved."""
+        task_index = get_task_index(get_worker_id())
+        # Tasks that have one output open share its spool, so the broker would see a single writer.
+        if task_index is not None and self._task_index not in (None, task_index):
+            error = build_overwrite_error(self._uploader.path, task_index, self._task_index)
+            record_incident("output_failed", str(error), task_index)
+            raise error
         with self._lock:
             self._uploader.set_base(None)
         self.truncate_data(0)

@@ -16,8 +16,15 @@ from costage.model.errors import (
 from costage.model.identity import Identity
 from costage.model.paths import EARLIER_ATTEMPTS_NAME, OUTPUT_ROOT, normalize_path
 from costage.model.records import Dataset, Output
-from costage.protocol.user_api import ABSENT_CONTENT_ID, ListDatasets, RegisterDataset, RemoveOutput, RenameOutput
-from costage.store.output_names import check_output_name
+from costage.protocol.user_api import (
+    ABSENT_CONTENT_ID,
+    ListDatasets,
+    RegisterDataset,
+    RemoveOutput,
+    RenameOutput,
+    build_overwrite_error,
+)
+from costage.store.output_names import check_output_name, select_superseded_outputs
 
 MAX_DATASET_SPEC_SIZE = 500_000
 """The total length of the paths of one user's named datasets, which live in etcd."""
@@ -39,6 +46,13 @@ class OutputNames:
         if existing := check_output_name(self._context.namespace, self._context.state, identity, path, overwrite):
             self._require_unused(existing)
         return existing
+
+    def check_task_overwrite(self, identity: Identity, task_index: int | None, replaced: Output) -> None:
+        """Raise if task `task_index` would delete a part of its job's result that another task has saved."""
+        if task_index is None or replaced.job_id != identity.job_id or replaced.task_index in (None, task_index):
+            return
+        if identity.job_id and not select_superseded_outputs(self._context.state, identity.job_id, [replaced]):
+            raise build_overwrite_error(replaced.path, task_index, replaced.task_index)
 
     def move_aside(self, now: float, output: Output, job_id: int) -> None:
         """Give `output` a free name outside the directory of job `job_id`, which has superseded it."""
@@ -97,6 +111,7 @@ class OutputNames:
         if new_path == output.path:
             return
         if replaced := self.check_name(identity, new_path, request.overwrite):
+            self.check_task_overwrite(identity, output.task_index, replaced)
             self.retire_output(now, identity, replaced)
         self._move_output(now, output, new_path)
 

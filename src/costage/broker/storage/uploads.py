@@ -113,6 +113,15 @@ class UploadManager:
             raise UploadExpiredError(f"{path}: upload {spec.upload_id} was aborted")
         return upload
 
+    def _check_replacement(self, identity: Identity, path: str, spec: UploadSpec) -> Output | None:
+        """Raise unless the upload may get the name `path`; return the output that it would replace."""
+        self._names.check_version(path, spec.expected_content_id)
+        replaced = self._names.check_name(identity, path, spec.overwrite)
+        # An append or an update derives from the replaced version, and a publication moves it aside.
+        if replaced and spec.expected_content_id is None and not spec.is_staged:
+            self._names.check_task_overwrite(identity, spec.task_index, replaced)
+        return replaced
+
     def _check_quota(self, upload: Upload, replaced: Output | None) -> None:
         quota = get_output_quota(self._context, upload.owner)
         if quota is None:
@@ -133,8 +142,7 @@ class UploadManager:
         upload = self._load_upload(now, identity, request.spec)
         replicas: list[Replica] = []
         if upload.state is UploadState.OPEN:
-            self._names.check_version(upload.path, request.spec.expected_content_id)
-            replaced = self._names.check_name(identity, upload.path, request.spec.overwrite)
+            replaced = self._check_replacement(identity, upload.path, request.spec)
             if upload.content_id not in self._open_uploads:
                 self._check_quota(upload, replaced)
             replicas = self._place_replicas(replace(upload, updated_at=now), request)
@@ -236,8 +244,7 @@ class UploadManager:
             raise UsageError(
                 f"{upload.path}: a commit needs replicas at {OUTPUT_SITE_COUNT} sites, got {sorted(sites)}"
             )
-        self._names.check_version(upload.path, request.spec.expected_content_id)
-        replaced = self._names.check_name(identity, upload.path, request.spec.overwrite)
+        replaced = self._check_replacement(identity, upload.path, request.spec)
         if upload.content_id not in self._open_uploads:
             self._check_quota(upload, replaced)
         replicas = [self._find_written_replica(now, upload, location) for location in request.replicas]
