@@ -7,7 +7,7 @@ from collections.abc import Iterator
 
 from costage.broker.core_runner import CoreRunner
 from costage.model.errors import UnavailableError
-from costage.model.segments import Archival, Segment, SegmentKind
+from costage.model.segments import JOB_HISTORY_RETENTION, Archival, Segment, SegmentKind
 from costage.model.state import Change, ClusterState
 from costage.store.catalog import Catalog
 
@@ -15,7 +15,6 @@ JOBS_PER_SEGMENT = 500
 OUTPUTS_PER_SEGMENT = 10_000
 JOB_ARCHIVAL_DELAY = 3600.0
 """A finished job stays in the state for at least this long."""
-JOB_HISTORY_RETENTION = 400 * 86400.0
 _MAX_OUTPUT_AMPLIFICATION = 3
 _CHECK_INTERVAL = 2.0
 

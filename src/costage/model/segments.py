@@ -14,6 +14,8 @@ from costage.model.records import Output, Record
 MAX_FILE_SIZE = 2**50
 CANONICAL_CHECKSUM = re.compile("|".join(f"{name}:[0-9a-f]{{{2 * size}}}" for name, size in DIGEST_SIZES.items()))
 
+JOB_HISTORY_RETENTION = 400 * 86400.0
+
 
 class ArchiveFile(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """A file on tape, as an operator registers it."""

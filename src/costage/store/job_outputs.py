@@ -1,8 +1,9 @@
 """Tells which outputs are only part of a result, because their job has not completed or has replaced them."""
 
 import functools
+import itertools
 import posixpath
-from collections.abc import Callable
+from collections.abc import Callable, Collection, Iterator
 
 from costage.model.jobs import Job, JobStatus
 from costage.model.paths import (
@@ -11,31 +12,51 @@ from costage.model.paths import (
     get_job_output_directory,
     parse_job_output_path,
 )
-from costage.model.segments import CatalogSegment
+from costage.model.records import Output
+from costage.model.segments import JOB_HISTORY_RETENTION, CatalogSegment
 from costage.model.state import Change, ClusterState
 from costage.model.tasks import count_tasks, list_unfinished_tasks
 from costage.protocol.user_api import PartialResult
 
 _CACHED_JOB_COUNT = 1024
+_SAMPLED_OUTPUT_COUNT = 100
+"""Bounds the scan of a directory that a user has named with a number."""
+_ALL_TASK_INDEXES = range(10**9)
 
 
 class JobOutputs:
-    def __init__(self, state: ClusterState, find_job: Callable[[int], tuple[Job, JobStatus] | None]) -> None:
+    def __init__(
+        self,
+        state: ClusterState,
+        find_job: Callable[[int], tuple[Job, JobStatus] | None],
+        iterate_outputs: Callable[[str], Iterator[Output]],
+    ) -> None:
+        self._state = state
+        self._iterate_outputs = iterate_outputs
         self._find_job = find_job
         # A listing asks about the same job for each of its entries.
         self._get_progress = functools.lru_cache(_CACHED_JOB_COUNT)(self._load_progress)
         state.observers.append(self._observe_change)
 
     def _observe_change(self, old: Change | None, new: Change | None) -> None:
-        if isinstance(new or old, JobStatus | CatalogSegment):
+        may_lack_job = isinstance(new, Output) and new.job_id and new.job_id not in self._state.jobs
+        if may_lack_job or isinstance(new or old, JobStatus | CatalogSegment):
             self._get_progress.cache_clear()
 
-    def _load_progress(self, user: str, job_id: int) -> tuple[frozenset[int], str]:
+    def _load_progress(self, user: str, job_id: int) -> tuple[Collection[int], str]:
         """Return the unfinished tasks of a job of `user`, and a description of its progress."""
         if (found := self._find_job(job_id)) is None or found[0].user != user:
+            if self._is_record_lost(user, job_id):
+                return _ALL_TASK_INDEXES, f"a recovery lost the record of job {job_id}, which may not have completed"
             return frozenset(), ""
         indexes, task_count = frozenset(list_unfinished_tasks(*found)), count_tasks(found[0])
         return indexes, f"job {job_id} is {found[1].state}, and {len(indexes)} of its {task_count} tasks are unfinished"
+
+    def _is_record_lost(self, user: str, job_id: int) -> bool:
+        """Return whether a job without a record has saved outputs too recently for its record to have expired."""
+        outputs = itertools.islice(self._iterate_outputs(get_job_output_directory(user, job_id)), _SAMPLED_OUTPUT_COUNT)
+        oldest_time = self._state.time - JOB_HISTORY_RETENTION
+        return any(output.job_id == job_id and output.saved_at > oldest_time for output in outputs)
 
     def find_partial_result(self, path: str) -> PartialResult | None:
         user, _, name = path.removeprefix(f"{OUTPUT_ROOT}/").partition("/")

@@ -83,7 +83,7 @@ class Namespace:
         self._removed_ranges: list[range] = []
         """The file ids of which segments that are not yet loaded remove some."""
         self._output_sizes: Counter[str] | None = None
-        self._job_outputs = JobOutputs(state, self.find_job)
+        self._job_outputs = JobOutputs(state, self.find_job, self.iterate_outputs)
         state.observers.append(self._observe_change)
 
     def _observe_change(self, old: Change | None, new: Change | None) -> None:
