@@ -103,6 +103,41 @@ def test_output_that_is_aborted_or_saved_again_fails_no_job(testbed, tmp_path):
     testbed.run_function("east", run_job)
 
 
+@pytest.mark.parametrize(
+    "command",
+    [
+        "echo {index} > $COSTAGE_MOUNT$path",
+        "exec 3> $COSTAGE_MOUNT$path; echo {index} >&3",
+        "echo {index} | costage put --overwrite /dev/stdin $path",
+        "echo {index} > $COSTAGE_MOUNT$path-{index}; mv $COSTAGE_MOUNT$path-{index} $COSTAGE_MOUNT$path",
+    ],
+    ids=["mount", "open file", "put", "rename"],
+)
+def test_task_that_overwrites_another_tasks_output_fails(testbed, tmp_path, command):
+    def run_job():
+        script = f""": {{files}}; path=$COSTAGE_OUTPUT_DIRECTORY; path=$(dirname $path)/result
+            trap 'touch $shared/exited{{index}}' EXIT
+            until [ {{index}} = 0 -o -e $shared/written0 ]; do sleep 0.1; done
+            {command}; touch $shared/written{{index}}
+            until [ {{index}} = 1 -o -e $shared/exited1 ]; do sleep 0.1; done
+        """
+        status = submit_command(script, tmp_path).wait(TIMEOUT)
+        assert status.state == "failed"
+        assert costage.open(f"/outputs/demo/{status.id}/result").read() == b"0\n"
+
+    testbed.run_function("east", run_job)
+
+
+def test_tasks_append_to_one_output_and_overwrite_their_own(testbed, tmp_path):
+    def run_job():
+        script = ": {files}; cd $COSTAGE_MOUNT$COSTAGE_OUTPUT_DIRECTORY; echo a > own; echo b > own; echo c >> ../log"
+        status = submit_command(script, tmp_path, workers=1, files_per_task=1).wait(TIMEOUT)
+        assert status.state == "completed", status.reason
+        assert read_outputs(status.id) == [b"b\n", b"b\n", b"c\nc\n"]
+
+    testbed.run_function("east", run_job)
+
+
 def test_glob_on_the_mount_fails_instead_of_skipping_an_unfinished_job(testbed, mount, tmp_path):
     def run_jobs():
         script = "echo {index} > part-{index}.txt; "
@@ -224,3 +259,24 @@ def test_second_restore_of_one_backup_mixes_no_two_jobs(testbed, tmp_path):
     for name in ("first", "second"):
         run_admin_command(testbed, "restore", "--force", tmp_path / "backup")
         testbed.run_function("east", run_job, name)
+
+
+def test_outputs_of_a_job_that_is_newer_than_the_backup_are_a_partial_result(testbed, tmp_path):
+    def run_job():
+        save_output("/outputs/demo/20270108/0/calibration")
+        status = submit_command("echo {index} > part; exit {index}", tmp_path, output="part").wait(TIMEOUT)
+        assert status.state == "failed"
+        return status.id
+
+    def check_outputs():
+        with pytest.raises(costage.ConflictError, match=f"record of job {job_id}"):
+            read_outputs(job_id)
+        client = costage.Client(allow_incomplete=True)
+        [entry] = client.list_complete_directory(f"/outputs/demo/{job_id}", recursive=True)
+        assert costage.open(entry.path).read() == b"0\n"
+        assert read_outputs(20270108) == [b"data"]
+
+    run_admin_command(testbed, "backup", tmp_path / "backup")
+    job_id = testbed.run_function("east", run_job)
+    run_admin_command(testbed, "restore", "--force", tmp_path / "backup")
+    testbed.run_function("east", check_outputs)
