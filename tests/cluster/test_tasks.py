@@ -26,7 +26,7 @@ PATHS = [f"/data/run/{index:02}" for index in range(12)]
 FILE_SIZE = 100_000
 TIMEOUT = 90
 SUM_SCRIPT = "echo {index} >> $shared/runs; cat {files} | sha256sum > sum"
-# The first runs of tasks 6 and 7 wait, so exactly the six tasks before them finish.
+# Exactly six tasks finish. Task 6 then waits, and so does task 7, or task 8 if 7 is queued behind 6.
 WAITING_SCRIPT = f"""
     {SUM_SCRIPT}
     if [ {{index}} -ge 6 ] && [ ! -e $shared/finish ]; then
@@ -76,6 +76,12 @@ def check_result(job_id, files_per_task=1):
     assert sums == {f"{root}/{index}/sum": hashlib.sha256(data).hexdigest() for index, data in enumerate(groups)}
     assert status.task_count == status.completed_task_count == len(groups)
     return status
+
+
+def list_waiting_tasks(directory):
+    indexes = sorted(int(path.name.removeprefix("waiting-")) for path in directory.glob("waiting-*"))
+    assert indexes in ([6, 7], [6, 8])
+    return indexes
 
 
 def list_repeated_tasks(directory):
@@ -147,7 +153,7 @@ def test_lost_supervisor_costs_only_its_running_tasks(testbed, tmp_path, signal_
     os.kill([process for process in ancestors if "costage.worker" in process.cmdline()][-1].pid, signal_number)
     (tmp_path / "finish").touch()
     testbed.run_function("east", check_result, job_id)
-    assert list_repeated_tasks(tmp_path) == [6, 7]
+    assert list_repeated_tasks(tmp_path) == list_waiting_tasks(tmp_path)
 
 
 def test_revocation_costs_only_the_running_tasks(testbed, tmp_path):
@@ -156,12 +162,13 @@ def test_revocation_costs_only_the_running_tasks(testbed, tmp_path):
         options = ["--site", "east", "--rate", "1MB/s", "--workers", "3"]
         subprocess.run(["costage", "run", "/data/run", *options, "--", "true"], cwd=tmp_path, check=True)
         status = job.wait(TIMEOUT)
-        assert (status.state, status.failed_worker_indexes, status.completed_task_count) == ("revoked", (6, 7), 6)
+        assert (status.state, status.completed_task_count) == ("revoked", 6)
+        assert list(status.failed_worker_indexes) == list_waiting_tasks(tmp_path)
         (tmp_path / "finish").touch()
         check_result(job.retry().id)
 
     testbed.run_function("east", revoke_and_retry)
-    assert list_repeated_tasks(tmp_path) == [6, 7]
+    assert list_repeated_tasks(tmp_path) == list_waiting_tasks(tmp_path)
 
 
 @pytest.mark.parametrize("finishes_without_agent", [False, True])
