@@ -1,0 +1,82 @@
+# Journal
+
+One entry for each design decision, with its options, numbers and failures. Start with [the open faults](open-faults.md).
+
+| Entry | Subject |
+| --- | --- |
+| [architecture](architecture.md) | Departures from the founding design |
+| [attempts-and-tasks](attempts-and-tasks.md) | Attempts, tasks and partial results |
+| [baseline](baseline.md) | The baseline |
+| [benchmark-scale](benchmark-scale.md) | The scale of the main benchmark |
+| [bugs-block-server](bugs-block-server.md) | Bugs in the block server |
+| [bugs-control-state](bugs-control-state.md) | Bugs in the control state and in saving outputs |
+| [bugs-interfaces](bugs-interfaces.md) | Bugs in the user interfaces and their security |
+| [bugs-read-path](bugs-read-path.md) | Bugs in the read path |
+| [bugs-scheduler](bugs-scheduler.md) | Bugs in the scheduler |
+| [bugs-simulation](bugs-simulation.md) | Bugs that the cluster simulator found |
+| [bugs-tape](bugs-tape.md) | Bugs in recalls and the mover |
+| [catalog-corrections](catalog-corrections.md) | Correcting and removing catalog entries |
+| [catalog-import](catalog-import.md) | Importing the catalog |
+| [comparison](comparison.md) | Jobs an hour against XCache and stage-then-run |
+| [conditional-requests](conditional-requests.md) | Conditional requests |
+| [control-api](control-api.md) | Control API: transport, failover and trust |
+| [control-plane-cpu](control-plane-cpu.md) | CPU time of the control plane in a small cluster |
+| [control-plane-scale](control-plane-scale.md) | The control plane at the design target |
+| [cut-links](cut-links.md) | Reads across one cut link |
+| [deployment](deployment.md) | Slurm, the operator commands and installation |
+| [destination-parity](destination-parity.md) | Where a recalled file's parity is computed |
+| [disk-benchmarks](disk-benchmarks.md) | Single-figure benchmarks on hard disks |
+| [disk-scheduler](disk-scheduler.md) | The disk scheduler |
+| [divided-fills](divided-fills.md) | A fill of one large file |
+| [etcd-voting](etcd-voting.md) | An etcd member's vote after a restart |
+| [failure-domains](failure-domains.md) | Failure domains and the second parity block |
+| [fills-and-space](fills-and-space.md) | Slow fills and a full cache |
+| [first-use](first-use.md) | First use |
+| [fsspec](fsspec.md) | Keeping the promises through fsspec |
+| [full-rate-release](full-rate-release.md) | The release at full rate, and each stage's roofline |
+| [full-rate-workload](full-rate-workload.md) | The full-rate workload |
+| [full-rate-xcache](full-rate-xcache.md) | XCache at full rate |
+| [gateway](gateway.md) | The gateway |
+| [hard-disks](hard-disks.md) | Hosts and modelled hard disks in the testbed |
+| [history-checker](history-checker.md) | The history checker |
+| [hot-files](hot-files.md) | One small file with hundreds of readers |
+| [job-environments](job-environments.md) | Job environments |
+| [job-inputs](job-inputs.md) | Secondary datasets, dependencies and exclusions |
+| [missed-faults](missed-faults.md) | What the random checks missed |
+| [monitoring](monitoring.md) | Where metrics and the status page are served |
+| [mount](mount.md) | The mount |
+| [one-read-ahead](one-read-ahead.md) | One read-ahead for every scan |
+| [open-faults](open-faults.md) | Known faults and misses after the rewrites |
+| [parity-or-copies](parity-or-copies.md) | Parity or copies, and the block size |
+| [planning-slices](planning-slices.md) | Planning in short slices |
+| [prefetching](prefetching.md) | Random and sparse readers beside a straggler |
+| [read-ahead](read-ahead.md) | Read-ahead |
+| [read-deadlines](read-deadlines.md) | The deadline of a read |
+| [read-efficiency](read-efficiency.md) | The cost of a cached read |
+| [recall-benchmarks](recall-benchmarks.md) | Benchmarks that can detect thrash, the stampede and idle drives |
+| [recovery](recovery.md) | Outputs after the loss of control state |
+| [redundancy](redundancy.md) | Restoring redundancy |
+| [restriping](restriping.md) | Draining a server whose rows have no spare |
+| [review](review.md) | Review against external sources |
+| [scheduler-rewrite](scheduler-rewrite.md) | The scheduler's rewrite, and the simulation that guided it |
+| [scheduling-policy](scheduling-policy.md) | The scheduling policy |
+| [second-recalls](second-recalls.md) | Four second recalls that the guarantees permitted |
+| [separate-machines](separate-machines.md) | Runs on separate machines |
+| [simulator](simulator.md) | The cluster simulator |
+| [small-files](small-files.md) | The block size of small files |
+| [small-outputs](small-outputs.md) | Round trips of a small output |
+| [staging-pacing](staging-pacing.md) | Staging beside reserved reads |
+| [staging-rate](staging-rate.md) | One mover at a drive's rate, and fills that do not wait |
+| [start-up](start-up.md) | The start of a job |
+| [steering-and-hedging](steering-and-hedging.md) | Steering and hedging |
+| [submit-directory-copy](submit-directory-copy.md) | The copy of the submit directory |
+| [substitutes](substitutes.md) | Copies of a slow server's blocks |
+| [tape-backends](tape-backends.md) | Tape systems that schedule their own drives |
+| [tape-faults](tape-faults.md) | Telling a fault of the tape service from a fault of a file |
+| [tape-libraries](tape-libraries.md) | Feeding a tape library that orders its own reads |
+| [tape-plan](tape-plan.md) | Planning tape reads by cartridge |
+| [task-dispatch](task-dispatch.md) | Handing out tasks |
+| [whole-results-review](whole-results-review.md) | A second reading of the correctness fixes |
+| [worker-metering](worker-metering.md) | Measuring a worker's waiting |
+| [worker-results](worker-results.md) | When a worker's result is whole |
+| [write-path](write-path.md) | Recalls and saves at the rate of drives and links |
