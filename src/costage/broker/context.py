@@ -114,7 +114,8 @@ class BrokerContext:
     def delete_replicas(self, file_id: int) -> None:
         for replica in self.state.files.list_replicas(file_id):
             self.set_replica_state(replica, ReplicaState.DELETING)
-            if replica.is_durable and self.state.is_generation_under_recovery(replica.generation):
+            # A late server may hold an earlier generation than that of any present replica.
+            if replica.is_durable and self.state.recoveries:
                 self.apply(RemovedContent(replica.content_id))
 
     def get_user_policy(self, user: str) -> UserPolicy:
