@@ -48,6 +48,7 @@ default settings now try too: the release gave 23 `unrequested_incomplete_output
 | **Lost output.** Both replicas moved after the backup, to servers that answered late. The old replicas' tombstones removed the name, and the upload's record then kept the search from adopting the new ones. | Reading the code for the next two | A replica created after the backup proves that the output was alive. |
 | An output kept its `recovered-` name when the previous version's tombstone was on a late server. | 3 of 215 seeds | The search gives it the name once that is free. |
 | Removed outputs came back, and their reads blocked, when one of their sites had been erased with its tombstones. | A history with 12 disks a site | One tombstone and no data anywhere removes the name. |
+| An output that was removed during the search came back from a late server, if repairs had replaced all its replicas. | An intermittent failure of `test_restore.py` | Every removal during a recovery is recorded, whatever the replicas' generations. |
 | A corrected checksum in a row without a cartridge dropped the file's tape position, so reads blocked. | Restoring a case that a changed test had dropped | The position is kept. |
 
 ## Wrong guesses

@@ -1,6 +1,9 @@
 """Directed restores in the simulated cluster."""
 
+from msgspec.structs import replace
+
 from costage.protocol.admin_api import SetDraining
+from costage.protocol.user_api import RemoveOutput
 from tests.simulation.scenarios import PATH, USER, advance_until, call_broker, list_safe_sites, save_output
 from tests.simulation.simulator.clients import Client
 from tests.simulation.simulator.kernel import Task
@@ -36,3 +39,18 @@ def test_output_that_moved_to_late_servers_survives_the_tombstones_of_its_former
     cluster.wait_for_convergence()
     assert former_generations.isdisjoint(each.generation for each in cluster.state.files.iterate_replicas())
     check_restore(cluster, sequence, names)
+
+
+def test_output_that_is_restriped_and_removed_during_the_search_stays_removed(create_cluster):
+    def restripe_and_remove(core, now):
+        state = core.context.state
+        for replica in state.files.list_replicas(state.outputs[PATH].file_id):
+            core.context.apply(replace(replica, generation=state.next_generation))
+        core.handle_request(now, USER, RemoveOutput(PATH))
+        assert not state.outputs
+
+    cluster = create_cluster(archive=3, east=3)
+    sequence = len(cluster.etcd.deltas)
+    save_output(cluster)
+    early_names = [server.name for server in cluster.list_servers("east")]
+    assert not check_restore(cluster, sequence, early_names, restripe_and_remove, {PATH}).outputs

@@ -113,7 +113,7 @@ class Restore:
             with contextlib.suppress(UnavailableError):
                 await piece_search.run_pass()
 
-    async def restore_backup(self, sequence, early_names):
+    async def restore_backup(self, sequence, early_names, before_late_servers):
         cluster = self._cluster
         outputs = self._load_state(len(cluster.etcd.deltas)).outputs.values()
         await labels.LabelWriter(self, self)._write_batch([output.file_id for output in outputs])
@@ -135,6 +135,7 @@ class Restore:
         if gone_names := tuple(name for name in state.servers if name not in self.disks):
             self.core.handle_request(self._now, SERVICE, SetDraining(gone_names, True))
         await self._run_search(piece_search)
+        before_late_servers(self.core, self._now)
         self.reachable_names = set(self.disks)
         await self._run_search(piece_search)
 
@@ -148,9 +149,11 @@ class Restore:
         pieces = (self.disks[server.name].pieces.get(keys.get(server.site)) for server in self._servers)
         return not file.size or is_recoverable(file.size, list(filter(None, pieces)))
 
-    def check_outputs(self):
+    def check_outputs(self, removed_paths):
         restored = {output.content_id: output for output in self.follower.state.outputs.values()}
         for expected in self._cluster.state.outputs.values():
+            if expected.path in removed_paths:
+                continue
             output = restored.get(expected.content_id)
             if not (output and self._is_stored(output)):
                 raise InvariantError("unrestored output", f"the restored state has no copy of {expected}")
@@ -158,7 +161,7 @@ class Restore:
                 raise InvariantError("unrestored name", f"{expected} was restored as {output.path}")
 
 
-def check_restore(cluster, sequence, early_names):
+def check_restore(cluster, sequence, early_names, before_late_servers=lambda core, now: None, removed_paths=()):
     """Restore and return the state after the delta `sequence`. At first, only the servers in `early_names` answer."""
     restore = Restore(cluster)
     with (
@@ -167,6 +170,6 @@ def check_restore(cluster, sequence, early_names):
         patch.object(search._logger, "disabled", True),
         patch.object(names._logger, "disabled", True),
     ):
-        asyncio.run(restore.restore_backup(sequence, early_names))
-    restore.check_outputs()
+        asyncio.run(restore.restore_backup(sequence, early_names, before_late_servers))
+    restore.check_outputs(removed_paths)
     return restore.follower.state

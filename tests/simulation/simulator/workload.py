@@ -75,6 +75,14 @@ class Workload:
             return checker.check_reason(client.name, str(error))
         except PathNotFoundError:
             return
+        except ConflictError as error:
+            # A repetition is refused if an output among the job's inputs has been replaced.
+            state = self._cluster.state
+            (job,) = (job for job in state.jobs.values() if job.spec.name == spec.name)
+            file_ids = {state.outputs[path].file_id for path in spec.dataset if path in state.outputs}
+            if "different input files" in str(error) and not file_ids.issubset(job.file_ids):
+                return
+            raise
         with contextlib.suppress(ConflictError):
             for request in (CancelJob(str(view.id)), RetryJob(str(view.id))):
                 if generator.random() < 0.2:
