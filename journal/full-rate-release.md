@@ -50,16 +50,21 @@ a worker, ran out of ports in a range of 1,000; counting it as completed would g
 
 ## First runs after the rewrite
 
-One run each, seed 101, with half of the jobs using tasks. XCache has not run with tasks, so these give no fair ratio.
+One run each, seed 101, with half of the jobs using tasks. XCache has not run with tasks, so only the run without them gives a ratio: 1.04x.
 
 | | Of the bound | On-rate | Completed, revoked, unfinished | Makespan | Jobs an hour |
 | --- | --- | --- | --- | --- | --- |
 | One machine, 448eca7 | 33.9% | 16 of 26 | 25, 1, 0 | 322 s | 280 |
+| One machine, 75b3c40 | 25.0% | 14 of 26 | 23, 3, 0 | 362 s | 229 |
+| The same without tasks | 20.7% | 13 of 26 | 25, 0, 1 | the timeout, 420 s | 214 |
 | Separate machines, 24f0933 | 3.9% | 2 of 20 | 4, 5, 10; one refused | the timeout, 1,380 s | 10 |
+
+75b3c40 adds a plan for mounts, which gained in simulation. Here it made 16 mounts instead of 15, and the run was worse.
+Single runs cannot separate a regression from noise.
 
 `cold-job` at 448eca7 took 1.21 times its tape time (145 s).
 
-On one machine, east's disks now move 125 MB/s while busy. The median mounted scan still waits 13%, and the other kinds under 3%.
+At 448eca7, east's disks move 125 MB/s while busy. The median mounted scan still waits 13%, and the other kinds under 3%.
 The drive spends 75 s on 15 mounts, 28 s on seeks and 62 s idle.
 
 On separate machines the drives were idle for 77% of the run. At 524 s, two staged jobs of 56 workers pinned 116 of east's 122 GB
