@@ -49,6 +49,7 @@ default settings now try too: the release gave 23 `unrequested_incomplete_output
 | An output kept its `recovered-` name when the previous version's tombstone was on a late server. | 3 of 215 seeds | The search gives it the name once that is free. |
 | Removed outputs came back, and their reads blocked, when one of their sites had been erased with its tombstones. | A history with 12 disks a site | One tombstone and no data anywhere removes the name. |
 | An output that was removed during the search came back from a late server, if repairs had replaced all its replicas. | An intermittent failure of `test_restore.py` | Every removal during a recovery is recorded, whatever the replicas' generations. |
+| A job that did not fit beside the saved outputs stayed queued forever once a drained server had been switched off. | 2 of 600 seeds | A lost server no longer counts as a drain in progress, so the job is refused. |
 | A corrected checksum in a row without a cartridge dropped the file's tape position, so reads blocked. | Restoring a case that a changed test had dropped | The position is kept. |
 
 ## Wrong guesses

@@ -278,3 +278,8 @@ def test_mover_that_loses_its_disk_before_it_reports_a_sent_file_causes_no_secon
         cluster.start_process(agent)
     cluster.wait_for_convergence()
     assert read_paths == [path]
+
+
+@pytest.mark.parametrize("seed", [3052, 3115])
+def test_job_that_never_fits_ends_although_drained_servers_are_lost(seed):
+    Cluster(seed).run()

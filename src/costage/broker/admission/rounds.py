@@ -270,9 +270,9 @@ class PlanningRound:
             )
         if not space.claim_space(now, plan):
             return
-        is_idle = not (
-            context.state.recalls or context.servers.unavailable - context.servers.lost or context.servers.draining
-        )
+        # A drained server that was switched off stays marked as draining.
+        changing_names = (context.servers.unavailable | context.servers.draining) - context.servers.lost
+        is_idle = not (context.state.recalls or changing_names)
         is_idle &= self.decider.gate.has_drives(now)
         for site, use in plan.uses.items():
             self._supervisor.overruns.revoke_for_space(
