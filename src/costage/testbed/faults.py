@@ -19,6 +19,7 @@ from costage.testbed.control import call_supervisor
 from costage.testbed.status import ProcessStatus
 from costage.testbed.tape import DriveFault, TapeLibrary
 from costage.testbed.topology import Server, load_topology
+from costage.testbed.waiting import wait_until
 
 Targets = str | Sequence[str]
 """Names of sites, hosts or processes."""
@@ -112,7 +113,7 @@ class Faults:
             # The directory itself may be a mount point.
             for path in Path(process.data_directory).iterdir():
                 if path.is_dir() and not path.is_symlink():
-                    shutil.rmtree(path)
+                    _remove_busy_directory(path)
                 else:
                     path.unlink()
 
@@ -228,6 +229,16 @@ class Faults:
     def corrupt_tape(self, path: str, read_count: float = math.inf) -> None:
         """Flip a bit in the next `read_count` tape reads of `path`, by default in all."""
         TapeLibrary(self._layout.tape).corrupt_file(normalize_path(path), read_count)
+
+
+def _remove_busy_directory(path: Path) -> None:
+    """Workers outlive their agent, and keep creating files in its directory."""
+
+    def try_removal() -> bool:
+        shutil.rmtree(path, ignore_errors=True)
+        return not path.exists()
+
+    wait_until(try_removal)
 
 
 def _list_uncopyable_names(directory: str, names: list[str]) -> list[str]:
