@@ -12,9 +12,24 @@
 - Concurrent appends of two tasks through one mount fail their job.
 - A job with tasks stays `running` long after its site is destroyed.
 - A SIGKILL during a push into the page cache can hang a mount.
+- A restore can leave an output under a `recovered-` name: after a failover during its search, and in simulator seed 4572.
+
+## Checks
+
+Of 2,200 new simulator seeds, four failed: two for a job that stayed queued (fixed), one for a justified name conflict that the
+workload now accepts, and 4572. None of three histories of 200 s was clean, though none showed wrong data or a lost output.
+Their violations were a fault of the testbed's erasure (fixed), a restore that waits for a server that was removed without a
+drain, and an HTTPS read that failed while its gateway was killed.
+
+These tests became weaker in the rewrites, and need their strictness back: an interrupt inside a reply, hot-file spreading,
+extra bytes of random page reads around a failed server, backfill during planning, the deletion of eviction candidates, and the
+sizing test's job count and hit fraction.
 
 ## Speed
 
+- At full rate the drive streams about 40% of the time, limited by cache space, and mounted scans wait 10 to 14%. On separate
+  machines, 99 GB of cache ended up kept for queued jobs or not recallable while none could start. One run fell from 33.9% of the
+  bound (448eca7) to 25.0% (75b3c40); the mount plan came in between. Seed 101 has been tuned on, so report on others.
 - The small-file benchmark fell from 61% of the bound to 29 to 38%, on another machine, and one cached reader from 65 to 77% of a
   raw socket to 40 to 54%. The mechanisms of the old read path were deleted on the figures of single jobs, not of both
   benchmarks; the direct reader at least is needed by a target.
