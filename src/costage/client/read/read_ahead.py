@@ -171,7 +171,12 @@ class Stream:
         streams, loop = self._read_ahead.unopened_streams, self._context.loop
         self._offer_count += 1
         if timeout and (self._detector.scan or self._file not in streams):
+            # No open can claim the stream that this one replaces, so its buffers are of no use.
+            if (replaced := streams.get(self._file, self)) is not self:
+                loop.call_soon_threadsafe(replaced._release_if_idle, replaced._offer_count)
             streams[self._file] = self
+        else:
+            timeout = 0.0
         loop.call_soon_threadsafe(loop.call_later, timeout, self._release_if_idle, self._offer_count)
 
     def _release_if_idle(self, offer_count: int) -> None:
