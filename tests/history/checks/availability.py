@@ -17,10 +17,21 @@ PUBLICATION_TIME = 5.0
 """A copy that was completed less than this long before a fault may be unknown to the reader's agent."""
 
 
+def _follows_cancellation(history, read):
+    """A job's token ends with the job, so a worker's read is refused once a client has cancelled it."""
+    worker = history.workers.get(read.process)
+    is_refused = read.error == "AuthenticationError" and "the job is cancelled" in (read.message or "")
+    if not (worker and (is_refused or (read.interface, read.error) == ("mount", "PermissionError"))):
+        return False
+    return any(event.job == worker.job and event.start < read.end for event in history.list_events("cancel"))
+
+
 def check_read_errors(history):
     changes = list_changes(history)
     for read in history.list_events("read"):
         if read.error is None or (read.error == "ReservationRevokedError" and read.process in history.workers):
+            continue
+        if _follows_cancellation(history, read):
             continue
         # Commands, the mount and HTTPS have no exception classes.
         error = read.error if read.interface in ("python", "fsspec") or read.error == "FileNotFoundError" else None
