@@ -383,11 +383,22 @@ def test_swap_on_a_server_with_one_intact_block_permits_no_recall(history):
     assert history.find_rules() == {"repeated_recall"}
 
 
-@pytest.mark.parametrize(("job", "cancel_time", "is_violation"), [(1, 11, False), (2, 11, True), (1, 13, True)])
-def test_read_may_be_refused_only_after_its_own_jobs_cancellation(history, job, cancel_time, is_violation):
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"error": "AuthenticationError", "message": "the job is cancelled"},
+        {"error": "PermissionError", "interface": "mount"},
+    ],
+)
+@pytest.mark.parametrize(
+    ("job", "cancel_time", "state", "is_violation"),
+    [(1, 11, "cancelled", False), (2, 11, "cancelled", True), (1, 13, "cancelled", True), (1, 11, "completed", True)],
+)
+def test_read_may_be_refused_only_after_its_jobs_cancellation(history, job, cancel_time, state, is_violation, fields):
     history.add_worker([10, 11])
     history.add_event("cancel", cancel_time, cancel_time + 0.1, job=job)
-    fields = {"error": "AuthenticationError", "message": "the job is cancelled"}
+    history.add_submission(1)
+    history.add_status(14, state, started_at=10)
     history.add_event("read", 11, 12, process="worker", path=PATH, **fields)
     assert ("failed_read" in history.find_rules()) == is_violation
 

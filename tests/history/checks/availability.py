@@ -23,6 +23,9 @@ def _follows_cancellation(history, read):
     is_refused = read.error == "AuthenticationError" and "the job is cancelled" in (read.message or "")
     if not (worker and (is_refused or (read.interface, read.error) == ("mount", "PermissionError"))):
         return False
+    # The cancellation must have taken effect, and no retry may have followed it.
+    if [status.state for status in history.job_statuses.get(worker.job, ())][-1:] != ["cancelled"]:
+        return False
     return any(event.job == worker.job and event.start < read.end for event in history.list_events("cancel"))
 
 
