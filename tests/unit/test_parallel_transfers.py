@@ -30,7 +30,10 @@ class InterruptingCallback(Callback):
 @pytest.fixture
 def client(monkeypatch):
     monkeypatch.setattr(filesystem, "Client", MagicMock())
-    return filesystem.Client()
+    client = filesystem.Client()
+    # Uploads format the job id in parallel, and MagicMock's lazy creation of __str__ is not thread-safe.
+    client.session.job_id = None
+    return client
 
 
 def test_failed_put_leaves_no_upload_running(client, monkeypatch, tmp_path):
@@ -108,7 +111,7 @@ def test_cat_recalls_its_cold_files_together_and_reports_each_error(client):
         file.__enter__.return_value, file.name = file, path
         return file
 
-    client.stat, client.open, client.session.job_id = stat_path, open_file, None
+    client.stat, client.open = stat_path, open_file
     expected = {path: path.encode() for path in ("/data/a", "/data/b", "/data/cached")}
     read_files = partial(filesystem.CostageFileSystem().cat, [*expected, "/data/missing"])
     assert read_files(on_error="omit") == expected
