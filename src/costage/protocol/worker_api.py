@@ -50,6 +50,12 @@ class ReportReadFailure(Request[None], frozen=True):
     message: str
 
 
+class ReportGatewayUse(Request[None], frozen=True):
+    """A gateway sends this before its first reply to a job, whose supervisors then monitor the gateway."""
+
+    gateway_name: str
+
+
 class IssueJobToken(Request[str], frozen=True):
     """Sent with the owner's token, for a running job of the kind RESERVE."""
 

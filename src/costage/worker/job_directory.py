@@ -66,6 +66,8 @@ class JobDirectory:
         self.token_path = path / "token"
         self.locations_path = path / "locations"
         self.config_snapshot_path = path / "config"
+        self.gateways_path = path / "gateways"
+        """The names of the gateways that the job has used. It exists if the cluster has gateways."""
         self.handle_path = path / f"handle{self.suffix}"
         """Identifies the supervisors to the compute backend. Its creation commits the launch."""
         self.run_path = path / "run"
@@ -78,6 +80,12 @@ class JobDirectory:
             for path in self.path.glob("handle.*")
             if path.stem == "handle" and path.suffix[1:].isdecimal()
         )
+
+    def read_gateway_names(self) -> set[str]:
+        try:
+            return set(self.gateways_path.read_text().split())
+        except FileNotFoundError:
+            return set()
 
     def get_task_path(self, task_index: int, suffix: str) -> Path:
         return self.run_path / f"{task_index}.{suffix}"

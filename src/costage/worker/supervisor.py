@@ -77,6 +77,11 @@ class Supervisor:
         for share in shares:
             self._meter.add_share(share, self._workers[share.index].reaper_id)
         self._environment = launch.environment | {COUNTER_DIRECTORY_VARIABLE: str(self._meter.directory.path)}
+        self._gateway_monitor = None
+        if directory.gateways_path.exists():
+            from costage.worker.gateways import GatewayMonitor  # Imports TLS and the configuration.
+
+            self._gateway_monitor = GatewayMonitor(directory, launch)
 
     def run_tasks(self) -> None:
         signal.signal(signal.SIGALRM, self._handle_grace_expiry)
@@ -202,7 +207,8 @@ class Supervisor:
             self._task_indexes[worker.index] = task.index
             self._meter.resume_share(worker.index)
             with self._record_failure(task):
-                private_directory = self._run_task(worker.index, task, next_task)
+                with self._check_gateways(worker.index):
+                    private_directory = self._run_task(worker.index, task, next_task)
                 saves.append(threading.Thread(target=self._finish_task, args=[task, private_directory], daemon=True))
                 saves[-1].start()
             self._meter.finish_share(worker.index, self._workers[worker.index].peak_memory_size)
@@ -211,6 +217,10 @@ class Supervisor:
                 saves.popleft().join()
         for thread in saves:
             thread.join()
+
+    def _check_gateways(self, worker_index: int) -> contextlib.AbstractContextManager[None]:
+        monitor = self._gateway_monitor
+        return monitor.check_task(self._meter.directory, worker_index) if monitor else contextlib.nullcontext()
 
     @contextlib.contextmanager
     def _record_failure(self, task: Share) -> Iterator[None]:

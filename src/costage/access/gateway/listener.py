@@ -41,7 +41,12 @@ class _LoopThread:
         await asyncio.wrap_future(asyncio.run_coroutine_threadsafe(self._runner.cleanup(), self._loop))
 
 
-async def serve_connections(address: str, context: SSL.Context, create_runner: Callable[[], web.AppRunner]) -> None:
+async def serve_connections(
+    address: str,
+    context: SSL.Context,
+    create_runner: Callable[[], web.AppRunner],
+    on_listening: Callable[[], None] = lambda: None,
+) -> None:
     """Serve until cancelled. The handlers of different runners run in different threads."""
     family, _, _, _, socket_address = socket.getaddrinfo(*split_address(address), type=socket.SOCK_STREAM)[0]
     loop_count = min(len(os.sched_getaffinity(0)), _MAX_LOOP_COUNT)
@@ -49,6 +54,7 @@ async def serve_connections(address: str, context: SSL.Context, create_runner: C
     try:
         with socket.create_server(socket_address, family=family, backlog=_BACKLOG) as listener:
             listener.setblocking(False)
+            on_listening()
             for thread in itertools.cycle(threads):
                 try:
                     thread.add_connection((await asyncio.get_running_loop().sock_accept(listener))[0])

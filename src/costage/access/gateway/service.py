@@ -14,6 +14,7 @@ from costage.access.gateway import tape_api, webdav
 from costage.access.gateway.callers import require_waiting_client
 from costage.access.gateway.context import CLIENT, IDENTITY, run_query
 from costage.access.gateway.downloads import handle_get
+from costage.access.gateway.job_reads import JobReads
 from costage.access.gateway.listener import serve_connections
 from costage.access.gateway.stage_requests import StageRequestStore
 from costage.access.gateway.tls_transport import create_tls_context
@@ -29,6 +30,7 @@ MAX_USER_REQUEST_COUNT = 256
 _THREAD_COUNT = 8 * MAX_USER_REQUEST_COUNT
 """The client blocks, so each active request can occupy a thread."""
 _EXPIRY_INTERVAL = 3600.0
+_SLOT_POLL_INTERVAL = 0.05
 
 _logger = logging.getLogger(__name__)
 
@@ -59,19 +61,26 @@ class _Authenticator:
         self._request_slots: dict[str, threading.Semaphore] = {}
 
     @web.middleware
-    async def admit_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+    async def authenticate_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         # ROOT's curl client cannot send the header. XRootD and dCache accept the same query parameter.
         token = parse_bearer_header(request.headers.get("Authorization") or request.query.get("authz"))
-        identity = request[IDENTITY] = self._verifier.verify_token(token)
+        request[IDENTITY] = self._verifier.verify_token(token)
         allow_incomplete = "true" in (
             request.headers.get("Costage-Allow-Incomplete"),
             request.query.get("allow_incomplete"),
         )
         request[CLIENT] = Client(self._config_path, self._site, token, allow_incomplete=allow_incomplete)
+        return await handler(request)
+
+    @web.middleware
+    async def admit_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        identity = request[IDENTITY]
         slots = self._request_slots.setdefault(identity.user, threading.Semaphore(MAX_USER_REQUEST_COUNT))
-        if not slots.acquire(blocking=False):
-            message = f"{identity.user} is at the limit of {MAX_USER_REQUEST_COUNT} concurrent requests\n"
-            raise web.HTTPTooManyRequests(text=message, headers={"Retry-After": "1"})
+        while not slots.acquire(blocking=False):
+            if identity.job_id is None:
+                message = f"{identity.user} is at the limit of {MAX_USER_REQUEST_COUNT} concurrent requests\n"
+                raise web.HTTPTooManyRequests(text=message, headers={"Retry-After": "1"})
+            await asyncio.sleep(_SLOT_POLL_INTERVAL)  # A job's program might skip a file that is refused.
         try:
             if identity.job_id is not None:
                 # Only an agent knows whether the token's attempt has ended, and some handlers answer from a cache.
@@ -85,9 +94,15 @@ async def _start_executor(application: web.Application) -> None:
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_THREAD_COUNT))
 
 
-def _create_runner(authenticator: _Authenticator, routes: list[web.RouteDef]) -> web.AppRunner:
+def _create_runner(authenticator: _Authenticator, job_reads: JobReads, routes: list[web.RouteDef]) -> web.AppRunner:
     application = web.Application(
-        middlewares=[_report_errors, authenticator.admit_request], client_max_size=tape_api.MAX_BODY_SIZE
+        middlewares=[
+            _report_errors,
+            authenticator.authenticate_request,
+            job_reads.track_request,
+            authenticator.admit_request,
+        ],
+        client_max_size=tape_api.MAX_BODY_SIZE,
     )
     application.add_routes(routes)
     application.on_startup.append(_start_executor)
@@ -132,9 +147,11 @@ async def run_service(config_path: Path, name: str) -> None:
     routes += [
         web.route(method, "/{path:.*}", require_waiting_client(handler)) for method, handler in file_handlers.items()
     ]
+    job_reads = JobReads(name)
     context = create_tls_context(config.security_directory)
     expiry = asyncio.create_task(_expire_requests(store))
     try:
-        await serve_connections(process.address, context, partial(_create_runner, authenticator, routes))
+        create_runner = partial(_create_runner, authenticator, job_reads, routes)
+        await serve_connections(process.address, context, create_runner, job_reads.record_start)
     finally:
         expiry.cancel()

@@ -70,6 +70,15 @@ def _write_private_file(directory: JobDirectory, path: Path, content: bytes) -> 
     temporary_path.replace(path)
 
 
+def add_gateway_names(directory: JobDirectory, names: set[str]) -> None:
+    """Append in place: over NFS, a supervisor could still see a file that was replaced."""
+    with directory.gateways_path.open("a") as file:
+        os.fchmod(file.fileno(), 0o644)
+        if new_names := names - directory.read_gateway_names():
+            print(*new_names, file=file, flush=True)
+            os.fsync(file.fileno())
+
+
 def commit_handle(directory: JobDirectory, handle: str) -> None:
     write_file(directory.handle_path, f"{handle}\n".encode())
     directory.handle_path.chmod(0o644)

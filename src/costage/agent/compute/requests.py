@@ -2,6 +2,7 @@
 
 import asyncio
 
+from costage.agent.compute.directories import add_gateway_names
 from costage.agent.compute.logs import read_logs
 from costage.agent.compute.runner import JobRunner
 from costage.agent.compute.tracker import has_valid_rate
@@ -12,8 +13,15 @@ from costage.model.identity import Identity
 from costage.model.jobs import Job, JobKind, JobState, JobStatus
 from costage.protocol.job_api import Logs, ReadLogs
 from costage.protocol.rpc_server import RequestHandler, current_token
-from costage.protocol.tokens import DEFAULT_LIFETIME, get_token_expiry
-from costage.protocol.worker_api import IssueJobToken, ReportNotice, ReportReadFailure, Reservation, WatchReservation
+from costage.protocol.tokens import get_token_expiry
+from costage.protocol.worker_api import (
+    IssueJobToken,
+    ReportGatewayUse,
+    ReportNotice,
+    ReportReadFailure,
+    Reservation,
+    WatchReservation,
+)
 from costage.store.follower import StateFollower
 
 LOG_POLL_INTERVAL = 0.1
@@ -29,6 +37,7 @@ class JobRequests:
             WatchReservation: self._watch_reservation,
             ReportNotice: self._report_notice,
             ReportReadFailure: self._report_read_failure,
+            ReportGatewayUse: self._report_gateway_use,
             IssueJobToken: self._issue_job_token,
             ReadLogs: self._read_logs,
         }
@@ -71,16 +80,26 @@ class JobRequests:
         self._reservations.wakeups.notify_key(job.job_id)
         await self._runner.apply_effects()
 
+    async def _forward_report(self, job: Job, request: ReportReadFailure | ReportGatewayUse) -> bool:
+        """Return whether another site's agent, which decides the job's state, has recorded a gateway's `request`."""
+        plan = self._state.job_plans.get(job.job_id)
+        if not plan or job.spec.kind is not JobKind.COMPUTE or plan.site == self._runner.site:
+            return False
+        [address] = (agent.address for agent in self._runner.config.agents if agent.site == plan.site)
+        await self._follower.peers.client.call(address, request, token=current_token.get(), timeout=PEER_TIMEOUT)
+        return True
+
     async def _report_read_failure(self, identity: Identity, request: ReportReadFailure) -> None:
         job = await self._get_worker_job(identity)
-        plan = self._state.job_plans.get(job.job_id)
-        if plan and job.spec.kind is JobKind.COMPUTE and plan.site != self._runner.site:
-            # Only that site's agent decides the job's state, and the reader may be a gateway, which has no supervisor.
-            [address] = (agent.address for agent in self._runner.config.agents if agent.site == plan.site)
-            await self._follower.peers.client.call(address, request, token=current_token.get(), timeout=PEER_TIMEOUT)
-            return
-        self._runner.tracker.handle_read_failure(job.job_id, request.task_index, request.message)
-        await self._runner.apply_effects()
+        if not await self._forward_report(job, request):
+            self._runner.tracker.handle_read_failure(job.job_id, request.task_index, request.message)
+            await self._runner.apply_effects()
+
+    async def _report_gateway_use(self, identity: Identity, request: ReportGatewayUse) -> None:
+        job = await self._get_worker_job(identity)
+        if not await self._forward_report(job, request) and self._runner.has_workers(job.job_id):
+            names = {request.gateway_name} & {gateway.name for gateway in self._runner.config.gateways}
+            await asyncio.to_thread(add_gateway_names, self._runner.get_directory(job, identity.attempt), names)
 
     async def _issue_job_token(self, identity: Identity, request: IssueJobToken) -> str:
         job = await self._get_started_job(request.job_id)
@@ -91,7 +110,7 @@ class JobRequests:
             raise UsageError(f"job {job.job_id} is not a running reservation")
         # Only the access to the dataset may outlive the caller's token. A job's token can end at any time.
         scopes_expire_at = get_token_expiry(current_token.get()) if identity.job_id is None else 0.0
-        return self._runner.issue_job_token(job, plan.attempt, job.time_limit + DEFAULT_LIFETIME, scopes_expire_at)
+        return self._runner.issue_job_token(job, plan.attempt, scopes_expire_at)
 
     async def _read_logs(self, identity: Identity, request: ReadLogs) -> Logs:
         deadline = compute_poll_deadline(request.wait_seconds)

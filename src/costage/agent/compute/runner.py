@@ -105,11 +105,10 @@ class JobRunner:
         self._save_error = ""
         self.has_work = asyncio.Event()
 
-    def issue_job_token(
-        self, job: Job, attempt: int, lifetime: float = DEFAULT_LIFETIME, scopes_expire_at: float | None = None
-    ) -> str:
+    def issue_job_token(self, job: Job, attempt: int, scopes_expire_at: float | None = None) -> str:
+        """The token outlasts the time limit, because an HTTP client reads it only once."""
         identity = Identity(job.user, job.scopes, job.job_id, attempt=attempt)
-        return self._issuer.issue_token(identity, lifetime, scopes_expire_at)
+        return self._issuer.issue_token(identity, job.time_limit + DEFAULT_LIFETIME, scopes_expire_at)
 
     def get_directory(self, job: Job | Attempt, attempt: int) -> JobDirectory:
         return get_job_directory(self._root, job.job_id, job.submitted_at, attempt)
@@ -302,6 +301,9 @@ class JobRunner:
         token = self.issue_job_token(job, attempt.attempt)
         await asyncio.to_thread(directories.create_job_directory, directory, launch, locations, token, account)
         await asyncio.to_thread(directories.write_config_snapshot, directory, self._config_path)
+        if self.config.gateways:
+            names = await asyncio.to_thread(self.get_directory(job, attempt.attempt - 1).read_gateway_names)
+            await asyncio.to_thread(directories.add_gateway_names, directory, names)
         if attempt.max_width:
             await asyncio.to_thread(directories.commit_handle, directory, "each supervisor has its own handle")
         else:

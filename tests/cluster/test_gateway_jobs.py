@@ -1,0 +1,120 @@
+"""Jobs that read through a gateway, and skip the files that they cannot read."""
+
+import sys
+
+import pytest
+
+import costage
+from costage.testbed import ArchiveFile, LinkConditions, Server, Site, Tape, Topology, wait_until
+from costage.testbed.interfaces import GatewayConnection, get_gateway_address
+
+TIMEOUT = 60
+READER = """
+import contextlib, http.client, pathlib, sys, time, costage
+from costage.testbed.interfaces import get_gateway_address
+
+directory, source, path, timeout = pathlib.Path(sys.argv[1]), *sys.argv[2:5]
+session = costage.Client().session
+
+def read_file():
+    if source == "library":
+        return costage.open(path).read()
+    address = source if ":" in source else get_gateway_address(session.config, source)
+    connection = http.client.HTTPSConnection(address, context=session.get_ssl_context(), timeout=float(timeout))
+    with contextlib.suppress(OSError), contextlib.closing(connection):
+        connection.request("GET", path, headers={"Authorization": "Bearer " + session.token})
+        connection.getresponse().read()
+
+read_file()
+(directory / ("started-" + source)).touch()
+while not (directory / "continue").exists():
+    time.sleep(0.02)
+read_file()
+"""
+
+
+@pytest.fixture(scope="module")
+def topology():
+    servers = (Server(2),)
+    return Topology(
+        (Site("archive", 0, servers), Site("east", 4, servers, gateway=True), Site("west", 0, servers, gateway=True)),
+        default_link=LinkConditions(round_trip=0.004),
+        tape=Tape(drives=1, mount_time=0.1, seek_time=0.01),
+    )
+
+
+@pytest.fixture(scope="module", autouse=True)
+def dataset(testbed):
+    testbed.archive_files(ArchiveFile(path, 1000) for path in ("/data/a", "/data/cold"))
+
+
+def submit_reader(testbed, directory, source, path="/data/a", timeout=TIMEOUT):
+    command = [sys.executable, "-c", READER, str(directory), source, path, str(timeout)]
+    return testbed.run_function("east", lambda: costage.Client().submit("/data/a", command, rate="1MB/s").id)
+
+
+def wait_for_end(testbed, job_id, should_retry=False):
+    def wait_for_job():
+        job = costage.Client().get_job(job_id)
+        if should_retry:
+            job.retry()
+        return job.wait(TIMEOUT)
+
+    return testbed.run_function("east", wait_for_job)
+
+
+def restart_gateway(testbed, site):
+    def is_serving():
+        try:
+            return GatewayConnection().fetch_reply("HEAD", "/data/a").status == 200
+        except OSError:
+            return False
+
+    testbed.faults.restart_process(f"gateway-{site}")
+    testbed.run_function(site, wait_until, is_serving)
+
+
+def check_read_error(status, cause):
+    assert (status.state, status.reason_code) == ("failed", "read_error")
+    assert cause in status.reason
+
+
+def test_gateway_restart_fails_only_the_jobs_that_read_through_it(testbed, tmp_path):
+    job_ids = {source: submit_reader(testbed, tmp_path, source) for source in ("west", "east", "library")}
+    wait_until(lambda: len(list(tmp_path.glob("started-*"))) == 3, TIMEOUT)
+    testbed.faults.kill_process("gateway-west")
+    restart_gateway(testbed, "west")
+    (tmp_path / "continue").touch()
+    check_read_error(wait_for_end(testbed, job_ids["west"]), "gateway-west")
+    assert wait_for_end(testbed, job_ids["east"]).state == "completed"
+    assert wait_for_end(testbed, job_ids["library"]).state == "completed"
+
+    testbed.faults.kill_process("gateway-west")
+    try:
+        check_read_error(wait_for_end(testbed, job_ids["west"], should_retry=True), "gateway-west")
+    finally:
+        restart_gateway(testbed, "west")
+    assert wait_for_end(testbed, job_ids["west"], should_retry=True).state == "completed"
+
+
+@pytest.mark.parametrize("site", ["east", "west"])
+def test_gateway_that_is_down_from_the_start_fails_its_reader(testbed, tmp_path, site):
+    (tmp_path / "continue").touch()
+    address = testbed.run_function("east", lambda: get_gateway_address(costage.Client().session.config, site))
+    testbed.faults.kill_process(f"gateway-{site}")
+    try:
+        job_id = submit_reader(testbed, tmp_path, site if site == "east" else address)
+        assert wait_for_end(testbed, submit_reader(testbed, tmp_path, "library")).state == "completed"
+        check_read_error(wait_for_end(testbed, job_id), f"gateway-{site}")
+    finally:
+        restart_gateway(testbed, site)
+
+
+def test_timeout_fails_the_job_and_a_missing_file_does_not(testbed, tmp_path):
+    (tmp_path / "continue").touch()
+    assert wait_for_end(testbed, submit_reader(testbed, tmp_path, "east", "/data/missing")).state == "completed"
+    testbed.faults.fail_drive("drive-0", stalled=True)
+    try:
+        check_read_error(wait_for_end(testbed, submit_reader(testbed, tmp_path, "east", "/data/cold", 2)), "/data/cold")
+    finally:
+        testbed.faults.repair_drive("drive-0")
