@@ -9,6 +9,8 @@ from costage.protocol.rpc_base import BrokerRequest, ChangeRequest, Request
 
 MAX_LOCATE_PATH_COUNT = 4096
 MAX_LISTING_ENTRY_COUNT = 10_000
+MAX_LEASE_COUNT = 16_384
+LEASE_RENEWAL_INTERVAL = 2.0
 ABSENT_CONTENT_ID = -1
 """As an `expected_content_id`, requires that the path has no output. None accepts any version."""
 
@@ -77,6 +79,28 @@ class ListDirectory(Request[Listing], frozen=True):
     limit: int = MAX_LISTING_ENTRY_COUNT
 
 
+class OutputLease(msgspec.Struct, frozen=True, array_like=True):
+    """Identifies one version of an output, whatever happens to its name. `grant` proves that the user has opened it."""
+
+    file_id: int
+    content_id: int
+    grant: bytes
+
+
+class RenewLeases(Request[None], frozen=True):
+    """Replaces the leases of the process `holder_id`."""
+
+    holder_id: int
+    leases: list[OutputLease]
+
+
+class ListLeases(Request[list[int]], frozen=True):
+    """Asks another agent which of `file_ids` may be open. It answers once it has applied delta `sequence`."""
+
+    file_ids: list[int]
+    sequence: int
+
+
 class LocatedFile(msgspec.Struct, frozen=True):
     path: str
     checksum: str
@@ -91,6 +115,8 @@ class LocatedFile(msgspec.Struct, frozen=True):
     """The file is in the dataset of the token's job."""
     is_provisional: bool = False
     """A better replica than the first is unreachable or incomplete, so the location should be refreshed soon."""
+    lease: OutputLease | None = None
+    """Set for an output that can be replaced or removed while it is open."""
 
 
 class Locations(msgspec.Struct, frozen=True):
@@ -116,6 +142,8 @@ class LocateFiles(Request[Locations], frozen=True):
     requires_current_state: bool = False
     """Makes an agent that has lost contact with etcd refuse, so that the caller turns to another."""
     known_layout_digests: frozenset[int] = frozenset()
+    leases: tuple[OutputLease, ...] = ()
+    """None, or one for each path: locate these versions, and not the present ones."""
 
 
 class ReportCorruption(Request[None], frozen=True):
@@ -133,6 +161,7 @@ def get_output_subject(path: str) -> str:
 class RemoveOutput(ChangeRequest[None], frozen=True):
     path: str
     expected_content_id: int | None = None
+    task_index: int | None = None
 
     def list_subjects(self) -> list[str]:
         return [get_output_subject(self.path)]
@@ -143,6 +172,7 @@ class RenameOutput(ChangeRequest[None], frozen=True):
     new_path: str
     overwrite: bool
     expected_content_id: int | None = None
+    task_index: int | None = None
 
     def list_subjects(self) -> list[str]:
         return [get_output_subject(self.path), get_output_subject(self.new_path)]
