@@ -37,6 +37,7 @@ One entry for each design decision, with its options, numbers and failures. Star
 | [full-rate-workload](full-rate-workload.md) | The full-rate workload |
 | [full-rate-xcache](full-rate-xcache.md) | XCache at full rate |
 | [gateway](gateway.md) | The gateway |
+| [gateway-failures](gateway-failures.md) | A dead gateway cannot report its failed reads |
 | [hard-disks](hard-disks.md) | Hosts and modelled hard disks in the testbed |
 | [history-checker](history-checker.md) | The history checker |
 | [hot-files](hot-files.md) | One small file with hundreds of readers |

@@ -7,7 +7,6 @@
 - A running agent that is cut off serves an archive file that was corrected meanwhile.
 - A snapshot rollback of a running etcd member, without a reboot, can lose commits while every holder is unreachable.
 - An open reader of a replaced output gets `ConflictError`. A fix needs leases for readers.
-- A gateway's crash fails a job's requests without deciding the job's state.
 - A mount that is short of CPU time under-counts waiting, so its notice can be late or missing.
 - Concurrent appends of two tasks through one mount fail their job.
 - A job with tasks stays `running` long after its site is destroyed.
