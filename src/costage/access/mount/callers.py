@@ -19,8 +19,8 @@ from costage.model.errors import CostageError, ReservationRevokedError
 REVOKED_READ_DELAY = 60.0
 """After a revocation a read blocks until the job's SIGTERM. It fails after this long, in case no signal comes."""
 _READ_OPCODES = Opcode.LOOKUP, Opcode.READDIRPLUS, Opcode.OPEN, Opcode.READ
-_NAMING_OPCODES = Opcode.CREATE, Opcode.SETATTR, Opcode.RENAME, Opcode.RENAME2
-"""Like an open, they may begin an output, which belongs to the caller's task."""
+_NAMING_OPCODES = Opcode.CREATE, Opcode.SETATTR, Opcode.RENAME, Opcode.RENAME2, Opcode.UNLINK, Opcode.RMDIR
+"""Like an open, they may begin or remove an output, which belongs to the caller's task."""
 _RESOURCE_ERRORS = errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.ENOSPC, errno.EIO
 _MAX_CACHED_THREAD_COUNT = 1024
 _MAX_UNSUPERVISED_WORKER_COUNT = 256
