@@ -79,12 +79,8 @@ def test_job_starts_without_a_stalled_fill_and_books_the_link_instead(create_mod
 
 
 def test_deferred_eviction_spares_a_replica_that_has_become_the_last(create_model, monkeypatch):
-    def list_sealed_ids():
-        return [
-            each.file_id
-            for each in model.state.files.iterate_replicas("east")
-            if each.is_readable and each.file_id < 70
-        ]
+    def list_candidates():
+        return [each for each in model.state.files.iterate_replicas("east") if each.is_readable and each.file_id < 70]
 
     monkeypatch.setattr(staging, "_MAX_EVICTIONS_PER_TICK", 1)
     model = create_model({"a": 70, "b": 70}, server_lost_timeout=600)
@@ -94,9 +90,11 @@ def test_deferred_eviction_spares_a_replica_that_has_become_the_last(create_mode
     model.wait_for_state(model.submit("/data/b", kind=JobKind.STAGE), "admitted")
     model.stop_servers("west")
     model.advance_until(lambda: model.core.context.servers.unavailable)
-    sealed_ids = list_sealed_ids()
+    candidates = list_candidates()
+    assert model.core.scheduler.stager.get_pending_size("east")
     model.advance(20)
-    assert 20 < len(sealed_ids) < 70 and list_sealed_ids() == sealed_ids
+    assert 20 < len(candidates) < 70 and list_candidates() == candidates
+    assert not model.core.scheduler.stager.is_busy
 
 
 @pytest.mark.parametrize("job_count", [10, 24])
@@ -127,9 +125,14 @@ def test_eviction_spares_the_oldest_dataset_for_a_queued_job(create_model, monke
 
 
 def test_sizing_shows_that_more_drives_shorten_the_turnaround():
-    def measure_turnaround(drive_count):
-        sizes = {"job_count": 12, "arrival_period": 3000, "dataset_count": 100, "median_file_size": 20e9}
+    def simulate_load(drive_count):
+        sizes = {"job_count": 20, "arrival_period": 4320, "dataset_count": 100, "median_file_size": 20e9}
+        sizes["nominal_duration"] = 4 * SCALES["week"].nominal_duration  # Lengthens the time step.
         workload = generate_workload(replace(SCALES["week"], drive_count=drive_count, has_warm_caches=False, **sizes))
-        return max(build_report(Simulation(workload).run_workload()).turnarounds)
+        return build_report(Simulation(workload).run_workload()), sum(map(workload.get_span_size, workload.jobs))
 
-    assert 1000 < measure_turnaround(8) < measure_turnaround(2) < 86400
+    (few, _), (many, input_size) = simulate_load(2), simulate_load(8)
+    assert few.state_counts == many.state_counts == {"completed": 20}
+    hit_fraction = 1 - many.tape.amplification * many.tape.distinct_size / input_size
+    assert 0 < hit_fraction < 1
+    assert 1000 < max(many.turnarounds) < max(few.turnarounds) < 86400

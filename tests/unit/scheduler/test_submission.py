@@ -126,4 +126,5 @@ def test_backfill_after_a_failover_waits_only_for_the_jobs_of_its_site(create_mo
     job_id = model.submit("/data/a", site="west", worker_count=2)
     for _ in range(4):
         model.run_tick()
-    assert model.get_job(job_id).state == "running"
+    unplanned_count = sum(model.get_job(other_id).estimated_start is None for other_id in model.state.jobs)
+    assert unplanned_count > LONG_QUEUE_JOB_COUNT / 2 and model.get_job(job_id).state == "running"

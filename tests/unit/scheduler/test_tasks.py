@@ -3,7 +3,7 @@
 import pytest
 
 from costage.model.jobs import TASKS_LOST_CODE, JobKind, JobState
-from costage.model.tasks import count_task_set, encode_task_set
+from costage.model.tasks import count_task_set, decode_task_set, encode_task_set
 from costage.protocol.job_api import CancelJob, RetryJob
 from costage.protocol.service_api import AgentReport, JobReport
 from costage.testbed.topology import Server, Site, Tape
@@ -96,5 +96,24 @@ def test_task_job_leaves_a_lost_site_before_its_time_limit(create_model):
     job_id = model.submit("/data/a", site="any", files_per_task=1, worker_count=2, time_limit=3600)
     model.advance_until(lambda: model.get_job(job_id).completed_task_count)
     model.unreachable.add(site := model.get_job(job_id).site)
+    finished_tasks = decode_task_set(model.state.job_statuses[job_id].finished_tasks)
     view = model.wait_for_state(job_id, "completed", timeout=120)
     assert view.site != site and view.attempt == 1
+    assert model.runs[job_id].exited.keys() == set(range(20)) - finished_tasks
+    assert [notice.reason_code for notice in view.notices] == ["site_unreachable"]
+
+
+@pytest.mark.parametrize(("files_per_task", "expected_state"), [(1, "queued"), (None, "running")])
+def test_job_gets_a_notice_when_its_only_site_is_lost_and_completes_if_it_returns(
+    create_model, files_per_task, expected_state
+):
+    model = create_model({"a": 20})
+    job_id = model.submit("/data/a", files_per_task=files_per_task, worker_count=2, runtime=20, time_limit=3600)
+    model.advance_until(lambda: model.state.job_statuses[job_id].is_launched)
+    model.unreachable.add("east")
+    model.advance(model.config.server_lost_timeout + 2)
+    view = model.get_job(job_id)
+    assert (view.state, view.reason_code) == (expected_state, "site_unreachable")
+    assert [notice.reason_code for notice in view.notices] == ["site_unreachable"]
+    model.unreachable.clear()
+    model.wait_for_state(job_id, "completed")

@@ -20,7 +20,7 @@ from costage.broker.jobs.bookings import Booking
 from costage.broker.jobs.lifecycle import JobLifecycle
 from costage.broker.jobs.reasons import Reason, Wait, describe_silence
 from costage.broker.tape.dispatch import RecallDispatcher
-from costage.model.jobs import ANY_SITE, OVERRUN_CODE, TASKS_LOST_CODE, JobKind, JobState, RevokePolicy
+from costage.model.jobs import OVERRUN_CODE, TASKS_LOST_CODE, JobKind, JobState, Notice, NoticeKind, RevokePolicy
 from costage.model.units import format_duration, format_rate
 
 STARVATION_FRACTION = 0.5
@@ -83,11 +83,15 @@ class Supervisor:
                 reason = Reason(OVERRUN_CODE, f"the reservation reached its time limit of {limit}")
                 self._lifecycle.revoke_job(now, job.job_id, reason)
         elif silence > context.config.server_lost_timeout:
-            has_ended = now > started_at + job.time_limit + get_stop_time(context.config)
+            timeout = format_duration(context.config.server_lost_timeout)
+            warning = f"the agent of {booking.plan.site} did not report for {timeout} in attempt {booking.plan.attempt}"
+            if not self._lifecycle.is_stopping(booking):
+                notice = Notice(NoticeKind.WARNING, str(Wait.SITE_UNREACHABLE), warning, job.rate)
+                self._lifecycle.add_notices(now, job.job_id, [notice])
             # A task that runs twice counts once, so its job need not wait for the end of its workers.
-            if job.spec.files_per_task and (has_ended or job.site == ANY_SITE):
+            if job.spec.files_per_task:
                 self._lifecycle.end_attempt(now, booking, JobState.REVOKED, Reason(TASKS_LOST_CODE, text))
-            elif has_ended:
+            elif now > started_at + job.time_limit + get_stop_time(context.config):
                 reason = Reason("site_unreachable", f"{text}, and the time limit of {limit} has passed")
                 self._lifecycle.end_attempt(now, booking, JobState.REVOKED, reason)
 
