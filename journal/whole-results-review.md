@@ -21,9 +21,6 @@ tasks that publish and append while each broker and an agent pause for 7 s; star
 
 Not changed:
 
-- A task that removes another task's output before it saves that name, or replaces it through HTTPS, completes. Neither
-  request names its task.
-- Two tasks that appended to one output at the same time through one mount failed their job with "not saved whole".
-  They share a spool, so the first probably exits before the save.
+- Tasks that replace or append to one name were fixed later; see [worker results](worker-results.md).
 - An open reader of a replaced output, and a request at a gateway that crashes, get an error and no wrong data.
 - A cut-off agent serves an archive file that was corrected meanwhile. Refusing would stop all reads of a cut-off site.

@@ -40,6 +40,20 @@ jobs run in the submit directory. What remains is inference from inotify, which 
 that are each alone on their machine, and directories past the first 256. It can wrongly fail a job in which one process
 rewrites one file three times or more just before a worker's end; that error is explicit, where the old one was silent.
 
+## Tasks that use one name under `/outputs`
+
+The broker refused an overwrite only if the request named its task. Removals (ROOT's `RECREATE`), renames and HTTPS did not.
+
+| Choice | Alternative, and why not |
+| --- | --- |
+| The removal itself is refused. | Remembering removed names needs state, and notices the conflict after the data is gone. |
+| The supervisor appends the task's index to the token, in a file for each worker. | A signed token for each task needs the agent between two tasks. Tasks of one job trust each other anyway. |
+| A refusal fails the task. | ROOT continues after a failed `unlink`, and `curl` exits with 0. |
+| On a mount, each task has its own inode and spool for an output. | A shared spool hid the second writer from the broker, and needed a check for each operation. It also failed the first of two appenders to exit. |
+
+The price of the last row is that `flock` on an output no longer excludes the other tasks of the same mount. It never
+excluded those of other mounts, and an update that loses a race still fails.
+
 ## A full job directory (A28)
 
 The agent could not record anything, so it neither launched nor reported. Its database now keeps 4 MiB of free pages and

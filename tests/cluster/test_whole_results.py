@@ -19,13 +19,19 @@ pytestmark = require_programs("fusermount3")
 PATHS = [f"/data/run/{index}" for index in range(2)]
 TIMEOUT = 40
 OPEN_OUTPUT = "import os, costage; file = costage.open(os.environ['COSTAGE_OUTPUT_DIRECTORY'] + '/a', 'wb'); "
+SEND_HTTP = (
+    f"{sys.executable} -c 'import sys; from costage.testbed.interfaces import GatewayConnection; "
+    "method, path, text = sys.argv[1:]; GatewayConnection().fetch_reply(method, path, text + chr(10), "
+    "dict(Destination=text))'"
+)
+"""Ignores the reply's status, as `curl` does by default."""
 
 
 @pytest.fixture(scope="module")
 def topology():
     servers = (Server(2),)
     return Topology(
-        (Site("archive", 0, servers), Site("east", 4, servers)),
+        (Site("archive", 0, servers), Site("east", 4, servers, gateway=True)),
         default_link=LinkConditions(round_trip=0.004),
         tape=Tape(drives=1, mount_time=0.1, seek_time=0.01),
         grace_period=2.0,
@@ -110,8 +116,18 @@ def test_output_that_is_aborted_or_saved_again_fails_no_job(testbed, tmp_path):
         "exec 3> $COSTAGE_MOUNT$path; echo {index} >&3",
         "echo {index} | costage put --overwrite /dev/stdin $path",
         "echo {index} > $COSTAGE_MOUNT$path-{index}; mv $COSTAGE_MOUNT$path-{index} $COSTAGE_MOUNT$path",
+        "rm -f $COSTAGE_MOUNT$path && echo {index} > $COSTAGE_MOUNT$path",
+        "rm -f $COSTAGE_MOUNT$path; exec 3<> $COSTAGE_MOUNT$path; echo {index} >&3",
+        "truncate -s 0 $COSTAGE_MOUNT$path; echo {index} >> $COSTAGE_MOUNT$path",
+        "costage rm $path || true; echo {index} | costage put /dev/stdin $path || true",
+        f"{SEND_HTTP} PUT $path {{index}}",
+        f"{SEND_HTTP} PUT $path-{{index}} {{index}}; {SEND_HTTP} MOVE $path-{{index}} $path",
+        f"{SEND_HTTP} DELETE $path ''; echo {{index}} | costage put /dev/stdin $path || true",
     ],
-    ids=["mount", "open file", "put", "rename"],
+    ids=[
+        *("mount", "open file", "put", "rename", "unlink", "unlink open file", "truncate", "rm"),
+        *("HTTPS PUT", "HTTPS MOVE", "HTTPS DELETE"),
+    ],
 )
 def test_task_that_overwrites_another_tasks_output_fails(testbed, tmp_path, command):
     def run_job():
@@ -134,6 +150,30 @@ def test_tasks_append_to_one_output_and_overwrite_their_own(testbed, tmp_path):
         status = submit_command(script, tmp_path, workers=1, files_per_task=1).wait(TIMEOUT)
         assert status.state == "completed", status.reason
         assert read_outputs(status.id) == [b"b\n", b"b\n", b"c\nc\n"]
+
+    testbed.run_function("east", run_job)
+
+
+@pytest.mark.parametrize(
+    "command", ["(echo {index}; wait_for_peer) >> ../log", "exec 3>> ../log; echo {index} >&3; wait_for_peer"]
+)
+def test_concurrent_appends_of_tasks_through_one_mount_are_all_kept(testbed, tmp_path, command):
+    def run_job():
+        script = f""": {{files}}; cd $COSTAGE_MOUNT$COSTAGE_OUTPUT_DIRECTORY
+            wait_for_peer() (
+                touch $shared/written{{index}}
+                until [ {{index}} = 0 -a -e $shared/written1 -o -e $shared/finish ]; do sleep 0.1; done
+            )
+            until [ {{index}} = 0 -o -e $shared/written0 ]; do sleep 0.1; done
+            {command}
+        """
+        job = submit_command(script, tmp_path)
+        try:
+            wait_until(lambda: (status := job.get_status()).completed_task_count or status.state == "failed", TIMEOUT)
+        finally:
+            (tmp_path / "finish").touch()
+        assert job.wait(TIMEOUT).state == "completed", job.last_status.reason
+        assert read_outputs(job.id) == [b"0\n1\n"]
 
     testbed.run_function("east", run_job)
 

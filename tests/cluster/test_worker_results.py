@@ -91,7 +91,7 @@ def test_large_standard_output_is_relayed_whole(run_script):
 
 
 def test_missing_logs_of_a_completed_job_are_an_error(run_script, run_costage):
-    job_id = run_script("dirname $BEARER_TOKEN_FILE", "--wait", verb="submit").stdout.strip()
+    job_id = run_script("dirname $COSTAGE_LOCATION_FILE", "--wait", verb="submit").stdout.strip()
     shutil.rmtree(run_costage("logs", job_id).stdout.strip())
     result = run_costage("logs", job_id)
     assert result.returncode == 1 and "1 of 1 tasks are missing" in result.stderr

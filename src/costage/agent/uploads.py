@@ -17,7 +17,7 @@ from costage.model.errors import IntegrityError, PathExistsError, UnavailableErr
 from costage.model.identity import Identity
 from costage.model.paths import normalize_path
 from costage.model.placement import OUTPUT_SITE_COUNT, ServerIndex, derive_request_key
-from costage.model.records import FileLocation, ReplicaLocation, UploadManifest, compute_provisional_generation
+from costage.model.records import FileLocation, Output, ReplicaLocation, UploadManifest, compute_provisional_generation
 from costage.model.striping.geometry import Layout, get_block_extent
 from costage.model.striping.tags import TaggedBlock, tag_block
 from costage.protocol.block import PieceKey
@@ -63,7 +63,11 @@ class UploadIssuer:
                     self._pool.get_connection(server)
             await asyncio.sleep(CONNECTION_CHECK_INTERVAL)
 
-    async def check_name(self, identity: Identity, request: CheckOutputName) -> None:
+    async def check_name(self, identity: Identity, request: CheckOutputName) -> bool:
+        output = await self._find_replaced_output(identity, request)
+        return bool(output and output.job_id and (output.job_id, output.attempt) == (identity.job_id, identity.attempt))
+
+    async def _find_replaced_output(self, identity: Identity, request: CheckOutputName) -> Output | None:
         arguments = (
             self._follower.namespace,
             self._follower.state,
@@ -73,11 +77,11 @@ class UploadIssuer:
         )
         # A refusal always needs the current state: the caller may just have removed the output.
         with contextlib.suppress(PathExistsError, IsADirectoryError):
-            check_output_name(*arguments)
+            output = check_output_name(*arguments)
             if request.allows_stale_success:
-                return
+                return output
         await self._follower.synchronize(1.0)
-        check_output_name(*arguments)
+        return check_output_name(*arguments)
 
     async def open_upload(
         self, identity: Identity, request: OpenUpload, forward: Callable[[ReserveUpload], Awaitable[UploadReservation]]

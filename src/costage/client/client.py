@@ -21,6 +21,7 @@ from costage.client.queries import run_query
 from costage.client.reservation_monitor import get_monitor
 from costage.client.session import Session
 from costage.client.snapshots import attach_snapshot
+from costage.client.worker_share import get_task_index, get_worker_id
 from costage.model.errors import ConflictError, UsageError
 from costage.model.identity import Identity, format_grantee
 from costage.model.jobs import ANY_SITE, JobKind, JobSpec, JobState
@@ -132,12 +133,13 @@ class Client:
             raise
 
     def remove_output(self, path: PathArgument) -> None:
-        self.session.call(user_api.RemoveOutput(path := _normalize_argument(path)))
-        unmark_output(path)
+        path, task_index = _normalize_argument(path), self.session.get_task_index()
+        self.session.call(user_api.RemoveOutput(path, task_index=task_index))
+        unmark_output(path, get_task_index(get_worker_id()))
 
     def rename_output(self, path: PathArgument, new_path: PathArgument, *, overwrite: bool = False) -> None:
         paths = _normalize_argument(path), _normalize_argument(new_path)
-        self.session.call(user_api.RenameOutput(*paths, overwrite))
+        self.session.call(user_api.RenameOutput(*paths, overwrite, task_index=self.session.get_task_index()))
 
     def share_output(
         self, path: PathArgument, *, user: str | None = None, group: str | None = None, remove: bool = False

@@ -15,11 +15,13 @@ from typing import Any
 
 import msgspec
 
+from costage.client.worker_share import get_task_index, get_worker_id
 from costage.model.config import load_config
-from costage.model.errors import AuthenticationError, SupersededError, UnavailableError, UsageError
+from costage.model.errors import AuthenticationError, SupersededError, TaskOverwriteError, UnavailableError, UsageError
+from costage.protocol.incidents import record_incident
 from costage.protocol.rpc_base import BrokerRequest, ChangeRequest, ConditionalRequest, GetRevision, ReplyT, Request
 from costage.protocol.rpc_sync import RpcClient, TransportError, get_boot_time
-from costage.protocol.token_discovery import discover_token, validate_token_syntax
+from costage.protocol.token_discovery import discover_token, split_task_token, validate_token_syntax
 
 DEFAULT_CALL_TIMEOUT = 30.0
 LOOKUP_ATTEMPT_TIMEOUT = 2.0
@@ -86,13 +88,15 @@ class Session:
             self.config.get_site(self.site)
         self._explicit_site = site
         self._explicit_token = token
-        self.token = discover_token() if token is None else validate_token_syntax(token, "the token argument")
+        self.token, self._token_task_index = split_task_token(
+            discover_token() if token is None else validate_token_syntax(token, "the token argument")
+        )
         claims = _decode_claims(self.token)
         self.job_id = claims.costage[0]
         self._nearest_site = self.site or self.config.get_user(claims.sub).site
         # An explicit token is compared whole, because nothing has verified its claims yet.
-        token_source = token or (os.environ.get("BEARER_TOKEN"), os.environ.get("BEARER_TOKEN_FILE"), claims.sub)
-        self.key = (self.config_path, self.site, token_source, self.job_id)
+        token_source = os.environ.get("BEARER_TOKEN"), os.environ.get("BEARER_TOKEN_FILE"), claims.sub
+        self.key = (self.config_path, self.site, self.token if token else token_source, self.job_id)
 
     def __reduce__(self) -> tuple[Any, ...]:
         # A discovered token stays out of the pickle: the receiving process discovers its own.
@@ -104,6 +108,12 @@ class Session:
 
     def get_ssl_context(self) -> ssl.SSLContext:
         return self._cluster.rpc_client.ssl_context
+
+    def get_task_index(self) -> int | None:
+        """Return the task of the token's job for which the calling thread acts."""
+        is_worker = os.environ.get("COSTAGE_JOB_ID") == str(self.job_id)
+        task_index = get_task_index(get_worker_id()) if is_worker else None
+        return self._token_task_index if task_index is None else task_index
 
     def call(
         self, request: Request[ReplyT], *, timeout: float = DEFAULT_CALL_TIMEOUT, site: str | None = None
@@ -125,12 +135,22 @@ class Session:
                     return self._call_conditionally(
                         address, request, min(attempt_timeout * round_number, remaining_time)
                     )
+                except TaskOverwriteError as error:
+                    self._fail_task(str(error))
+                    raise
                 except UnavailableError as error:
                     failures.setdefault(address, str(error))
                     if isinstance(error, TransportError):
                         self._cluster.penalty_deadlines[address] = time.monotonic() + FAILURE_PENALTY_TIME
             time.sleep(max(0.0, min(0.1 * round_number, 1.0, deadline - time.monotonic())))
         raise AssertionError("unreachable")
+
+    def _fail_task(self, message: str) -> None:
+        """ROOT continues after a failed `unlink`, and `curl` exits with 0 after an error status."""
+        from costage.protocol.worker_api import ReportReadFailure  # Deferred: it would slow every command's start.
+
+        if not record_incident("output_failed", message, self.get_task_index()):
+            self.call(ReportReadFailure(self.get_task_index(), message))
 
     def _call_conditionally(self, address: str, request: Request[ReplyT], timeout: float) -> ReplyT:
         """Quote the latest revision in a request that has a condition, and again whenever that is superseded."""
@@ -155,7 +175,7 @@ class Session:
             return self._cluster.rpc_client.call(address, request, token=token, timeout=timeout)
         except AuthenticationError:
             # The token file may have been renewed since it was read.
-            self.token = self._explicit_token or discover_token()
+            self.token, _ = split_task_token(self._explicit_token or discover_token())
             if self.token == token:
                 raise
         return self._cluster.rpc_client.call(address, request, token=self.token, timeout=timeout)

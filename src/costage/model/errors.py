@@ -70,6 +70,10 @@ class VersionConflictError(ConflictError):
     """The output is no longer the version that the change was based on. Nothing was changed."""
 
 
+class TaskOverwriteError(ConflictError):
+    """A task would replace or remove an output of another task of its job. The task fails, whatever its exit status."""
+
+
 class SupersededError(CostageError):
     """The request's condition no longer holds, and it had no effect. A sender that still waits sends it again."""
 

@@ -8,6 +8,14 @@ from pathlib import Path
 from costage.model.errors import AuthenticationError
 
 _TOKEN_PATTERN = re.compile(r"[A-Za-z0-9._~+/-]+=*")
+TASK_SEPARATOR = "~"
+"""Valid in a bearer token and in a URL, but not in a JSON Web Token."""
+
+
+def split_task_token(token: str) -> tuple[str, int | None]:
+    """Return the signed token, and the task index that a supervisor appended. The index grants no access."""
+    match = re.fullmatch(rf"(.*){TASK_SEPARATOR}([0-9]{{1,9}})", token)
+    return (match[1], int(match[2])) if match else (token, None)
 
 
 def validate_token_syntax(token: str, source: str) -> str:

@@ -15,6 +15,7 @@ from costage.model.errors import AuthenticationError, UsageError
 from costage.model.identity import Identity, UserName, derive_user_name
 from costage.protocol import tls
 from costage.protocol.pki import load_private_key
+from costage.protocol.token_discovery import split_task_token
 
 CLUSTER_ISSUER = "costage"
 CLUSTER_AUDIENCE = "costage"
@@ -125,7 +126,7 @@ class TokenVerifier:
         if len(token) > MAX_TOKEN_LENGTH:
             raise AuthenticationError(f"invalid token: {len(token)} characters exceed the limit of {MAX_TOKEN_LENGTH}")
         try:
-            identity, claims = self._decode_cached(token)
+            identity, claims = self._decode_cached(split_task_token(token)[0])
         except (jwt.PyJWTError, msgspec.ValidationError, ValueError, TypeError, KeyError, RecursionError) as error:
             raise AuthenticationError(f"invalid token: {error}") from None
         now = time.time()
@@ -165,7 +166,7 @@ class TokenVerifier:
 
 
 def get_token_expiry(verified_token: str) -> float:
-    return float(jwt.decode(verified_token, options={"verify_signature": False})["exp"])
+    return float(jwt.decode(split_task_token(verified_token)[0], options={"verify_signature": False})["exp"])
 
 
 def parse_bearer_header(authorization: str | None) -> str:

@@ -8,37 +8,35 @@ import hashlib
 import os
 from pathlib import Path
 
-import msgspec
-
 from costage.protocol.incidents import INCIDENT_FILE_VARIABLE
 
 _DIRECTORY_NAME = "unfinished_outputs"
 
 
-def _get_marker_path(path: str) -> Path:
+def _get_marker_path(path: str, task_index: int | None) -> Path:
     """Raise KeyError in a process that has no supervisor."""
     directory = Path(os.environ[INCIDENT_FILE_VARIABLE]).with_name(_DIRECTORY_NAME)
-    return directory / hashlib.sha256(path.encode()).hexdigest()
+    return directory / f"{task_index}-{hashlib.sha256(path.encode()).hexdigest()}"
 
 
 def mark_output(path: str, task_index: int | None) -> None:
     with contextlib.suppress(KeyError, OSError):
-        marker_path = _get_marker_path(path)
+        marker_path = _get_marker_path(path, task_index)
         marker_path.parent.mkdir(exist_ok=True)
-        marker_path.write_bytes(msgspec.json.encode((task_index, path)))
+        marker_path.write_text(path, encoding="utf-8")
 
 
-def unmark_output(path: str) -> None:
+def unmark_output(path: str, task_index: int | None) -> None:
     """Call it when `path` is saved whole, or its writer has chosen to discard it."""
     with contextlib.suppress(KeyError, OSError):
-        _get_marker_path(path).unlink()
+        _get_marker_path(path, task_index).unlink()
+
+
+def is_output_marked(path: str, task_index: int | None) -> bool:
+    return INCIDENT_FILE_VARIABLE in os.environ and _get_marker_path(path, task_index).exists()
 
 
 def find_unfinished_output(run_path: Path, task_index: int) -> str | None:
-    for marker_path in run_path.glob(f"{_DIRECTORY_NAME}/*"):
-        # Other tasks create and remove their markers meanwhile.
-        with contextlib.suppress(OSError, msgspec.DecodeError):
-            index, path = msgspec.json.decode(marker_path.read_bytes(), type=tuple[int | None, str])
-            if index == task_index:
-                return path
-    return None
+    marker_path = next(run_path.glob(f"{_DIRECTORY_NAME}/{task_index}-*"), None)
+    # A writer that was killed while it created the marker leaves it empty.
+    return (marker_path.read_text(encoding="utf-8") or "an output") if marker_path else None

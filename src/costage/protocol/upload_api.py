@@ -13,8 +13,8 @@ MAX_TASK_OUTPUT_COUNT = 50_000
 """Bounds the time for which one task's publication blocks the broker to about a second."""
 
 
-class CheckOutputName(Request[None], frozen=True):
-    """Raises the error that a commit under `path` would raise now."""
+class CheckOutputName(Request[bool], frozen=True):
+    """Raises the error that a commit under `path` would raise now. Returns whether the caller's attempt saved it."""
 
     path: str
     overwrite: bool

@@ -22,12 +22,6 @@ def build_incomplete_error(path: str) -> ConflictError:
     return ConflictError(f"{path} is incomplete: its writer has not closed it; to read it anyway, {_OPTION_HINT}")
 
 
-def build_overwrite_error(path: str, task_index: int, writer_index: int | None) -> ConflictError:
-    return ConflictError(
-        f"{path}: task {task_index} would overwrite the output of task {writer_index}; use {{index}} in the name"
-    )
-
-
 class PartialResult(msgspec.Struct, frozen=True):
     """Marks an entry that makes a selection of files wrong, if the selection searches `directory` or a parent."""
 

@@ -39,6 +39,7 @@ from costage.worker.publication import preload_client, publish_outputs
 from costage.worker.reaper import DRAIN_TIMEOUT, CommandRequest
 from costage.worker.stale_mounts import remove_stale_mounts
 from costage.worker.task_queue import ProgressRecorder, TaskQueue
+from costage.worker.task_tokens import TaskTokens
 
 _POLL_INTERVAL = 0.05
 _MAX_PENDING_SAVE_COUNT = 4
@@ -56,6 +57,7 @@ class Supervisor:
         self._launch = launch
         self._shares = shares
         self._private_directories = PrivateDirectories(launch)
+        self._tokens = TaskTokens(directory)
         self._results_path = directory.get_results_path(rank)
         self._results_lock = threading.Lock()
         self._mount_incident_path = directory.run_path / f"{rank}.mount_incidents"
@@ -153,6 +155,7 @@ class Supervisor:
                 while thread.is_alive():
                     if self._queue:
                         self._queue.load_assignments()
+                    self._tokens.renew_tokens()
                     thread.join(_POLL_INTERVAL)
                     if self._should_stop(results_status):
                         self._handle_sigterm()
@@ -305,6 +308,7 @@ class Supervisor:
         _write_lines(list_path, task.paths)
         environment = self._environment | {
             **variables,
+            "BEARER_TOKEN_FILE": str(self._tokens.write_token(worker_index, task.index)),
             "COSTAGE_WORKER_INDEX": str(worker_index),
             "COSTAGE_WORKER_THREADS": str(task.thread_count),
             "COSTAGE_TASK_INDEX": str(task.index),

@@ -75,10 +75,10 @@ async def handle_mkcol(request: web.Request) -> web.Response:
 async def handle_delete(request: web.Request) -> web.Response:
     client, path = request[CLIENT], get_path(request)
     request[IDENTITY].require_write(path, modify=True)
-    content_id = await fetch_expected_content_id(request)
+    content_id, task_index = await fetch_expected_content_id(request), client.session.get_task_index()
     try:
         for entry in await run_query(lambda: list(client.list_directory(path, recursive=True))):
-            await asyncio.to_thread(client.session.call, RemoveOutput(entry.path, content_id))
+            await asyncio.to_thread(client.session.call, RemoveOutput(entry.path, content_id, task_index))
     except PathNotFoundError:
         # Clients delete a collection after its last file, with which it has vanished.
         if not request.path.endswith("/"):
@@ -109,7 +109,8 @@ async def handle_move_or_copy(request: web.Request) -> web.Response:
         for entry in await run_query(lambda: client.list_complete_directory(path, recursive=True)):
             target = new_path + entry.path.removeprefix(path)
             if request.method == "MOVE":
-                await asyncio.to_thread(client.session.call, RenameOutput(entry.path, target, overwrite, content_id))
+                rename = RenameOutput(entry.path, target, overwrite, content_id, client.session.get_task_index())
+                await asyncio.to_thread(client.session.call, rename)
             else:
                 await asyncio.to_thread(copy_file, client, entry.path, target, overwrite=overwrite)
     except PathExistsError as error:

@@ -1,4 +1,7 @@
-"""The inodes that the kernel knows. Each is a directory or one version of a file, so cached pages never mix."""
+"""The inodes that the kernel knows. Each is a directory or one version of a file, so cached pages never mix.
+
+Each task of a job has its own inode for an output, as if it had its own mount. The broker then sees each writer.
+"""
 
 import errno
 import itertools
@@ -12,6 +15,7 @@ from msgspec.structs import replace
 from costage.access.entries import get_modification_time, get_version
 from costage.access.mount import abi
 from costage.access.mount.spool import Spool
+from costage.client.worker_share import UNKNOWN_CALLER_ID, get_task_index, get_worker_id
 from costage.model.paths import is_output_path, is_within
 from costage.model.records import Output
 from costage.protocol.user_api import Entry
@@ -26,6 +30,8 @@ _PREFERRED_IO_SIZE = 1 << 12
 class Node:
     id: int
     entry: Entry
+    task_index: int | None = None
+    """None if all tasks share the node."""
     lookup_count: int = 0
     handle_count: int = 0
     listing_id: int | None = None
@@ -79,15 +85,20 @@ class Node:
         return abi.ENTRY_OUT.pack(self.id, self.get_cache_time(), self.get_cache_time()) + self.encode_attributes()
 
 
+def _get_caller_index() -> int:
+    task_index = get_task_index(get_worker_id())
+    return UNKNOWN_CALLER_ID if task_index is None else task_index
+
+
 class NodeTable:
-    """Thread-safe."""
+    """A path refers to the node of the calling task. Thread-safe."""
 
     def __init__(self) -> None:
         root = Node(abi.ROOT_NODE_ID, Entry("/", is_directory=True), lookup_count=1)
         self._lock = threading.Lock()
         self._ids = itertools.count(root.id + 1)
         self._nodes_by_id = {root.id: root}
-        self._nodes_by_path = {root.path: root}
+        self._nodes_by_path = {(root.task_index, root.path): root}
 
     def get_node(self, node_id: int) -> Node:
         if node := self._nodes_by_id.get(node_id):
@@ -95,20 +106,24 @@ class NodeTable:
         raise OSError(errno.ESTALE, f"unknown node {node_id}")
 
     def find_node(self, path: str) -> Node | None:
-        return self._nodes_by_path.get(path)
+        node = self._nodes_by_path.get((_get_caller_index(), path)) if is_output_path(path) else None
+        return node or self._nodes_by_path.get((None, path))
 
     def list_nodes(self, directory: str) -> list[Node]:
-        return [node for node in list(self._nodes_by_path.values()) if is_within(node.path, directory)]
+        task_indexes, nodes = (None, _get_caller_index()), list(self._nodes_by_path.values())
+        return [node for node in nodes if node.task_index in task_indexes and is_within(node.path, directory)]
 
     def record_lookup(self, entry: Entry) -> Node:
         """Return the node of `entry`, for a reply that the kernel will count."""
         with self._lock:
-            node = self._nodes_by_path.get(entry.path)
+            node = self.find_node(entry.path)
             if node and not node.is_discarded and get_version(node.entry) == get_version(entry):
                 node.entry = entry
             elif not (node and node.is_being_written):
-                node = Node(next(self._ids), entry)
-                self._nodes_by_id[node.id] = self._nodes_by_path[entry.path] = node
+                self._pop_node(entry.path)
+                is_shared = entry.is_directory or not is_output_path(entry.path)
+                node = Node(next(self._ids), entry, None if is_shared else _get_caller_index())
+                self._nodes_by_id[node.id] = self._nodes_by_path[node.task_index, entry.path] = node
             node.lookup_count += 1
             return node
 
@@ -118,16 +133,20 @@ class NodeTable:
             node.lookup_count -= count
             if node.lookup_count <= 0:
                 del self._nodes_by_id[node_id]
-                if self._nodes_by_path.get(node.path) is node:
-                    del self._nodes_by_path[node.path]
+                if self._nodes_by_path.get((node.task_index, node.path)) is node:
+                    del self._nodes_by_path[node.task_index, node.path]
+
+    def _pop_node(self, path: str) -> Node | None:
+        node = self.find_node(path)
+        return node and self._nodes_by_path.pop((node.task_index, path))
 
     def remove_path(self, path: str) -> None:
         with self._lock:
-            self._nodes_by_path.pop(path, None)
+            self._pop_node(path)
 
     def move_path(self, path: str, new_path: str) -> None:
         with self._lock:
-            self._nodes_by_path.pop(new_path, None)
-            if node := self._nodes_by_path.pop(path, None):
+            self._pop_node(new_path)
+            if node := self._pop_node(path):
                 node.entry = replace(node.entry, path=new_path)
-                self._nodes_by_path[new_path] = node
+                self._nodes_by_path[node.task_index, new_path] = node

@@ -11,18 +11,17 @@ from contextlib import contextmanager
 from costage.access.mount.writers import CloseAction, Writers
 from costage.client.read.file import InputFile
 from costage.client.session import Session
-from costage.client.worker_share import get_task_index, get_worker_id
+from costage.client.worker_share import current_worker
 from costage.client.write.updates import UpdateUploader
 from costage.model.errors import PathNotFoundError
 from costage.model.records import Output
 from costage.model.striping.geometry import BLOCK_SIZE
-from costage.protocol.incidents import record_incident
 from costage.protocol.unfinished_outputs import mark_output, unmark_output
-from costage.protocol.user_api import ABSENT_CONTENT_ID, build_overwrite_error
+from costage.protocol.user_api import ABSENT_CONTENT_ID
 
 
 class Spool:
-    """Shared by all descriptors of the output. Thread-safe."""
+    """Shared by all descriptors that one task has for the output. Thread-safe."""
 
     def __init__(self, session: Session, path: str, overwrite: bool, on_save: Callable[[Output], None]) -> None:
         self.writers = Writers()
@@ -34,7 +33,8 @@ class Spool:
         self.incomplete_source_size: int | None = None
         """The size of an incomplete output that a writer was reading. Content of this size counts as its copy."""
         self._session = session
-        self._task_index = get_task_index(get_worker_id())
+        self._worker_id = current_worker.get()
+        self._was_read = False
         self._may_overwrite = overwrite
         self._on_save = on_save
         self._uploader = UpdateUploader(session, path, overwrite=overwrite)
@@ -52,9 +52,7 @@ class Spool:
 
     def load_latest_content(self) -> None:
         """An append does not depend on the version that the kernel has looked up."""
-        content_id, _ = self._uploader.copy_saved_version(self._file)
-        self._file.flush()
-        self._uploader.set_base(content_id, self.get_size())
+        self._uploader.load_base(self._file, is_append=True)
 
     def create_content(self) -> None:
         """Start an output that did not exist at its lookup. An exclusive creation has a check of its own."""
@@ -64,17 +62,11 @@ class Spool:
 
     def _record_change(self) -> None:
         if not (self.is_unfinished or self.is_unlinked):
-            mark_output(self._uploader.path, self._task_index)
+            mark_output(self._uploader.path, self._uploader.marker_index)
         self.is_unfinished = self._has_unsaved_changes = True
 
     def replace_content(self) -> None:
         """Start content that replaces whichever version is saved."""
-        task_index = get_task_index(get_worker_id())
-        # Tasks that have one output open share its spool, so the broker would see a single writer.
-        if task_index is not None and self._task_index not in (None, task_index):
-            error = build_overwrite_error(self._uploader.path, task_index, self._task_index)
-            record_incident("output_failed", str(error), task_index)
-            raise error
         with self._lock:
             self._uploader.set_base(None)
         self.truncate_data(0)
@@ -87,6 +79,7 @@ class Spool:
         return os.fstat(self._file.fileno()).st_size
 
     def read_data(self, offset: int, length: int) -> bytes:
+        self._was_read = True
         return os.pread(self._file.fileno(), length, offset)
 
     def write_data(self, offset: int, data: memoryview, *, is_append: bool) -> None:
@@ -100,6 +93,8 @@ class Spool:
 
     def truncate_data(self, size: int) -> None:
         with self._change_content():
+            if not (size or self._was_read):
+                self._uploader.set_base(None)  # The new content does not derive from the saved version.
             self._uploader.is_append_only = False
             os.ftruncate(self._file.fileno(), size)
 
@@ -126,6 +121,7 @@ class Spool:
 
     def _save_version(self, *, is_complete: bool) -> None:
         if not self.is_unlinked:
+            current_worker.set(self._worker_id)  # A refused save fails that worker's task.
             self._on_save(self._uploader.save_file(self._file.fileno(), is_complete=is_complete))
         self._has_unsaved_changes, self._looks_complete = False, is_complete
 
@@ -149,7 +145,7 @@ class Spool:
                         self._save_version(is_complete=action is CloseAction.COMPLETE and not is_copy)
                         self.is_unfinished = False
                         if action is CloseAction.COMPLETE and is_copy:
-                            unmark_output(self._uploader.path)
+                            unmark_output(self._uploader.path, self._uploader.marker_index)
 
     def change_name(self, new_path: str | None, change_saved_name: Callable[[], None], overwrite: bool = True) -> None:
         """Rename or, without `new_path`, unlink the output. `change_saved_name` does so for its saved version."""
@@ -164,8 +160,8 @@ class Spool:
                     uploader = UpdateUploader(self._session, new_path, overwrite=overwrite)
                     uploader.prepare_upload()
             if self.is_unfinished:
-                unmark_output(self._uploader.path)
+                unmark_output(self._uploader.path, self._uploader.marker_index)
                 if new_path:
-                    mark_output(new_path, self._task_index)
+                    mark_output(new_path, uploader.marker_index)
             uploader.path = new_path or uploader.path
             self._uploader, self.is_unlinked = uploader, new_path is None

@@ -132,8 +132,9 @@ class Tree:
 
     def remove_file(self, path: str) -> None:
         require_output_path(path)
-        self._change_name(path, None, partial(self._send_request, RemoveOutput(self.aliases.resolve_path(path)[0])))
-        unmark_output(path)
+        request = RemoveOutput(self.aliases.resolve_path(path)[0], task_index=self._client.session.get_task_index())
+        self._change_name(path, None, partial(self._send_request, request))
+        unmark_output(path, request.task_index)
         self._nodes.remove_path(path)
 
     def rename_path(self, path: str, new_path: str, overwrite: bool) -> None:
@@ -154,7 +155,8 @@ class Tree:
                 self._move_entry(child, f"{new_path}/{posixpath.basename(child.path)}", overwrite=False)
             self._local_directories.discard(entry.path)
         else:
-            rename = partial(self._send_request, RenameOutput(entry.path, new_path, overwrite))
+            request = RenameOutput(entry.path, new_path, overwrite, task_index=self._client.session.get_task_index())
+            rename = partial(self._send_request, request)
             # A replaced file that is still open is unlinked, so that closing it does not undo the rename.
             self._change_name(new_path, None, partial(self._change_name, entry.path, new_path, rename, overwrite))
         self._nodes.move_path(entry.path, new_path)

@@ -55,7 +55,7 @@ def _find_session(directory: JobDirectory) -> int | None:
 
 def _iterate_job_processes(directory: JobDirectory, session_id: int) -> Iterator[int]:
     # The variable identifies a process that has left the session, and whose reaper and supervisor were both killed.
-    variable = os.fsencode(f"BEARER_TOKEN_FILE={directory.token_path}")
+    variable = os.fsencode(f"COSTAGE_LOCATION_FILE={directory.locations_path}")
     for process_id in map(int, filter(str.isdigit, os.listdir("/proc"))):
         with contextlib.suppress(ProcessLookupError, PermissionError):
             if os.getsid(process_id) == session_id or variable in read_process_file(process_id, "environ").split(b"\0"):

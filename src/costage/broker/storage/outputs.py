@@ -10,6 +10,7 @@ from costage.model.errors import (
     AccessDeniedError,
     ConflictError,
     QuotaExceededError,
+    TaskOverwriteError,
     UsageError,
     VersionConflictError,
 )
@@ -22,7 +23,6 @@ from costage.protocol.user_api import (
     RegisterDataset,
     RemoveOutput,
     RenameOutput,
-    build_overwrite_error,
 )
 from costage.store.output_names import check_output_name, select_superseded_outputs
 
@@ -51,8 +51,13 @@ class OutputNames:
         """Raise if task `task_index` would delete a part of its job's result that another task has saved."""
         if task_index is None or replaced.job_id != identity.job_id or replaced.task_index in (None, task_index):
             return
-        if identity.job_id and not select_superseded_outputs(self._context.state, identity.job_id, [replaced]):
-            raise build_overwrite_error(replaced.path, task_index, replaced.task_index)
+        is_superseded = select_superseded_outputs(self._context.state, identity.job_id, [replaced])
+        # An empty file, such as a lock or a marker, holds no result.
+        if identity.job_id and replaced.size and not is_superseded:
+            raise TaskOverwriteError(
+                f"{replaced.path}: task {task_index} would overwrite or remove the output of task "
+                f"{replaced.task_index}; use {{index}} in the name"
+            )
 
     def move_aside(self, now: float, output: Output, job_id: int) -> None:
         """Give `output` a free name outside the directory of job `job_id`, which has superseded it."""
@@ -102,6 +107,7 @@ class OutputNames:
 
     def _remove_output(self, now: float, identity: Identity, request: RemoveOutput) -> None:
         output = self._get_own_output(identity, request)
+        self.check_task_overwrite(identity, request.task_index, output)
         self._context.remove_record(Output, output.path)
         self._context.delete_replicas(output.file_id)
 
@@ -111,7 +117,8 @@ class OutputNames:
         if new_path == output.path:
             return
         if replaced := self.check_name(identity, new_path, request.overwrite):
-            self.check_task_overwrite(identity, output.task_index, replaced)
+            task_index = output.task_index if request.task_index is None else request.task_index
+            self.check_task_overwrite(identity, task_index, replaced)
             self.retire_output(now, identity, replaced)
         self._move_output(now, output, new_path)
 

@@ -15,7 +15,6 @@ from types import TracebackType
 from typing import Any
 
 from costage.client.session import Session
-from costage.client.worker_share import get_task_index, get_worker_id
 from costage.client.write.updates import UpdateUploader
 from costage.client.write.upload import Uploader
 from costage.model.errors import PathExistsError, PathNotFoundError, UsageError
@@ -84,7 +83,7 @@ class OutputFile(io.BufferedIOBase):
     def _modify_spool(self, operation: Callable[[Any], int], argument: Any) -> int:
         if not self._is_marked and not self.closed:
             self._is_marked = True
-            mark_output(self.name, get_task_index(get_worker_id()))
+            mark_output(self.name, self._uploader.marker_index)
         try:
             return operation(argument)
         except OSError:
@@ -114,13 +113,13 @@ class OutputFile(io.BufferedIOBase):
         try:
             self._uploader.save_file(self._spool.fileno(), is_complete=is_complete)
         except PathExistsError:
-            unmark_output(self.name)  # Another writer has won an exclusive creation.
+            unmark_output(self.name, self._uploader.marker_index)  # Another writer has won an exclusive creation.
             raise
 
     def abort(self) -> None:
         """Close the file, and discard what was written since the latest `fsync`."""
         if self._is_marked and not self.closed:
-            unmark_output(self.name)
+            unmark_output(self.name, self._uploader.marker_index)
         self._discard_spool()
 
     def _discard_spool(self) -> None:
@@ -162,10 +161,10 @@ def open_output(session: Session, path: str, mode: str = "wb", timeout: float | 
 
 
 def _load_content(uploader: UpdateUploader, file: OutputFile) -> None:
-    content_id, _ = uploader.copy_saved_version(file)
-    uploader.set_base(content_id, size := file.tell())
+    uploader.load_base(file, is_append="a" in file.mode)
     if "r" in file.mode:
-        if content_id == ABSENT_CONTENT_ID:
+        size = file.tell()
+        if uploader.expected_content_id == ABSENT_CONTENT_ID:
             raise PathNotFoundError(f"{file.name}: no such file")
         uploader.is_append_only = False
         file.seek(0)

@@ -6,11 +6,14 @@ import io
 import os
 import shutil
 import tempfile
+import time
 
 from costage.client.write.upload import Uploader
 from costage.model.errors import PathNotFoundError, VersionConflictError
 from costage.model.records import Output
 from costage.model.striping.geometry import BLOCK_SIZE
+from costage.protocol.unfinished_outputs import is_output_marked, unmark_output
+from costage.protocol.upload_api import CheckOutputName
 from costage.protocol.user_api import ABSENT_CONTENT_ID
 
 
@@ -33,9 +36,22 @@ class UpdateUploader(Uploader):
         self.expected_content_id, self._saved_size = content_id, size
         self.is_append_only, self._has_diverged = True, False
 
-    def copy_saved_version(
-        self, target: io.BufferedIOBase, *, allow_incomplete: bool = False
-    ) -> tuple[int | None, bool]:
+    def load_base(self, target: io.BufferedIOBase, *, is_append: bool) -> None:
+        """Make the local file `target` a copy of the latest version.
+
+        A task may append to an output that another task of its attempt has open: that task fails unless it closes it.
+        """
+        may_share = is_append and self._task_index is not None and not is_output_marked(self.path, self.marker_index)
+        content_id, is_complete = self._copy_saved_version(target, allow_incomplete=may_share)
+        target.flush()
+        self.set_base(content_id, target.tell())
+        if not (is_complete or self._session.allow_incomplete):
+            self._started_at = time.monotonic()
+            if not self._send_request(CheckOutputName(self.path, overwrite=True)):
+                return self.load_base(target, is_append=False)  # Raises, unless the output is complete by now.
+            self._has_diverged = True
+
+    def _copy_saved_version(self, target: io.BufferedIOBase, *, allow_incomplete: bool) -> tuple[int | None, bool]:
         """Fill `target` with the latest version. Return its id or `ABSENT_CONTENT_ID`, and whether it is complete."""
         # Deferred: the read path would double the CPU time of a job's supervisor, which only saves.
         from costage.client.read.context import expects_replacement
@@ -77,10 +93,14 @@ class UpdateUploader(Uploader):
 
     def _append_to_saved_version(self, descriptor: int, is_complete: bool) -> Output:
         with tempfile.TemporaryFile(prefix="costage-") as merged:
-            self.expected_content_id, was_complete = self.copy_saved_version(merged, allow_incomplete=True)
+            self.expected_content_id, was_complete = self._copy_saved_version(merged, allow_incomplete=True)
             # This writer's `close` must not complete what another has left unfinished.
-            is_complete &= was_complete or self._has_saved_incomplete
+            may_complete = was_complete or self._has_saved_incomplete
             for offset in range(self._saved_size, self._unconfirmed_size, BLOCK_SIZE):
                 merged.write(os.pread(descriptor, BLOCK_SIZE, offset))
             merged.flush()
-            return super()._save_content(merged.fileno(), is_complete)
+            output = super()._save_content(merged.fileno(), is_complete and may_complete)
+        self._has_saved_incomplete &= may_complete
+        if is_complete:
+            unmark_output(self.path, self.marker_index)
+        return output

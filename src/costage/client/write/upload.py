@@ -116,8 +116,9 @@ class Uploader:
         self._overwrite = overwrite
         self._on_progress = on_progress
         self._is_staged = is_staged
-        is_worker = os.environ.get("COSTAGE_JOB_ID") == str(session.job_id)
-        self._task_index = get_task_index(get_worker_id()) if is_worker else None
+        self._task_index = session.get_task_index()
+        self.marker_index = get_task_index(get_worker_id())
+        """The task that must finish the output, also if it uses another token than its job's."""
         self._reported_size = 0
         self._started_at = 0.0
         self._has_warned = False
@@ -191,7 +192,7 @@ class Uploader:
 
     def _record_commit(self, output: Output) -> None:
         if output.is_complete:
-            unmark_output(output.path)
+            unmark_output(output.path, self.marker_index)
         self._overwrite = True
         if self.expected_content_id is not None:
             self.expected_content_id = output.content_id
