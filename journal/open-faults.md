@@ -2,13 +2,11 @@
 
 ## Wrong results and failed reads
 
-- Two tasks that replace one name under `/outputs` by removing it first, or through HTTPS, still complete. The last one wins.
 - Detection of workers that overwrite a file of the submit directory is an inference; see [worker results](worker-results.md).
 - A running agent that is cut off serves an archive file that was corrected meanwhile.
 - A snapshot rollback of a running etcd member, without a reboot, can lose commits while every holder is unreachable.
 - An open reader of a replaced output gets `ConflictError`. A fix needs leases for readers.
 - A mount that is short of CPU time under-counts waiting, so its notice can be late or missing.
-- Concurrent appends of two tasks through one mount fail their job.
 - A job with tasks stays `running` long after its site is destroyed.
 - A SIGKILL during a push into the page cache can hang a mount.
 - A restore can leave an output under a `recovered-` name: after a failover during its search, and in simulator seed 4572.
