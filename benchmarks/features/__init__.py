@@ -1,0 +1,1 @@
+"""The time and the memory of the user commands, on small and large inputs."""
