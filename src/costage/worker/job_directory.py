@@ -9,6 +9,7 @@ from typing import Literal
 import msgspec
 
 STREAMS = ("stdout", "stderr")
+_MAX_GATEWAYS_LENGTH = 1 << 16
 
 
 class Share(msgspec.Struct, frozen=True):
@@ -83,7 +84,8 @@ class JobDirectory:
 
     def read_gateway_names(self) -> set[str]:
         try:
-            return set(self.gateways_path.read_text().split())
+            with self.gateways_path.open(errors="replace") as file:
+                return set(file.read(_MAX_GATEWAYS_LENGTH).split())
         except FileNotFoundError:
             return set()
 

@@ -72,8 +72,9 @@ def _write_private_file(directory: JobDirectory, path: Path, content: bytes) -> 
 
 def add_gateway_names(directory: JobDirectory, names: set[str]) -> None:
     """Append in place: over NFS, a supervisor could still see a file that was replaced."""
+    if not directory.gateways_path.exists():
+        _write_private_file(directory, directory.gateways_path, b"")
     with directory.gateways_path.open("a") as file:
-        os.fchmod(file.fileno(), 0o644)
         if new_names := names - directory.read_gateway_names():
             print(*new_names, file=file, flush=True)
             os.fsync(file.fileno())
