@@ -4,10 +4,7 @@ import multiprocessing
 import operator
 import os
 import pickle
-import subprocess
-import sys
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
-from pathlib import Path
 from unittest import mock
 
 import fsspec
@@ -19,7 +16,6 @@ import uproot
 import costage
 from tests.programs import INTERFACE_TOPOLOGY
 
-REPOSITORY = Path(__file__).parents[2]
 EVENTS_URL = "costage:///data/python/events.root"
 DIGITS = b"0123456789" * 10
 
@@ -210,15 +206,6 @@ def test_threads_share_a_client(testbed):
             return list(executor.map(run_job, range(8)))
 
     assert testbed.run_function("east", run_jobs) == [("completed", b"%d\n" % number) for number in range(8)]
-
-
-def test_dimuon_example_finds_the_z_boson(testbed, tmp_path):
-    example_directory = REPOSITORY / "examples/dimuon"
-    subprocess.run([sys.executable, example_directory / "generate_events.py", tmp_path / "events", "20000"], check=True)
-    testbed.archive_directory(tmp_path / "events", "/data/dimuon")
-    result = testbed.run_command("east", [example_directory / "run.sh"], cwd=tmp_path, check=True, timeout=200)
-    assert "80000 muon pairs, Z peak at 91 GeV" in result.stdout
-    assert (tmp_path / "dimuon_mass.png").read_bytes().startswith(b"\x89PNG")
 
 
 def test_existing_name_is_not_expanded_as_a_glob(testbed, tmp_path):

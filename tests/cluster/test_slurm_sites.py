@@ -1,11 +1,20 @@
 """Slurm as sites run it: shared partitions, maintenance, memory limits, suspension and preemption."""
 
+# ruff: noqa: F811
+
 import re
+from pathlib import Path
 
 import pytest
 
+import costage
+from costage.model.identity import Identity
 from costage.testbed import wait_until
 from tests.cluster.test_compute_backends import (  # noqa: F401
+    ALICE,
+    BOB,
+    FILE_SIZE,
+    PATHS,
     SLOT_COUNT,
     TIMEOUT,
     alice,
@@ -17,6 +26,7 @@ from tests.cluster.test_compute_backends import (  # noqa: F401
     slurm_cluster,
     testbed,
 )
+from tests.cluster.test_examples import check_dimuon_analysis
 
 
 @pytest.fixture
@@ -83,8 +93,57 @@ def test_job_that_exits_within_the_grace_time_of_a_preemption_is_requeued(site):
     assert user.wait_for_end(job_id, "completed")["attempt"] == 1
 
 
-def test_killed_step_fails_the_job(site):
-    cluster, user = site
-    job_id = user.start_job(2, "--cpus 4")
-    cluster.run_command("scancel", "--signal=KILL", f"{cluster.list_jobs()[0]}.0")
+def test_killed_step_fails_the_job_and_leaves_no_mount(testbed, slurm, create_submitter):
+    user = create_submitter("operator", "east")
+    script = ": {files}; echo $COSTAGE_MOUNT > new-{index}; mv new-{index} started-{index}; sleep 300"
+    job_id = user.start_job(2, "--cpus 4", script)
+    mounts_path = Path(f"/proc/{testbed.get_process('agent-east').pid}/mounts")
+    directories = set(user.read_files("started-*"))
+    assert len(directories.intersection(mounts_path.read_text().split())) == 2
+    slurm.run_command("scancel", "--signal=KILL", f"{slurm.list_jobs()[0]}.0")
     user.wait_for_end(job_id, "failed", "workers_lost")
+    wait_until(lambda: directories.isdisjoint(mounts_path.read_text().split()))
+
+
+def test_dimuon_analysis_runs_on_slurm(testbed, slurm, tmp_path):
+    check_dimuon_analysis(testbed, tmp_path, "operator")
+    wait_until(lambda: not slurm.list_jobs(), TIMEOUT, 0.2)
+
+
+@pytest.mark.parametrize("site_name", ["east", "west"], ids=["slurm", "local"])
+def test_python_api_takes_an_analysis_to_a_shared_result(testbed, slurm, alice, python, site_name):
+    directory, tokens = alice.directory, [testbed.issue_token(Identity(user)) for user in (ALICE, BOB)]
+    read_command = f"xargs {python} -m costage cat < $COSTAGE_FILE_LIST"
+    script = f"until [ -e {directory}/start ]; do sleep 0.1; done; "
+    script += f"! grep {PATHS[2]} $COSTAGE_FILE_LIST && {read_command} {PATHS[3]} | wc -c > size"
+    (directory / "analysis.sh").write_text(script)
+
+    def run_analysis():
+        client, colleague = (costage.Client(token=token) for token in tokens)
+        options = {"directory": directory, "output": "size", "environment": {"PATH": "/usr/bin:/bin"}}
+        large_options = options | {"output_size": f"{client.get_quota().output_quota * 2 // 3}B"}
+        job = client.submit("/data/run1", ["sh", "analysis.sh"], secondary=PATHS[3], workers=2, **large_options)
+        (directory / "analysis.sh").write_text("exit 1")
+        with pytest.raises(costage.JobRefusedError, match="other jobs reserve"):
+            client.submit("/data/run1", ["true"], **large_options)
+        command = ["sh", "-c", f"{read_command} > size"]
+        merge = client.submit(f"/outputs/{ALICE}/{job.id}", command, after=job.id, workers=1, **options)
+        (directory / "start").touch()
+        assert merge.wait(TIMEOUT).reason_code == "dependency_failed"
+
+        job.retry(exclude=PATHS[2], time="20m", memory="200MB")
+        assert merge.retry().wait(TIMEOUT).state == "completed"
+        status = job.get_status()
+        assert (status.completed_task_count, status.excluded_file_count, status.notices) == (2, 1, ())
+        assert status.workers[0].read_size == 2 * FILE_SIZE
+        assert status.workers[0].cpu_time > 0 and status.workers[0].peak_memory_size > 0
+        assert status.suggested_options.keys() == {"rate", "time", "memory"}
+        assert PATHS[2].encode() in b"".join(chunk.data for chunk in job.read_attempt_logs(0))
+
+        path = f"/outputs/{ALICE}/{merge.id}/0/size"
+        with pytest.raises(costage.AccessDeniedError):
+            colleague.open(path)
+        client.share_output(path, user=colleague.get_identity().user)
+        return colleague.open(path).read()
+
+    assert testbed.run_function(site_name, run_analysis) == b"%d\n" % (2 * FILE_SIZE) * 2
