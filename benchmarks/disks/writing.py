@@ -76,7 +76,7 @@ def measure_outputs(options: Options) -> str:
     """Processes each save one output at two sites."""
     dataset = build_dataset("outputs/demo", options.file_count, options.file_size)
     sites = [cluster.build_disk_site(options, name, dataset) for name in (CACHE_SITE, OTHER_SITE)]
-    with cluster.start_testbed(options, sites) as testbed:
+    with cluster.start_testbed(options, sites, config_overrides={"output_quota": "1PB"}) as testbed:
         barrier_directory, environment = testbed.directory / "barrier", {"TMPDIR": str(testbed.directory)}
         barrier_directory.mkdir()
         meter = UsageMeter(testbed)

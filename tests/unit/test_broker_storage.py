@@ -416,6 +416,7 @@ def test_damaged_output_replica_is_kept_until_a_third_site_has_sealed_one(cluste
 
 def test_output_limit_counts_parity():
     cluster = Cluster(servers_per_site=2)
+    cluster.call(SetUserPolicy(UserPolicy("ada", output_quota=10**12)), SERVICE)
     cluster.call(cluster.reserve_upload(size=4 * 10**8))
     with pytest.raises(QuotaExceededError, match="output_fraction"):
         cluster.reserve_upload("second", f"{PATH}2", size=6 * 10**8)

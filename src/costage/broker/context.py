@@ -5,6 +5,7 @@ from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
+from costage.broker.storage.output_reservations import OutputReservations
 from costage.broker.storage.space import SpaceLedger
 from costage.model.config import ClusterConfig
 from costage.model.identity import Identity
@@ -40,6 +41,7 @@ class BrokerContext:
         self.namespace = namespace
         self.space = SpaceLedger(state)
         self.servers = ServerIndex(state)
+        self.output_reservations = OutputReservations(state)
         self.begin_term(now)
 
     def begin_term(self, now: float) -> None:

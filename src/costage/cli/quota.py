@@ -22,6 +22,7 @@ def command(as_json: bool) -> None:
         {
             "user": quota.user,
             "outputs": _format_use(quota.output_size, quota.output_quota),
+            "reserved by your jobs": format_size(quota.reserved_output_size),
             "free output space of all users": format_size(quota.free_output_size),
             f"recalls in {format_duration(quota.recall_window)}": _format_use(quota.recall_size, quota.recall_quota),
         }

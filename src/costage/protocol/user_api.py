@@ -63,6 +63,8 @@ class StatPath(Request[Entry], frozen=True):
 class Listing(msgspec.Struct, frozen=True):
     entries: list[Entry]
     has_more: bool
+    searched_path: str = ""
+    """If set, the next page starts after this path instead of the last entry."""
 
 
 class ListDirectory(Request[Listing], frozen=True):
@@ -71,6 +73,10 @@ class ListDirectory(Request[Listing], frozen=True):
     """List all files below `path`, and no directories."""
     start_after: str = ""
     limit: int = MAX_LISTING_ENTRY_COUNT
+    name_prefix: str = ""
+    """Omit the entries whose name does not start with this."""
+    file_pattern: str = ""
+    """The agent may omit the files whose name does not match this glob."""
 
 
 class OutputLease(msgspec.Struct, frozen=True, array_like=True):
@@ -207,6 +213,8 @@ class ListShares(BrokerRequest[list[OutputShare]], frozen=True):
 class Quota(msgspec.Struct, frozen=True):
     user: str
     output_size: int
+    reserved_output_size: int
+    """What unfinished jobs have not used of their `--output-size`."""
     output_quota: int | None
     free_output_size: int
     """For all users together."""

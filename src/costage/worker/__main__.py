@@ -3,6 +3,7 @@
 With a rank, it takes ready tasks. Otherwise it runs all of the job's shares or, as a Slurm task, one of them.
 """
 
+import contextlib
 import os
 import resource
 import sys
@@ -15,6 +16,16 @@ from costage.worker.supervisor import Supervisor
 
 # The variables that describe the allocation replace the submitter's.
 _ALLOCATION_PREFIXES = ("SLURM", "CUDA_VISIBLE_DEVICES")
+_LONG_COMMAND_STACK_SIZE = 24 << 20
+
+
+def _raise_stack_limit(launch: Launch) -> None:
+    """Linux limits a command line to a quarter of the stack, and to 6 MiB."""
+    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_STACK)
+    size = max((sum(len(path.encode()) + 64 for path in share.paths) for share in launch.shares), default=0)
+    if 0 <= soft_limit < min(8 * size * launch.command.count("{files}"), _LONG_COMMAND_STACK_SIZE):
+        with contextlib.suppress(ValueError):
+            resource.setrlimit(resource.RLIMIT_STACK, (_LONG_COMMAND_STACK_SIZE, hard_limit))
 
 
 def main() -> None:
@@ -27,6 +38,7 @@ def main() -> None:
     # Each share holds three descriptors.
     _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    _raise_stack_limit(launch)
     if launch.supervisor_width:
         rank = sys.argv[2]
         first_index = int(rank) % launch.worker_count

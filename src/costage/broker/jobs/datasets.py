@@ -11,15 +11,16 @@ from costage.model.errors import AccessDeniedError, JobRefusedError
 from costage.model.identity import Identity
 from costage.model.jobs import Job, JobKind, JobSpec
 from costage.model.paths import is_output_path
-from costage.model.shares import list_placeholders
+from costage.model.shares import PLACEHOLDER, list_placeholders
 from costage.model.tasks import split_tasks
 from costage.store.file_columns import FileColumns
 from costage.store.namespace import Namespace
 
 _MAX_STORED_PATH_COUNT = 100
 _MAX_ARGUMENT_SIZE = 128 * 1024
-_MAX_COMMAND_LINE_SIZE = 6 * 2**20
-"""Linux allows this with an unlimited stack, and a third of it with the usual one."""
+_MAX_COMMAND_LINE_SIZE = 5_500_000
+"""Linux allows 6 MiB with the environment, under the stack limit that the supervisor sets."""
+_SAMPLED_PATH_COUNT = 32
 _MIN_MOUNT_PATH_LENGTH = len("/tmp/costage-mount-12345678")
 
 
@@ -73,18 +74,28 @@ def summarize_dataset(dataset: tuple[str, ...]) -> tuple[str, ...]:
 
 
 def check_argument_size(namespace: Namespace, job: Job, columns: FileColumns) -> None:
-    """Raise JobRefusedError if the kernel would refuse the `{files}` of the task with the most files."""
-    arguments = {argument for argument in job.spec.command if "files" in list_placeholders([argument])}
-    limit = _MAX_COMMAND_LINE_SIZE if arguments == {"{files}"} else _MAX_ARGUMENT_SIZE
+    """Raise JobRefusedError if the kernel would refuse the `{files}` of a task."""
 
-    def sum_path_sizes(file_ids: Iterable[int]) -> int:
-        return sum(_MIN_MOUNT_PATH_LENGTH + len(file.path) + 1 for file in namespace.get_files(file_ids).values())
+    def list_path_sizes(file_ids: Iterable[int]) -> list[int]:
+        return [_MIN_MOUNT_PATH_LENGTH + len(file.path.encode()) + 1 for file in namespace.get_files(file_ids).values()]
 
+    def find_excess(total_path_size: int, file_count: int) -> tuple[int, int] | None:
+        sizes = [(job.spec.command.count("{files}") * (total_path_size + 8 * file_count), _MAX_COMMAND_LINE_SIZE)]
+        for argument in set(job.spec.command) - {"{files}"}:
+            count = sum(match["name"] == "files" for match in PLACEHOLDER.finditer(argument))
+            sizes.append((len(argument.encode()) + count * total_path_size, _MAX_ARGUMENT_SIZE))
+        return next(((size, limit) for size, limit in sizes if size > limit), None)
+
+    if "files" not in list_placeholders(job.spec.command):
+        return
     # Loading all paths would dominate a submission's time.
-    if arguments and 2 * job.primary_count * sum_path_sizes(job.file_ids[:1]) > limit:
-        task = max(split_tasks(job, columns.rows["size"].tolist()), key=len)
-        if (size := sum_path_sizes(job.file_ids[index] for index in task)) > limit:
-            raise JobRefusedError(
-                f"job refused: {{files}} expands to {size} bytes for a task of {len(task)} files, above the "
-                f"system's limit of {limit}: use {{file_list}}, or fewer files for each task"
-            )
+    file_ids = job.file_ids[: job.primary_count]
+    sampled_size = max(list_path_sizes(file_ids[:: len(file_ids) // _SAMPLED_PATH_COUNT + 1]))
+    if find_excess(2 * sampled_size * len(file_ids), len(file_ids)):
+        path_sizes = list_path_sizes(file_ids)
+        for task in split_tasks(job, columns.rows["size"].tolist()):
+            if excess := find_excess(sum(path_sizes[index] for index in task), len(task)):
+                raise JobRefusedError(
+                    f"job refused: {{files}} expands to {excess[0]} bytes for a task of {len(task)} files, above the "
+                    f"system's limit of {excess[1]}: use {{file_list}}, or fewer files for each task"
+                )

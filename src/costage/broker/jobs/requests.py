@@ -249,6 +249,7 @@ class JobRequests:
         job = change_resources(self._context, job, request.resources)
         check_access(self._context.namespace, self._index, identity, job)
         check_output_size(self._context, job)
+        check_free_output_size(self._context, job)
         if job.file_ids and request.resources != ResourceChanges():
             indexes = None if job.spec.files_per_task else list_unfinished_tasks(job, status) or None
             job_input = JobInput(job, self._context.namespace.get_columns(job.file_ids), indexes)

@@ -160,16 +160,19 @@ def check_output_size(context: BrokerContext, job: Job) -> None:
 
 
 def check_free_output_size(context: BrokerContext, job: Job) -> None:
-    """Raise JobRefusedError if the saved outputs leave too little space for those of a new job."""
-    size = job.spec.output_size or int(bool(job.spec.output_globs))
+    """Raise JobRefusedError if saved outputs and other jobs' reservations leave too little space for `job`."""
+    size = context.output_reservations.get_unused_size(job) or int(bool(job.spec.output_globs))
     if not size or (quota := get_output_quota(context, job.user)) is None:
         return
-    free_sizes = {f"the output quota of {job.user}": max(quota - context.namespace.get_output_size(job.user), 0)}
-    if any(context.space.output_sizes.values()):
-        free_sizes["the space for outputs at two sites"] = get_free_output_size(context)
+    reserved_size = context.output_reservations.get_reserved_size(job.user, job.job_id)
+    subject = f"the output quota of {job.user}"
+    subject += f", of which other jobs reserve {format_size(reserved_size)}" if reserved_size else ""
+    free_sizes = {subject: max(quota - context.namespace.get_output_size(job.user) - reserved_size, 0)}
+    if any(context.space.output_sizes.values()) or context.output_reservations.get_reserved_size(None):
+        free_sizes["the space for outputs at two sites"] = get_free_output_size(context, job.job_id)
     for subject, free_size in free_sizes.items():
         if size > free_size:
             raise JobRefusedError(
-                f"job refused: its outputs need {format_size(size) if job.spec.output_size else 'space'}, "
+                f"job refused: its outputs need {format_size(size) if size > 1 else 'space'}, "
                 f"but {format_size(free_size)} is left of {subject}: see `costage quota`"
             )

@@ -7,7 +7,7 @@ from costage.broker.storage.durability import get_output_allowance
 from costage.model.identity import Identity
 from costage.protocol.user_api import GetQuota, Quota
 
-DEFAULT_QUOTA_FRACTION = 0.9
+DEFAULT_QUOTA_FRACTION = 0.5
 """The part of the output space that one user may fill if no quota is set."""
 
 
@@ -19,10 +19,11 @@ def get_output_quota(context: BrokerContext, user: str) -> int | None:
     return math.ceil(DEFAULT_QUOTA_FRACTION * context.config.output_fraction * sizes[-2:][0]) or None
 
 
-def get_free_output_size(context: BrokerContext) -> int:
-    """Return the further output bytes, of all users, that two sites may take."""
+def get_free_output_size(context: BrokerContext, job_id: int | None = None) -> int:
+    """Return the further output bytes that two sites may take, and that no job but `job_id` has reserved."""
     sizes = sorted(get_output_allowance(context, site.name, with_lost_servers=True) for site in context.config.sites)
-    return max(sizes[-2:][0], 0)
+    total_size = min(sum(sizes) // 2, sum(sizes[:-1]))
+    return max(min(sizes[-2:][0], total_size - context.output_reservations.get_reserved_size(None, job_id)), 0)
 
 
 def get_quota(context: BrokerContext, now: float, identity: Identity, request: GetQuota) -> Quota:
@@ -30,6 +31,7 @@ def get_quota(context: BrokerContext, now: float, identity: Identity, request: G
     return Quota(
         user=identity.user,
         output_size=context.namespace.get_output_size(identity.user),
+        reserved_output_size=context.output_reservations.get_reserved_size(identity.user),
         output_quota=get_output_quota(context, identity.user),
         free_output_size=get_free_output_size(context),
         recall_size=sum(charge.size for charge in charges if charge.expires_at > now),

@@ -1,0 +1,54 @@
+"""The part of each user's output quota that jobs have reserved with `--output-size`, and not used yet."""
+
+from collections import Counter
+
+from costage.model.jobs import Job, JobStatus
+from costage.model.records import Output, Upload, UploadState
+from costage.model.state import Change, ClusterState
+
+
+class OutputReservations:
+    """Derived from the state, so a reservation ends with its job and cannot leak."""
+
+    def __init__(self, state: ClusterState) -> None:
+        self._state = state
+        self._used_sizes: Counter[int] = Counter()
+        """By job id. An output that has moved into a segment no longer counts, which errs towards reserving more."""
+        self._reservations: dict[int | None, tuple[str, int]] = {}
+        self._user_sizes: Counter[str] = Counter()
+        for table in (state.outputs, state.uploads, state.jobs):
+            for record in table.values():
+                self._observe_change(None, record)
+        state.observers.append(self._observe_change)
+
+    def _observe_change(self, old: Change | None, new: Change | None) -> None:
+        if not isinstance(new or old, Output | Upload | Job | JobStatus):
+            return
+        for record, sign in ((old, -1), (new, 1)):
+            if isinstance(record, Job | JobStatus):
+                self._update_reservation(record.job_id)
+            elif isinstance(record, Output | Upload) and record.job_id and _uses_quota(record):
+                self._used_sizes[record.job_id] += sign * record.size
+                if not self._used_sizes[record.job_id]:
+                    del self._used_sizes[record.job_id]
+                self._update_reservation(record.job_id)
+
+    def _update_reservation(self, job_id: int) -> None:
+        user, size = self._reservations.pop(job_id, ("", 0))
+        self._user_sizes[user] -= size
+        job, status = self._state.jobs.get(job_id), self._state.job_statuses.get(job_id)
+        if job and status and not status.state.is_final and (size := self.get_unused_size(job)):
+            self._reservations[job_id] = job.user, size
+            self._user_sizes[job.user] += size
+
+    def get_unused_size(self, job: Job) -> int:
+        return max((job.spec.output_size or 0) - self._used_sizes[job.job_id], 0)
+
+    def get_reserved_size(self, user: str | None, excluded_job_id: int | None = None) -> int:
+        """A `user` of None selects all users."""
+        size = self._user_sizes[user] if user else self._user_sizes.total()
+        return size - self._reservations.get(excluded_job_id, ("", 0))[1]
+
+
+def _uses_quota(record: Output | Upload) -> bool:
+    return isinstance(record, Output) or record.state in (UploadState.OPEN, UploadState.STAGED)
