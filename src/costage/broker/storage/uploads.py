@@ -260,6 +260,8 @@ class UploadManager:
             identity.job_id,
             identity.attempt,
             request.spec.task_index,
+            # The resulting label tells a recovery that the commit succeeded, also if the old version's pieces remain.
+            renamed_at=now if replaced and not upload.is_staged else 0.0,
         )
         state = UploadState.STAGED if upload.is_staged else UploadState.COMMITTED
         self._put_upload(replace(upload, state=state, updated_at=now, output=output))
