@@ -53,6 +53,11 @@ def reuse_names(scenario, site, files, jobs):
     repeat_steps(scenario, site, files, [files.reuse_missing_name])
 
 
+def transfer_bulk_files(scenario, site, files, jobs):
+    """In its own process, because copying such a file holds the GIL for a second."""
+    repeat_steps(scenario, site, files, [files.read_bulk_file, files.replace_bulk_output])
+
+
 def audit_jobs(scenario, site, files, jobs):
     while not jobs.list_jobs():
         time.sleep(3)
@@ -74,6 +79,7 @@ def audit_archive(scenario, site, files, jobs):
 PHASES = {
     "load": generate_load,
     "reuse_names": reuse_names,
+    "bulk_files": transfer_bulk_files,
     "audit_jobs": audit_jobs,
     "audit_files": audit_files,
     "audit_archive": audit_archive,
@@ -86,8 +92,8 @@ def run_client(phase, history_directory):
     recorder = Recorder(history_directory, "client", site)
     names = ["python"] if phase == "reuse_names" else scenario.interfaces
     with recorder.record_operation("client", phase=phase), ExitStack() as stack:
-        if phase == "load":
-            command = sys.executable, "-m", "tests.history.client", "reuse_names", history_directory
+        for child_phase in ["reuse_names", *["bulk_files"] * scenario.has_bulk_files] if phase == "load" else ():
+            command = sys.executable, "-m", "tests.history.client", child_phase, history_directory
             stack.enter_context(subprocess.Popen(command))
         interfaces = {name: INTERFACES[name](allow_incomplete=True) for name in names}
         files = FileLoad(scenario, site, recorder, interfaces)

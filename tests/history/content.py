@@ -9,6 +9,7 @@ import hashlib
 import struct
 import sys
 import zlib
+from collections import defaultdict
 
 import numpy as np
 
@@ -110,42 +111,36 @@ def _compute_parity(key, size, exponents):
     return result.tobytes()
 
 
-def _iterate_labels(data, exponent):
-    """Yield the block's offset, its index, the key and the size of each label that was multiplied by 2**exponent."""
-    magic, offset = MAGIC.translate(_build_product_table(exponent)), 0
-    while 0 <= (offset := data.find(magic, offset)) <= len(data) - LABEL.size:
-        _, index, key, size = LABEL.unpack(
-            data[offset : offset + LABEL.size].translate(_build_product_table(-exponent))
-        )
-        if _count_blocks(size) <= 2**16:  # A flipped bit can give any size.
-            yield offset - index * LABEL.size, index, key, size
-        offset += LABEL.size
+@functools.cache
+def _build_magic_tables():
+    """Return the exponent of each multiple of `MAGIC`, and a table that translates its first byte into its second."""
+    exponents = {MAGIC.translate(_build_product_table(exponent)): exponent for exponent in range(255)}
+    second_bytes = {magic[0]: magic[1] for magic in exponents}
+    return exponents, bytes(second_bytes.get(value, 1) for value in range(256))
 
 
-def _identify_block(data, label, is_second_parity):
-    """Return the indexes of the operands, if `label` is the first of an intact block."""
-    start, first_index, key, size = label
+def _iterate_labels(data):
+    """Yield the block's offset, the key, the size, the block index and the exponent of the factor of each label."""
+    exponents, second_byte_table = _build_magic_tables()
+    for chunk_offset in range(0, len(data), BLOCK_SIZE):
+        chunk = data[chunk_offset : chunk_offset + BLOCK_SIZE + 1]
+        expected, actual = (np.frombuffer(each, np.uint8) for each in (chunk.translate(second_byte_table), chunk))
+        for offset in (np.flatnonzero(expected[:-1] == actual[1:]) + chunk_offset).tolist():
+            exponent = exponents.get(data[offset : offset + len(MAGIC)])
+            if exponent is not None and offset + LABEL.size <= len(data):
+                label = data[offset : offset + LABEL.size].translate(_build_product_table(-exponent))
+                _, index, key, size = LABEL.unpack(label)
+                if index < _count_blocks(size) <= 2**16:  # A flipped bit can give any size.
+                    yield offset - index * LABEL.size, key, size, index, exponent
 
-    def has_label(index):
-        expected = LABEL.pack(MAGIC, index, key, size).translate(_build_product_table(index * is_second_parity))
-        return data.startswith(expected, start + index * LABEL.size)
 
-    indexes = list(filter(has_label, list_labelled_blocks(size)))
-    exponents = {index: index * is_second_parity for index in indexes}
-    if indexes[:1] == [first_index] and data.startswith(_compute_parity(key, size, exponents), start):
-        return indexes + [SECOND_PARITY] * is_second_parity
-    return None
-
-
-def find_intact_blocks(data, second_parity_exponents=()):
-    """Return (key, block indexes) for each intact block, or parity of blocks, anywhere in `data`.
-
-    A second parity block is found if its first block's index, modulo 255, is among `second_parity_exponents`.
-    """
-    searches = [(0, False), *((exponent, True) for exponent in second_parity_exponents)]
+def find_intact_blocks(data):
+    """Return (key, block indexes) for each intact block, or parity of blocks, anywhere in `data`."""
+    candidates = defaultdict(dict)
+    for offset, key, size, index, exponent in _iterate_labels(data):
+        candidates[offset, key, size][index] = exponent
     return [
-        (label[2], indexes)
-        for exponent, is_second_parity in searches
-        for label in _iterate_labels(data, exponent)
-        if (indexes := _identify_block(data, label, is_second_parity))
+        (key, [*exponents] + [SECOND_PARITY] * any(exponents.values()))
+        for (offset, key, size), exponents in candidates.items()
+        if offset >= 0 and data.startswith(_compute_parity(key, size, exponents), offset)
     ]

@@ -6,18 +6,16 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-from tests.history.content import BLOCK_SIZE, find_intact_blocks
+from tests.history.content import find_intact_blocks
 
 SCAN_INTERVAL = 0.2
 
 
 class DiskObserver:
-    def __init__(self, scenario, recorder, servers):
+    def __init__(self, recorder, servers):
         """`servers` has the `site` and `data_directory` of each server name."""
         self._recorder = recorder
         self._servers = servers
-        has_second_parity = any(len(scenario.list_processes("blockserver", site)) >= 9 for site in scenario.slots)
-        self._exponents = range(min(255, max(32, scenario.file_size // BLOCK_SIZE + 1)) * has_second_parity)
         self._signatures = {name: {} for name in servers}
         self._previous_scan_start = None
         self._is_stopped = threading.Event()
@@ -52,7 +50,7 @@ class DiskObserver:
                     status = entry.stat()
                     signature = status.st_ino, status.st_size, status.st_ctime_ns
                     if previous.get(entry.name) != signature:
-                        blocks = find_intact_blocks(Path(entry).read_bytes(), self._exponents)
+                        blocks = find_intact_blocks(Path(entry).read_bytes())
                         # The earliest time at which the file can have had this content.
                         start = min(self._previous_scan_start or status.st_mtime, status.st_ctime)
                         fields = {"server": server, "site": site, "file": entry.name, "blocks": blocks}

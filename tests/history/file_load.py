@@ -11,7 +11,7 @@ from pathlib import Path
 import costage
 from tests.history.content import BLOCK_SIZE, HEADER_SIZE, compute_digest, generate_content, get_size
 from tests.history.interfaces import INTERFACES, AbortedWriteError
-from tests.history.scenario import EDGE_SIZES, LARGE_DATASET, OUTPUT_DIRECTORY
+from tests.history.scenario import BULK_INTERVAL, EDGE_SIZES, LARGE_DATASET, OUTPUT_DIRECTORY
 
 SHARED_DIRECTORY = f"{OUTPUT_DIRECTORY}/shared"
 SHARED_PATHS = [f"{SHARED_DIRECTORY}/output{index}" for index in range(8)]
@@ -192,6 +192,27 @@ class FileLoad:
         ranges = [(index * BLOCK_SIZE + generator.randrange(BLOCK_SIZE), 5000) for index in (10, 2, 1, 0)]
         (path,) = self._scenario.list_files(LARGE_DATASET)
         self._read_ranges(path, ranges, self._choose_interface(generator, FILE_INTERFACES))
+
+    def read_bulk_file(self, generator):
+        """Read a file that is still on tape, or one whose recall window is about to end."""
+        age = generator.choice([0, generator.uniform(0, 1.5 * self._scenario.recall_window)])
+        path = generator.choice(self._scenario.list_files(self._scenario.get_bulk_dataset(time.time() - age)))
+        if generator.random() < 0.4:
+            self.read_file(path, self._choose_interface(generator))
+        else:
+            ranges = choose_ranges(generator, get_size(path))
+            self._read_ranges(path, ranges, self._choose_interface(generator, FILE_INTERFACES))
+        time.sleep(generator.uniform(0, BULK_INTERVAL / 3))
+
+    def replace_bulk_output(self, generator):
+        """One name a site bounds the space. The sites save the largest size in turn."""
+        scenario, path = self._scenario, f"{OUTPUT_DIRECTORY}/bulk/{self._site_index}"
+        is_largest = scenario.get_bulk_index(time.time()) % (3 * len(scenario.slots)) == 3 * self._site_index
+        size = scenario.file_size if is_largest else scenario.choose_bulk_size(generator)
+        version = f"{self._recorder.process}.{next(self._version_numbers)}-{size}"
+        self._write_output(path, version, self._choose_interface(generator))
+        time.sleep(max(0, min(generator.uniform(0, BULK_INTERVAL), scenario.end - time.time())))
+        self.read_file(path, self._choose_interface(generator))
 
     def read_directory(self, generator):
         """Read many small cold files in one call, which batches their recalls."""

@@ -106,6 +106,9 @@ class JobLoad:
         dataset = generator.choice([EDGE_DATASET, *HOT_DATASETS, self._scenario.get_small_dataset(time.time())])
         site = generator.choice([site for site, slot_count in self._scenario.slots.items() if slot_count])
         options = self._build_options(site, generator.randint(1, 2), 10)
+        if self._scenario.has_bulk_files and generator.random() < 0.15:
+            dataset = self._scenario.get_bulk_dataset(time.time())
+            options |= {"rate": f"{WORKER_RATE + self._scenario.file_size / 50:.0f}B/s", "time": "120s"}
         options["on_revoke"] = generator.choice(["stop", "requeue"])
         options["files_per_task"] = generator.choice([None, None, 1, 2])
         names = "has_output_glob", "has_background_writer", "should_fail_once"

@@ -5,6 +5,7 @@ from collections import Counter, defaultdict
 from tests.history.checks import find_violations
 from tests.history.checks.rates import list_starved_workers
 from tests.history.checks.recalls import list_repeated_passes
+from tests.history.content import get_size
 
 MAX_EXAMPLE_COUNT = 4
 
@@ -27,6 +28,7 @@ def list_remote_plans(history):
 def summarize_history(history):
     reads = [read for read in history.list_events("read") if read.has_succeeded]
     writes = [write for write in history.list_events("write") if write.has_succeeded]
+    output_sizes = [get_size(write.version) for write in writes]
     power_losses = [fault.applied_at for fault in history.faults if fault.fault == "power-loss"]
     # Each affected host records a scheduled fault.
     distinct_faults = {(fault.fault, fault.offset or fault.start) for fault in history.faults}
@@ -41,9 +43,13 @@ def summarize_history(history):
             any(0 <= time - write.end <= 1 for time in power_losses) for write in writes
         ),
         "of these, copies": sum(bool(write.source) for write in writes),
+        "bytes saved": f"{sum(output_sizes):,}, at most {max(output_sizes, default=0):,} in one output",
         "stats and listings": format_counts(event.interface for event in history.list_events("stat", "list")),
         "jobs": format_counts(statuses[-1].state for statuses in history.job_statuses.values()),
         "of these, run with remote reads": format_counts(list_remote_plans(history)),
+        "of these, with --files-per-task": sum(
+            bool(each.has_succeeded and each.options.get("files_per_task")) for each in history.list_events("submit")
+        ),
         "starved workers": len(list_starved_workers(history)),
         "tape passes": sum(map(len, history.tape_passes.values())),
         "of these, repeats within the window": len(list_repeated_passes(history)),

@@ -15,6 +15,11 @@ HOT_DATASETS = ("/data/hot0", "/data/hot1")
 LARGE_DATASET = "/data/large"
 DEFAULT_FILE_SIZE = 18_000_000
 """Only files above 16 MiB have full-size blocks."""
+MAX_LARGE_FILE_SIZE = 60_000_000
+BULK_DATASET_PREFIX = "/data/bulk"
+BULK_INTERVAL = 30.0
+MIN_BULK_FILE_SIZE = 33 * BLOCK_SIZE
+"""Only files above 32 MiB are sent during their tape read, and filled piece by piece."""
 CORRUPT_DATASET = "/data/corrupt"
 CORRUPT_PATH = f"{CORRUPT_DATASET}/file0-1500000"
 """Permanently corrupt on tape."""
@@ -45,7 +50,11 @@ class Scenario:
     has_one_clock: bool = True
     """Whether all sites run on one machine."""
     file_size: int = DEFAULT_FILE_SIZE
-    """Of the file in `LARGE_DATASET`."""
+    """Of the largest file. Above `MIN_BULK_FILE_SIZE`, the load also recalls and saves such files throughout."""
+
+    @property
+    def has_bulk_files(self):
+        return self.file_size > MIN_BULK_FILE_SIZE
 
     @property
     def end(self):
@@ -77,9 +86,18 @@ class Scenario:
     def get_small_dataset(self, time):
         return f"{SMALL_DATASET_PREFIX}{int(min(max(time - self.start, 0), self.duration) / SMALL_DATASET_INTERVAL)}"
 
+    def get_bulk_index(self, time):
+        return int(min(max(time - self.start, 0), self.duration) / BULK_INTERVAL)
+
+    def get_bulk_dataset(self, time):
+        return f"{BULK_DATASET_PREFIX}{self.get_bulk_index(time)}"
+
+    def choose_bulk_size(self, generator):
+        return MIN_BULK_FILE_SIZE + generator.randint(0, (self.file_size - MIN_BULK_FILE_SIZE) // 5)
+
     def list_files(self, dataset):
         if dataset == LARGE_DATASET:
-            return [f"{dataset}/file0-{self.file_size}"]
+            return [f"{dataset}/file0-{min(self.file_size, MAX_LARGE_FILE_SIZE)}"]
         if dataset == CORRUPT_DATASET:
             return [CORRUPT_PATH]
         generator = random.Random(f"{self.seed} {dataset}")
@@ -87,13 +105,18 @@ class Scenario:
         sizes = EDGE_SIZES if dataset == EDGE_DATASET else sizes
         if dataset.startswith(SMALL_DATASET_PREFIX):
             sizes = [generator.randrange(4096, 100_000) for _ in range(SMALL_FILE_COUNT)]
+        elif dataset.startswith(BULK_DATASET_PREFIX):
+            sizes = [self.choose_bulk_size(generator) for _ in range(2)]
+            sizes += [self.file_size] * (int(dataset.removeprefix(BULK_DATASET_PREFIX)) % 3 == 1)
         return [f"{dataset}/file{index}-{size}" for index, size in enumerate(sizes)]
 
     def list_datasets(self):
         cold_datasets = [f"/data/cold{index}" for index in range(int(self.duration / COLD_DATASET_INTERVAL) + 1)]
         small_count = int(self.duration / SMALL_DATASET_INTERVAL) + 1
         small_datasets = [f"{SMALL_DATASET_PREFIX}{index}" for index in range(small_count)]
-        return [EDGE_DATASET, CORRUPT_DATASET, *HOT_DATASETS, *cold_datasets, LARGE_DATASET, *small_datasets]
+        datasets = [EDGE_DATASET, CORRUPT_DATASET, *HOT_DATASETS, *cold_datasets, LARGE_DATASET, *small_datasets]
+        bulk_count = (int(self.duration / BULK_INTERVAL) + 1) * self.has_bulk_files
+        return datasets + [f"{BULK_DATASET_PREFIX}{index}" for index in range(bulk_count)]
 
     def choose_dataset(self, generator, now):
         weights = {

@@ -436,8 +436,8 @@ def test_second_parity_block_is_found_on_disk(first_index):
     name, indexes = f"version-{400 * BLOCK_SIZE}", list(range(first_index, first_index + 3))
     blocks = [tag_block(1, index, generate_content(name, index * BLOCK_SIZE, BLOCK_SIZE)) for index in indexes]
     data = bytes(compute_parities(1, first_index // 3, blocks, 2)[1].data)
-    assert find_intact_blocks(data, range(64)) == [(get_key(name), [*indexes, SECOND_PARITY])]
-    assert find_intact_blocks(data[:-1], range(64)) == []
+    assert find_intact_blocks(data) == [(get_key(name), [*indexes, SECOND_PARITY])]
+    assert find_intact_blocks(data[:-1]) == []
 
 
 @pytest.mark.parametrize(("last_operands", "expected"), [([0, 1, 2, SECOND_PARITY], ["east"]), ([0, 1, 2], [])])

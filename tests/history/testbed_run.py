@@ -36,13 +36,14 @@ def configure_environment(history_directory, patch_names=()):
 
 def build_topology(has_gateways, disks_per_host, file_size):
     """The caches fill within minutes, and a degraded link carries less than one worker's rate."""
-    capacity = (150 * 10**6 + max(0, file_size - DEFAULT_FILE_SIZE)) // disks_per_host
-    servers = (Server(4 * disks_per_host, capacity, 30e6 / disks_per_host, disks_per_host),)
+    capacity = (150 * 10**6 + 2 * max(0, file_size - DEFAULT_FILE_SIZE)) // disks_per_host
+    rate_scale = max(1, file_size / 200e6)
+    servers = (Server(4 * disks_per_host, capacity, rate_scale * 30e6 / disks_per_host, disks_per_host),)
     slots = {"archive": 0, "east": 5, "west": 5}
     return Topology(
         sites=tuple(Site(name, count, servers, gateway=has_gateways) for name, count in slots.items()),
-        default_link=LinkConditions(round_trip=0.03, rate=40e6),
-        tape=Tape(rate=20e6, mount_time=1.0, seek_time=0.1),
+        default_link=LinkConditions(round_trip=0.03, rate=rate_scale * 40e6),
+        tape=Tape(rate=rate_scale * 20e6, mount_time=1.0, seek_time=0.1),
         recall_window=90.0,
         server_lost_timeout=30.0,
         upload_timeout=20.0,
@@ -200,7 +201,7 @@ class TestbedRun:
         if "restore" in final_fault_names:
             arguments = scenario, self._directory, self._run_admin
             threading.Thread(target=final_faults.create_backup, args=arguments, daemon=True).start()
-        with DiskObserver(scenario, Recorder(self._directory, "observer"), servers):
+        with DiskObserver(Recorder(self._directory, "observer"), servers):
             for site in scenario.slots:
                 self._start_client(site, "load")
             run_schedule(scenario, schedule, self._recorder, self)

@@ -13,6 +13,8 @@ from tests.history.scenario import CORRUPT_PATH, OUTPUT_DIRECTORY
 
 MAX_DELAY = 30
 """The seconds for which a read may stay blocked while a disk copy is reachable."""
+SIZE_PER_DELAY = 250e6
+"""A read that returned more gets `MAX_DELAY` for each part of this size."""
 PUBLICATION_TIME = 5.0
 """A copy that was completed less than this long before a fault may be unknown to the reader's agent."""
 
@@ -105,9 +107,11 @@ def check_read_delays(history):
                 yield Violation("blocked_read", "the read did not return after all faults had ended", read)
                 continue
         reachable_count, file_reads = 0, [Event(read, path=path) for path in read.paths or [read.path]]
-        for second in range(int(end - read.start)) if end - read.start > MAX_DELAY else ():
+        size = sum(int(digest.partition(":")[0]) for digest in read.digests or ())
+        max_delay = MAX_DELAY * max(1, math.ceil(size / SIZE_PER_DELAY))
+        for second in range(int(end - read.start)) if end - read.start > max_delay else ():
             is_reachable = all(_is_copy_reachable(history, each, read.start + second) for each in file_reads)
             reachable_count = reachable_count + 1 if is_reachable else 0
-            if reachable_count > MAX_DELAY:
-                yield Violation("delayed_read", f"a disk copy was reachable for {MAX_DELAY} s of the wait", read)
+            if reachable_count > max_delay:
+                yield Violation("delayed_read", f"a disk copy was reachable for {max_delay} s of the wait", read)
                 break

@@ -1,5 +1,6 @@
 """Promise 4: a byte is read from tape once in a recall window, unless the read failed or every copy was lost."""
 
+import functools
 import itertools
 import math
 
@@ -13,6 +14,8 @@ from tests.history.scenario import CORRUPT_PATH
 OUTAGE_KINDS = ("kill", "pause", "erase", "rollback", "destroy", "power-loss", "partition", "fail-disk")
 RECONNECTION_TIME = 5.0
 """A process may be unreachable for this long after an undo, while it starts or TCP retransmits."""
+SPOOL_SYNC_TIME = 2.0
+"""A power loss can drop what a mover read in this time before it."""
 
 
 def describe_pass(reads):
@@ -61,7 +64,7 @@ def list_lost_intervals(history, process):
 def has_lost_spool(history, start, end, drive=None):
     movers = [drive.replace("drive", "mover")] if drive else history.scenario.list_processes("mover")
     return any(
-        history.list_faults(start, end, (*DISK_LOSS_KINDS, "power-loss"), mover)
+        history.list_faults(start, end, DISK_LOSS_KINDS, mover)
         or any(lost_start <= end and lost_end >= start for lost_start, lost_end in list_lost_intervals(history, mover))
         for mover in movers
     )
@@ -76,6 +79,13 @@ def _has_failed(history, reads, repeat_time):
     # A drive can fail after its last transfer, and before it reports the end of the file.
     end = reads[-1].time + 1 if is_complete_pass(reads) else repeat_time
     return bool(history.list_faults(start, end, ("fail-drive", "full-disk"), mover))
+
+
+def _repeats_only_unsynced_reads(history, earlier, later):
+    first_time = next(read.time for read in earlier if read.offset + read.length > later[0].offset)
+    mover = earlier[0].drive.replace("drive", "mover")
+    faults = history.list_faults(first_time, first_time + SPOOL_SYNC_TIME, ("power-loss",), mover)
+    return any(fault.start < later[0].time for fault in faults)
 
 
 def _find_swap_end(history, fault, path):
@@ -102,6 +112,7 @@ def _has_lost_copies(history, reads, end):
         if "--mode=swap" in fault.arguments and has_pair:
             lost_intervals[server].append((fault.start, _find_swap_end(history, fault, path)))
 
+    @functools.cache
     def has_copy(time):
         usable_blocks = [
             block
@@ -130,7 +141,8 @@ def check_repeated_passes(history):
         path, start, end = later[0].path, earlier[0].time, later[0].time
         description = f"offsets {describe_pass(earlier).offsets} were read {end - start:.1f} s earlier"
         description += f" by {earlier[0].drive}"
-        if not _has_failed(history, earlier, end) and not _has_lost_copies(history, earlier, end):
+        has_failed = _has_failed(history, earlier, end) or _repeats_only_unsynced_reads(history, earlier, later)
+        if not has_failed and not _has_lost_copies(history, earlier, end):
             yield Violation("repeated_recall", description, describe_pass(later))
         elif not any(entry.path == path and start <= entry.start <= end + CLOCK_TOLERANCE for entry in logged_causes):
             yield Violation("unlogged_recall", f"{description}, and no cause was logged", describe_pass(later))

@@ -50,7 +50,8 @@ commands = click.Group(help=__doc__.replace("\n\n", "\n\n\b\n"))
 @click.option("--file-size", type=parse_size, default=f"{DEFAULT_FILE_SIZE}B", help="Of the largest archive file.")
 def create_run(deployment, hosts, data_directory, tape_directory, disks_per_host, **settings):
     topology = build_topology("https" in settings["interfaces"], disks_per_host, settings["file_size"])
-    create_deployment(deployment, topology, read_hosts(hosts), data_directory, tape_directory, 7000)
+    spool_size = 10**9 + settings["file_size"]  # The movers share their disk with other services.
+    create_deployment(deployment, topology, read_hosts(hosts), data_directory, tape_directory, 7000, spool_size)
     config = load_config(deployment / "costage.toml")
     build_scenario(topology, config, think_time=0.4, has_one_clock=False, **settings).save(deployment)
 

@@ -191,7 +191,7 @@ class HostRun:
             arguments = scenario, self._directory, functools.partial(run_admin, self._deployment)
             threading.Thread(target=create_backup, args=arguments).start()
         servers = {name: scenario.processes[name] for name in self._names if name.startswith("server-")}
-        with DiskObserver(scenario, Recorder(self._directory, "observer"), servers) if servers else nullcontext():
+        with DiskObserver(Recorder(self._directory, "observer"), servers) if servers else nullcontext():
             self._start_client()
             while True:
                 time.sleep(1)
