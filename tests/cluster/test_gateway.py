@@ -284,3 +284,13 @@ def test_stale_if_match_changes_nothing(run_requests):
         assert send("GET", path).body == b"second"
 
     run_requests(send_conditional_requests)
+
+
+def test_head_follows_a_catalog_correction_of_a_cached_file(testbed, run_requests):
+    path = "/data/corrected"
+    testbed.archive_files([ArchiveFile(path, 100)])
+    assert run_requests(lambda send: [send(method, path).status for method in ("GET", "HEAD")]) == [200, 200]
+    command, dump = ["costage", "admin", "catalog", "import", "-"], f"path,size,checksum\n{path},7,adler32:01020304\n"
+    testbed.run_command("archive", command, user="admin", input=dump, check=True)
+    headers = run_requests(lambda send: dict(send("HEAD", path).headers))
+    assert (headers["Content-Length"], headers["Digest"]) == ("7", "adler32=01020304")

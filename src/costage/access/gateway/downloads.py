@@ -5,6 +5,7 @@ import email.utils
 import html
 import posixpath
 import secrets
+import time
 from collections.abc import Callable, Generator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -23,6 +24,7 @@ from costage.client.read.file import InputFile
 from costage.client.read.ranges import Range
 from costage.model.striping.geometry import BLOCK_SIZE
 from costage.model.striping.tags import Buffer
+from costage.protocol.tape_api import ARCHIVE_LOOKUP_LIFETIME
 from costage.protocol.user_api import Entry, LocateFiles
 
 CONTENT_TYPE = "application/octet-stream"
@@ -31,7 +33,6 @@ _SCAN_BATCH_SIZE = 2 * BLOCK_SIZE
 _MAX_INLINE_SIZE = 1 << 16
 """A body up to this size is copied behind the headers, so that one system call sends both."""
 _RECALL_POLL_TIME = 5.0
-_ENTRY_CACHE_TIME = 60.0
 
 _Part = tuple[bytes, Range]
 """A range of the file, and the bytes that precede it in the body."""
@@ -39,7 +40,8 @@ _Batch = Sequence[Buffer]
 _Batches = Generator[_Batch, None, None]
 
 _active_bodies: set[_Batches] = set()
-_archive_entries: dict[str, Entry] = {}
+_archive_entries: dict[str, tuple[Entry, float]] = {}
+"""By path, with the expiry time."""
 
 
 def format_modification_time(entry: Entry) -> str:
@@ -111,12 +113,13 @@ def _iterate_chunks(batch: _Batch | None, later_batches: _Batches) -> Generator[
 
 async def _stat_path(request: web.Request, path: str) -> Entry:
     """Reuse the entry of a cached archive file, since ROOT sends one request after another for the same file."""
-    if path in _archive_entries and request[IDENTITY].can_stat(path):
-        return _archive_entries[path]
+    now, (entry, expiry_time) = time.monotonic(), _archive_entries.get(path, (None, 0.0))
+    if entry and now < expiry_time and request[IDENTITY].can_stat(path):
+        return entry
     entry = await run_query(lambda: request[CLIENT].stat(path))
     if entry.is_on_tape and entry.sites:
-        _archive_entries[path] = entry
-        asyncio.get_running_loop().call_later(_ENTRY_CACHE_TIME, _archive_entries.pop, path, None)
+        _archive_entries[path] = entry, now + ARCHIVE_LOOKUP_LIFETIME
+        asyncio.get_running_loop().call_later(ARCHIVE_LOOKUP_LIFETIME, _archive_entries.pop, path, None)
     return entry
 
 
