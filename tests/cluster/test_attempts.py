@@ -131,6 +131,10 @@ def test_incomplete_output_is_read_only_on_request(testbed, mount, tmp_path):
             "cat": lambda: run_costage("cat", path),
             "fsspec": lambda: fsspec.filesystem("costage").cat_file(path, 0, 2),
             "GET": lambda: fetch_body("GET", path),
+            "get": lambda: run_costage("get", path, tmp_path / "get"),
+            "fsspec get": lambda: fsspec.filesystem("costage").get(path, str(tmp_path / "fsspec")),
+            "simplecache": lambda: fsspec.open(f"simplecache::costage://{path}").open(),
+            "dataset": lambda: costage.Client().submit([*PATHS, path], ["true"], dry_run=True),
         }
         assert not list_accepted_calls(calls, costage.ConflictError, "is incomplete")
         with pytest.raises(OSError, match=path):
@@ -139,7 +143,7 @@ def test_incomplete_output_is_read_only_on_request(testbed, mount, tmp_path):
         assert fsspec.filesystem("costage", allow_incomplete=True).cat_file(path) == b"half"
         assert fetch_body("GET", path, **ALLOW_INCOMPLETE) == b"half"
         assert run_costage("cat", "--allow-incomplete", path) == "half"
-        assert run_costage("run", path, "--rate", "1MB/s", "--", "cat", "{files}") == "half"
+        assert run_costage("run", path, "--allow-incomplete", "--rate", "1MB/s", "--", "cat", "{files}") == "half"
 
     path = "/outputs/demo/incomplete"
     testbed.run_function("east", check_interfaces)

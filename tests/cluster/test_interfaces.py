@@ -236,9 +236,9 @@ def test_copies_and_renames_are_complete_only_if_the_source_is(testbed, tmp_path
         subprocess.run(["sh", "-ec", script], cwd=tmp_path, check=True)
         assert (tmp_path / "default").exists() == is_complete
         with contextlib.nullcontext() if is_complete else pytest.warns(RuntimeWarning, match="is incomplete"):
-            filesystem.get(f"{root}/source", tmp_path / "download")
+            filesystem.get(f"{root}/source", tmp_path / "download", allow_incomplete=True)
         filesystem.put(tmp_path / "download", f"{root}/upload")
-        costage.Client().stage(f"{root}/source", dry_run=True)
+        costage.Client().stage(f"{root}/source", dry_run=True, allow_incomplete=not is_complete)
         with expect_refusal_if_incomplete():
             costage.Client().stage(root, dry_run=True)
         with expect_refusal_if_incomplete():

@@ -161,7 +161,7 @@ class CommandInterface:
 
     def copy_file(self, path, new_path):
         with tempfile.TemporaryDirectory() as directory:
-            run_costage("get", path, Path(directory, "copy"))
+            run_costage("get", *self._flags, path, Path(directory, "copy"))
             run_costage("put", Path(directory, "copy"), new_path)
 
     def download_directory(self, directory, local_directory):

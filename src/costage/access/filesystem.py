@@ -309,13 +309,6 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
         allow_incomplete: bool = False,
         **options: Any,
     ) -> None:
-        """An incomplete output is refused, unless `rpath` names it or `allow_incomplete` is set."""
-
-        def download_path(path: str, local_path: str, **callbacks: Any) -> None:
-            is_allowed = allow_incomplete or self._client.session.allow_incomplete or path in named_paths
-            self.get_file(path, local_path, allow_incomplete=is_allowed, **callbacks, **options)
-
-        named_paths = set(map(self._strip_protocol, [rpath] if isinstance(rpath, str | os.PathLike) else rpath))
         pairs: _Pairs = []
         filesystem = self._copy_allowing_incomplete() if allow_incomplete else self
         AbstractFileSystem.get(
@@ -326,6 +319,7 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
             pairs=pairs,
         )
         self._request_recalls([path for path, _ in pairs])
+        download_path = partial(self.get_file, allow_incomplete=allow_incomplete, **options)
         _transfer_files(download_path, pairs, callback, DOWNLOAD_CANCEL_TIMEOUT)
 
     def put(
@@ -356,7 +350,7 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
             options["pairs"].append((rpath, lpath))
             return
         entry = self._client.stat(self._strip_protocol(rpath))
-        allow_incomplete = options.pop("allow_incomplete", True)
+        allow_incomplete = options.pop("allow_incomplete", False) or self._client.session.allow_incomplete
         on_progress = options.pop("on_progress", callback.relative_update)
         if allow_incomplete and not entry.is_complete:
             warnings.warn(describe_incomplete_output(entry.path), RuntimeWarning, stacklevel=2)

@@ -8,7 +8,6 @@ from costage.cli._output import print_message
 from costage.client.client import Client
 from costage.client.copying import describe_incomplete_output, download_file, plan_download, request_recalls
 from costage.client.reservation_monitor import refuse_read
-from costage.model.paths import normalize_path
 from costage.protocol.user_api import build_incomplete_error
 
 
@@ -30,9 +29,8 @@ def command(
     *paths, local = arguments if len(arguments) > 1 else (*arguments, ".")
     copies = plan_download(client, list(expand_paths(client, paths)), local, recursive=recursive)
     copies = [copy for copy in copies if not (no_clobber and copy.local_path.exists())]
-    named_paths = set(map(normalize_path, paths))
     for path in (copy.entry.path for copy in copies if not copy.entry.is_complete):
-        if not (allow_incomplete or path in named_paths):
+        if not allow_incomplete:
             refuse_read(client.session, path, build_incomplete_error(path))
         print_message(describe_incomplete_output(path))
     request_recalls(client, [copy.entry for copy in copies])

@@ -296,8 +296,11 @@ class Namespace:
             for file in self._match_pattern(pattern):
                 scanned_count += 1
                 if file and not (identity and is_output_path(file.path) and not identity.can_stat(file.path)):
-                    if isinstance(file, Output) and not allow_incomplete and file.path not in patterns:
-                        self._require_complete(file, pattern, identity)
+                    if isinstance(file, Output) and not allow_incomplete:
+                        if not file.is_complete:
+                            raise build_incomplete_error(file.path)
+                        if file.path not in patterns:
+                            self._require_finished_job(file, pattern, identity)
                     files[file.path], has_match = file, True
                 if len(files) > MAX_DATASET_FILE_COUNT:
                     raise QuotaExceededError(f"{pattern}: a dataset may have at most {MAX_DATASET_FILE_COUNT} files")
@@ -310,9 +313,7 @@ class Namespace:
             raise UsageError("the dataset is empty")
         return [_convert_to_info(files[path]) for path in sorted(files)]
 
-    def _require_complete(self, output: Output, pattern: str, identity: Identity | None) -> None:
-        if not output.is_complete:
-            raise build_incomplete_error(output.path)
+    def _require_finished_job(self, output: Output, pattern: str, identity: Identity | None) -> None:
         if partial_result := self._job_outputs.find_partial_result(output.path):
             root = pattern if is_within(output.path, pattern) else posixpath.dirname(_WILDCARD.split(pattern)[0])
             partial_result.check_selection(root, identity.job_id if identity else None)
