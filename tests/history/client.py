@@ -45,7 +45,7 @@ def generate_load(scenario, site, files, jobs):
     steps += [files.read_sparse_ranges, files.reuse_missing_name, jobs.run_digest_job]
     names = [name for name in scenario.interfaces if hasattr(INTERFACES[name], "write_with_timeout")]
     steps += [functools.partial(files.write_with_timeout, name) for name in names]
-    repeat_steps(scenario, site, files, steps)
+    repeat_steps(scenario, site, files, [*steps, files.append_line])
 
 
 def reuse_names(scenario, site, files, jobs):

@@ -63,6 +63,7 @@ EXPERIMENTS = {
     "site-rollback": (lambda scenario: plan_hidden_rollback(scenario, ["east", "west", "archive"], 2), "stale_output"),
     "restores": (lambda scenario: [], "missing_output"),
     "cut-links": (cut_link, "delayed_read"),
+    "appends": (lambda scenario: [], "lost_append"),
     "job-results": (lambda scenario: [], "wrong_result"),
 }
 """The faults that expose each defect, and the rule that must report it."""

@@ -12,20 +12,26 @@ from tests.history.content import compute_digest
 from tests.history.scenario import DIGESTS_PREFIX
 
 
+def open_file(path, mode):
+    mount_point = os.environ.get("COSTAGE_MOUNT")
+    return open(mount_point + path, mode) if mount_point else costage.open(path, mode)
+
+
 def compute_lines():
     lines = []
     for url in Path(os.environ["COSTAGE_FILE_LIST"]).read_text().splitlines():
         path = url.removeprefix("costage://")
         # Like a framework that skips unreadable files. The job must not count as completed.
-        with suppress(OSError), costage.open(path) as file:
+        with suppress(OSError), open_file(path, "rb") as file:
             lines.append(f"{path} {compute_digest(file.read())}\n".encode())
     return lines
 
 
 def run_task(history_directory, behavior):
     name, data = DIGESTS_PREFIX + os.urandom(4).hex(), b"".join(compute_lines())
+    os.write(sys.stdout.fileno(), data)
     if not behavior["has_output_glob"]:
-        with costage.open(f"{os.environ['COSTAGE_OUTPUT_DIRECTORY']}/{name}", "wb") as file:
+        with open_file(f"{os.environ['COSTAGE_OUTPUT_DIRECTORY']}/{name}", "wb") as file:
             file.write(data)
     elif not behavior["has_background_writer"]:
         Path(name).write_bytes(data)

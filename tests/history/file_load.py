@@ -11,7 +11,7 @@ from pathlib import Path
 import costage
 from tests.history.content import BLOCK_SIZE, HEADER_SIZE, compute_digest, generate_content, get_size
 from tests.history.interfaces import INTERFACES, AbortedWriteError
-from tests.history.scenario import BULK_INTERVAL, EDGE_SIZES, LARGE_DATASET, OUTPUT_DIRECTORY
+from tests.history.scenario import APPEND_DIRECTORY, BULK_INTERVAL, EDGE_SIZES, LARGE_DATASET, OUTPUT_DIRECTORY
 
 SHARED_DIRECTORY = f"{OUTPUT_DIRECTORY}/shared"
 SHARED_PATHS = [f"{SHARED_DIRECTORY}/output{index}" for index in range(8)]
@@ -20,6 +20,7 @@ MAX_KEPT_COUNT = 300
 MAX_KEPT_SIZE = 30e6
 EXCLUSIVE_INTERVAL = 5.0
 COPY_INTERVAL = 2.0
+APPEND_INTERVAL = 30.0
 MAX_REUSED_COUNT = 60
 WRITER_TIMEOUT = 2.0
 WRITER_INTERVAL = 2.5
@@ -108,6 +109,18 @@ class FileLoad:
         path = f"{OUTPUT_DIRECTORY}/exclusive/{round(time.time() / EXCLUSIVE_INTERVAL)}"
         version = self._create_small_version(generator)
         self._write_output(path, version, self._choose_interface(generator), is_exclusive=True)
+
+    def append_line(self, generator):
+        """All sites append to the same name, which changes at `APPEND_INTERVAL`."""
+        path, line = f"{APPEND_DIRECTORY}/{int(time.time() / APPEND_INTERVAL)}", self._create_small_version(generator)
+        interface = self._choose_interface(generator, ("python", "fsspec", "mount"))
+        operation = self._recorder.record_operation("append", path=path, line=line, interface=interface)
+        with operation, self._interfaces[interface].open_file(path, "ab") as file:
+            file.write(f"{line}\n".encode())
+        with self._recorder.record_operation("read_lines", path=path) as result:
+            result["lines"] = []
+            with suppress(FileNotFoundError):
+                result["lines"] = self._interfaces["python"].read_file(path).decode().splitlines()
 
     def reuse_missing_name(self, generator):
         """Save a name whose removal or rename was refused. A late copy of that request would now succeed."""

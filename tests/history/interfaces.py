@@ -223,6 +223,8 @@ class MountInterface(FileInterface):
                 time.sleep(0.05)
 
     def open_file(self, path, mode):
+        if "r" not in mode:
+            os.makedirs(os.path.dirname(self._mount_point + path), exist_ok=True)
         file = open(self._mount_point + path, mode)  # noqa: SIM115
         # A worker reads its files repeatedly, and must depend on the cluster each time.
         os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
@@ -234,10 +236,6 @@ class MountInterface(FileInterface):
             "import os, sys; f = open(sys.argv[1], 'wb', 0); f.write(sys.stdin.buffer.read()); os.kill(os.getpid(), 9)"
         )
         subprocess.run([sys.executable, "-S", "-c", code, self._mount_point + path], input=data)
-
-    def write_file(self, path, data, is_exclusive=False):
-        os.makedirs(os.path.dirname(self._mount_point + path), exist_ok=True)
-        super().write_file(path, data, is_exclusive)
 
     def write_with_timeout(self, path, data, timeout):
         code = "import os, sys; os.makedirs(os.path.dirname(sys.argv[1]), exist_ok=True); "

@@ -112,7 +112,8 @@ class JobLoad:
         options["on_revoke"] = generator.choice(["stop", "requeue"])
         options["files_per_task"] = generator.choice([None, None, 1, 2])
         names = "has_output_glob", "has_background_writer", "should_fail_once"
-        behavior = {"interface": "python"} | {name: generator.random() < 0.5 for name in names}
+        interface = generator.choice([name for name in self._scenario.interfaces if name in ("python", "mount")])
+        behavior = {"interface": interface} | {name: generator.random() < 0.5 for name in names}
         if behavior["has_output_glob"]:
             options["output"] = f"{DIGESTS_PREFIX}*"
         if (job_id := self._submit_job(dataset, options, behavior, module="digest_worker")) is None:
@@ -124,6 +125,8 @@ class JobLoad:
                 status = (job := self._client.get_job(job_id)).last_status
                 if status.state in FINAL_STATES:
                     self._download_result(dataset, status)
+                    if status.state == "completed":
+                        self._read_standard_output(dataset, job)
                     if status.state not in ("failed", "revoked") or status.attempt >= MAX_RETRY_COUNT:
                         return self._follow_job(job_id)
                     job.retry()
@@ -134,6 +137,11 @@ class JobLoad:
             run_costage("get", "--recursive", f"{OUTPUT_DIRECTORY}/{status.id}", f"{directory}/copy")
             paths = Path(directory).rglob(f"{DIGESTS_PREFIX}*")
             result["lines"] = [line for path in paths for line in path.read_text().splitlines()]
+
+    def _read_standard_output(self, dataset, job):
+        with self._recorder.record_operation("job_stdout", job=job.id, dataset=dataset, state="completed") as result:
+            data = b"".join(chunk.data for chunk in job.read_logs() if chunk.stream == "stdout")
+            result["lines"] = data.decode().splitlines()
 
     def _use_reservation(self, dataset, duration):
         options = self._build_options(self._site, 1, duration)

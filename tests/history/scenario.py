@@ -9,6 +9,7 @@ from tests.history.content import BLOCK_SIZE
 
 USER = "demo"
 OUTPUT_DIRECTORY = f"/outputs/{USER}"
+APPEND_DIRECTORY = f"{OUTPUT_DIRECTORY}/appends"
 EDGE_SIZES = (0, 1, BLOCK_SIZE - 1, BLOCK_SIZE, BLOCK_SIZE + 1, 2 * BLOCK_SIZE + 4)
 EDGE_DATASET = "/data/edges"
 HOT_DATASETS = ("/data/hot0", "/data/hot1")

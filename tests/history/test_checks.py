@@ -516,3 +516,37 @@ def test_job_result_has_each_input_once(history, state, indexes, expected_rules)
     lines = [f"{paths[index]} {compute_expected_digest(paths[index])}" for index in indexes]
     history.add_event("job_result", 1, 2, dataset="/data/hot0", state=state, lines=lines)
     assert history.find_rules() == expected_rules
+
+
+@pytest.mark.parametrize(
+    ("lines", "expected_rules"),
+    [("a", set()), ("ab", set()), ("b", {"lost_append"}), ("aa", {"repeated_append"}), ("ac", {"repeated_append"})],
+)
+def test_each_acknowledged_append_is_kept_once(history, lines, expected_rules):
+    history.add_event("append", 1, 2, path=OUTPUT, line="a")
+    history.add_event("append", 1, 9, path=OUTPUT, line="b")
+    history.add_event("read_lines", 3, 4, path=OUTPUT, lines=list(lines))
+    assert history.find_rules() == expected_rules
+
+
+@pytest.mark.parametrize(("power_loss_time", "expected_rules"), [(1.5, set()), (5, {"repeated_recall"})])
+def test_power_loss_at_a_mover_excuses_only_its_latest_reads(history, power_loss_time, expected_rules):
+    history.add_recall(1)
+    history.add_fault("power-loss", power_loss_time, 8, "mover-0")
+    history.add_recall(10, "read_failed")
+    assert history.find_rules() == expected_rules
+
+
+@pytest.mark.parametrize(
+    ("kind", "message", "expected_rules"),
+    [
+        ("kill", "ConnectionResetError()", set()),
+        ("rollback", "ConnectionResetError()", set()),
+        ("pause", "ConnectionResetError()", {"failed_read"}),
+        ("kill", "503 unavailable", {"failed_read"}),
+    ],
+)
+def test_only_the_crash_of_its_gateway_excuses_a_broken_connection(history, kind, message, expected_rules):
+    history.add_fault(kind, 1, 5, "gateway-east")
+    history.add_event("read", 0.5, 1.2, path=PATH, interface="https", error="GatewayError", message=message)
+    assert history.find_rules() == expected_rules

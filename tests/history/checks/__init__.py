@@ -6,6 +6,7 @@ CHECKS = {
     "integrity": (integrity.check_archive_reads, integrity.check_corrupt_file),
     "durability": (
         durability.check_observations,
+        durability.check_appends,
         durability.check_exclusive_creation,
         durability.check_incomplete_outputs,
         durability.check_acknowledged_copies,

@@ -5,7 +5,7 @@ abandoned, may take effect later, but not after a change that started after its 
 """
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from fnmatch import fnmatchcase
 
 from tests.history.checks.disks import list_complete_sites
@@ -13,7 +13,7 @@ from tests.history.checks.history import CLOCK_TOLERANCE, Violation, group_by
 from tests.history.content import HEADER_SIZE, compute_expected_digest, compute_expected_metadata, get_size
 from tests.history.fault_schedule import DISK_LOSS_KINDS
 from tests.history.record import Event
-from tests.history.scenario import DIGESTS_PREFIX, OUTPUT_DIRECTORY
+from tests.history.scenario import APPEND_DIRECTORY, DIGESTS_PREFIX, OUTPUT_DIRECTORY
 
 WRITEBACK_TIME = 60.0
 """A power loss can drop unsynced writes of at most this age."""
@@ -114,8 +114,20 @@ def _check_register(changes, observations, scenario):
 def check_observations(history):
     changes = list_changes(history)
     for path, observations in _list_observations(history, changes).items():
-        if f"/{DIGESTS_PREFIX}" not in path:  # `check_results` covers these.
+        # `check_results` and `check_appends` cover the others.
+        if f"/{DIGESTS_PREFIX}" not in path and not path.startswith(APPEND_DIRECTORY):
             yield from _check_register(changes.get(path, []), observations, history.scenario)
+
+
+def check_appends(history):
+    appends = group_by(history.list_events("append"), "path")
+    for read in [read for read in history.list_events("read_lines") if read.has_succeeded]:
+        started = [each for each in appends[read.path] if each.start < read.end + CLOCK_TOLERANCE]
+        acknowledged = [each for each in started if each.has_succeeded and each.end < read.start - CLOCK_TOLERANCE]
+        if lines := {each.line for each in acknowledged} - {*read.lines}:
+            yield Violation("lost_append", f"it lacks the acknowledged lines {sorted(lines)}", read)
+        if lines := Counter(read.lines) - Counter(each.line for each in started):
+            yield Violation("repeated_append", f"it has the surplus lines {sorted(lines)}", read)
 
 
 def check_incomplete_outputs(history):

@@ -96,9 +96,8 @@ class History:
             agent = self.get_agent(event.site)
             if self.list_faults(worker.start - LAUNCH_TIME, event.end, ("erase", "rollback"), agent):
                 return True
-        if event.error == "GatewayError" and self.list_faults(
-            event.start, event.end, ("kill",), f"gateway-{event.site}"
-        ):
+        is_disconnected = event.error == "GatewayError" and not event.message[:3].isdecimal()
+        if is_disconnected and self.list_faults(event.start, event.end, ("kill", "rollback"), f"gateway-{event.site}"):
             return True  # An HTTP client has to repeat a request whose connection broke.
         return self.find_kill_time(event) <= event.end
 

@@ -120,7 +120,7 @@ def check_outcomes(history):
 
 def check_results(history):
     """A job's directory has the digest of each input once. Only that of an unfinished job may be refused or absent."""
-    for result in history.list_events("job_result"):
+    for result in history.list_events("job_result", "job_stdout"):
         if result.has_succeeded or (result.state, result.error) == ("completed", "FileNotFoundError"):
             paths, lines = history.scenario.list_files(result.dataset), Counter(result.lines)
             expected = Counter(f"{path} {compute_expected_digest(path)}" for path in paths)
