@@ -10,10 +10,11 @@ import msgspec
 from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
+from costage.agent.leases import LeaseKeeper
 from costage.agent.reservations import Reservations
 from costage.agent.wakeups import Wakeups, compute_poll_deadline
 from costage.model.config import ClusterConfig
-from costage.model.errors import UnavailableError, UsageError
+from costage.model.errors import UnavailableError, UsageError, VersionConflictError
 from costage.model.identity import Identity
 from costage.model.paths import OUTPUT_ROOT, is_output_path, normalize_path
 from costage.model.placement import ServerIndex
@@ -41,6 +42,7 @@ from costage.protocol.user_api import (
     LocatedFile,
     LocateFiles,
     Locations,
+    OutputLease,
     StatPath,
 )
 from costage.store.follower import StateFollower
@@ -60,7 +62,9 @@ class LookupService:
         authority: CapabilityAuthority,
         reservations: Reservations,
         get_observed_rates: Callable[[], dict[str, float]],
+        leases: LeaseKeeper,
     ) -> None:
+        self._leases = leases
         self._config = config
         self._follower = follower
         self._state = follower.state
@@ -145,7 +149,12 @@ class LookupService:
         deadline = compute_poll_deadline(request.wait_seconds)
         if request.requires_current_state and not self._follower.is_etcd_reachable:
             raise UnavailableError("the agent has lost contact with etcd, so its locations may be stale")
-        files = await self._resolve_files(identity, request.paths)
+        if len(request.paths) > MAX_LOCATE_PATH_COUNT:
+            raise UsageError(f"{len(request.paths)} paths exceed the limit of {MAX_LOCATE_PATH_COUNT} for one lookup")
+        if request.leases:
+            files = await self._resolve_leases(identity, request.paths, request.leases)
+        else:
+            files = await self._resolve_files(identity, request.paths)
         estimates = await self._stage_files(identity, files, request.site) if request.should_stage else {}
         pending_ids = [file.file_id for file in files]
         while pending_ids:
@@ -155,6 +164,9 @@ class LookupService:
                 break
         if files and request.should_stage and not self._is_pending(files[0].file_id):
             self._reservations.report_unreserved_file(identity, files[0])
+        for file in () if request.leases else files:
+            if is_output_path(file.path) and self._namespace.get_file(file.path) != file:
+                raise UnavailableError(f"{file.path} was replaced during its lookup")
         return self._build_locations(identity, files, request.site, estimates, request.known_layout_digests)
 
     def locate_job_inputs(self, identity: Identity, paths: list[str], site: str) -> Locations:
@@ -190,8 +202,6 @@ class LookupService:
         return self._layout_digests[layout_id]
 
     async def _resolve_files(self, identity: Identity, raw_paths: list[str]) -> list[FileInfo]:
-        if len(raw_paths) > MAX_LOCATE_PATH_COUNT:
-            raise UsageError(f"{len(raw_paths)} paths exceed the limit of {MAX_LOCATE_PATH_COUNT} for one lookup")
         paths = list(map(normalize_path, raw_paths))
         identity = await self._add_shared_paths(identity, paths)
         for path in paths:
@@ -203,6 +213,27 @@ class LookupService:
             lambda: list(map(self._namespace.get_file, paths)),
             lambda files: all(file.file_id in dataset or not is_output_path(file.path) for file in files),
         )
+
+    async def _resolve_leases(
+        self, identity: Identity, paths: list[str], leases: tuple[OutputLease, ...]
+    ) -> list[FileInfo]:
+        if len(leases) != len(paths) or not all(map(is_output_path, paths)):
+            raise UsageError(f"invalid lookup with {len(leases)} leases: expected one for each path of an output")
+
+        def resolve_lease(path: str, lease: OutputLease) -> FileInfo:
+            self._leases.check_lease(identity, lease)
+            for replica in self._leases.list_replicas(lease):
+                # The tombstone of a destroyed site stays in the state.
+                is_deleting = replica.state is ReplicaState.DELETING
+                if not is_deleting or self._servers.is_usable_without(replica, self._servers.lost):
+                    return FileInfo(lease.file_id, path, replica.size, lease.content_id, "")
+            raise VersionConflictError(f"{path} was removed or replaced, and the lease of its open version has ended")
+
+        with contextlib.suppress(VersionConflictError):
+            if not self._follower.may_be_old:
+                return list(map(resolve_lease, paths, leases))
+        await self._synchronize_state(True)
+        return list(map(resolve_lease, paths, leases))
 
     def _is_pending(self, file_id: int) -> bool:
         return file_id not in self._state.file_failures and not self._has_usable_replica(file_id)
@@ -239,22 +270,25 @@ class LookupService:
 
         replicas = sorted(self._state.files.list_replicas(file.file_id), key=rank_replica)
         usable = list(filter(self._is_usable, replicas))
-        locations = tuple(
-            ReplicaLocation(replica.site, replica.generation, replica.layout_id)
-            for replica in usable + [replica for replica in replicas if replica.is_readable and replica not in usable]
-        )
+        sources = usable + [replica for replica in replicas if replica.is_readable and replica not in usable]
+        if not sources and is_output_path(file.path):
+            sources = [replica for replica in replicas if replica.is_durable and replica.state is ReplicaState.DELETING]
+            usable = list(filter(self._servers.is_replica_reachable, sources))
+        locations = tuple(ReplicaLocation(replica.site, replica.generation, replica.layout_id) for replica in sources)
         output = self._namespace.get_output(file.path) if is_output_path(file.path) else None
-        if output and output.file_id != file.file_id:
-            raise UnavailableError(f"{file.path} was replaced during its lookup")
         grant = self._authority.issue_grant(identity.user, file.content_id)
         located = LocatedFile(
             file.path,
             file.checksum,
             FileLocation(file.content_id, file.size, grant, locations),
-            is_complete=not output or output.is_complete,
+            is_complete=not output or output.is_complete or output.file_id != file.file_id,
             is_reserved=is_reserved,
             is_provisional=usable[:1] != replicas[:1],
         )
+        # A job's inputs cannot be replaced or removed.
+        if is_output_path(file.path) and not is_reserved:
+            self._leases.record_lookup(file.file_id)
+            located = replace(located, lease=OutputLease(file.file_id, file.content_id, grant))
         if usable:
             return located
         if failure := self._state.file_failures.get(file.file_id):

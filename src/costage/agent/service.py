@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from costage.agent.attempts import AttemptGate
 from costage.agent.compute.requests import JobRequests
 from costage.agent.compute.runner import JobRunner
+from costage.agent.leases import LeaseKeeper
 from costage.agent.lookups import PEER_TIMEOUT, LookupService
 from costage.agent.monitoring.routes import Monitor
 from costage.agent.reporter import Reporter
@@ -53,6 +54,7 @@ class AgentService:
         authority = load_authority(security_directory)
         self._config_path = config_path
         self._address = process.address
+        self._site = process.site
         self._has_caught_up = follower.has_caught_up
         self._pool = ConnectionPool(
             process.site, authority.issue_service_capability(process.name), create_client_context(security_directory)
@@ -61,6 +63,8 @@ class AgentService:
         self._output_pool = ConnectionPool(process.site, output_capability, create_client_context(security_directory))
         self._broker = BrokerClient(follower.peers.client, [broker.address for broker in config.brokers])
         self._reconciler = MultiSiteReconciler(config, process.site, state)
+        self._leases = LeaseKeeper(config, follower, authority, self._pool)
+        self._reconciler.defer_deletion = self._leases.defer_deletion
         self._reporter = Reporter(
             state, self._broker, self._pool, self._build_report, self._reconciler.handle_broker_reply
         )
@@ -77,7 +81,13 @@ class AgentService:
         )
         follower.listeners += self._jobs.has_work.set, self._storage.has_work.set
         lookups: LookupService = LookupService(
-            config, follower, self._broker, authority, self._jobs.reservations, self._reconciler.get_observed_rates
+            config,
+            follower,
+            self._broker,
+            authority,
+            self._jobs.reservations,
+            self._reconciler.get_observed_rates,
+            self._leases,
         )
         uploads = self._uploads = UploadIssuer(config, follower, self._output_pool)
         gate = AttemptGate(follower, self._jobs, self._handle_request)
@@ -98,6 +108,8 @@ class AgentService:
             user_api.StatPath: lookups.stat_path,
             user_api.ListDirectory: lookups.list_directory,
             user_api.LocateFiles: lookups.locate_files,
+            user_api.RenewLeases: self._leases.renew_leases,
+            user_api.ListLeases: self._leases.list_leases,
             user_api.ReportCorruption: self._storage.report_corruption,
             upload_api.CheckOutputName: uploads.check_name,
             upload_api.WriteSmallOutput: uploads.write_small_output,
@@ -135,7 +147,14 @@ class AgentService:
             stack.push_async_callback(self._server.close)
             await self._server.start(self._address)
             async with asyncio.TaskGroup() as tasks:
-                for component in (self._jobs, self._storage, self._reporter, self._monitor, self._uploads):
+                for component in (
+                    self._jobs,
+                    self._storage,
+                    self._reporter,
+                    self._monitor,
+                    self._uploads,
+                    self._leases,
+                ):
                     tasks.create_task(component.run_forever())
                 tasks.create_task(self._watch_config())
                 await self._has_caught_up.wait()
@@ -153,6 +172,7 @@ class AgentService:
         return replace(
             self._reconciler.build_report(),
             jobs=self._jobs.reports,
+            leased=self._leases.list_leased_replicas(self._site),
             usable_cpu_count=self._jobs.usable_cpu_count,
             compute_error=self._jobs.compute_error,
         )

@@ -63,6 +63,8 @@ class Manager:
                 revision = await self._record_observation(keys)
                 described = await self._disk.run(lambda: list(filter(None, map(self._store.describe_piece, keys))))
                 return [msgspec.structs.replace(piece, revision=revision) for piece in described]
+            case block_admin.DeletePieces(keys, keeps_data=True):
+                await self._disk.run(self._store.delete_pieces, keys, True)
             case block_admin.DeletePieces(keys):
                 await self._disk.run(self._store.delete_pieces, keys)
                 await self._disk.run(self._labels.delete_labels, keys)

@@ -147,6 +147,8 @@ class DeletePieces(_Request, frozen=True):
     """The server refuses later writes to `keys`, also to those that it did not hold."""
 
     keys: PieceKeys
+    keeps_data: bool = False
+    """Only record the tombstones: readers still have the pieces open."""
 
 
 class DeleteBlocks(_Request, frozen=True):

@@ -96,6 +96,8 @@ class AgentReport(ChangeRequest[AgentReply], frozen=True):
     unrecoverable: tuple[ReplicaKey, ...] = ()
     """Replicas of files that lack a block even with the blocks of all sites combined."""
     deleted: tuple[ReplicaKey, ...] = ()
+    leased: tuple[ReplicaKey, ...] = ()
+    """Tombstoned replicas that keep their space, because readers have them open."""
     disk_errors: dict[str, str] = msgspec.field(default_factory=dict)
     """By server, why its disk cannot read. Such a server has no heartbeat."""
     deputy_reports: "tuple[AgentReport, ...]" = ()

@@ -60,6 +60,10 @@ class ServerAdmin:
         for batch in _split_keys(keys):
             await self._send_request(block_admin.DeletePieces(batch), type(None))
 
+    async def record_tombstones(self, keys: Sequence[PieceKey]) -> None:
+        for batch in _split_keys(keys):
+            await self._send_request(block_admin.DeletePieces(batch, keeps_data=True), type(None))
+
     async def delete_blocks(self, pieces: list[tuple[PieceKey, list[int]]], revision: Revision | None) -> None:
         await self._send_request(block_admin.DeleteBlocks(pieces, Condition(revision=revision)), type(None))
 

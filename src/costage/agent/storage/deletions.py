@@ -27,6 +27,8 @@ class Deleter:
 
     def __init__(self, calls: CallTable, poller: ServerPoller) -> None:
         self.deleted: dict[ReplicaKey, None] = {}
+        self.deferred_keys: set[PieceKey] = set()
+        """Of the tombstoned replicas that readers may still have open."""
         self._calls = calls
         self._poller = poller
         self._queues: defaultdict[str, dict[PieceKey, None]] = defaultdict(dict)
@@ -35,6 +37,7 @@ class Deleter:
 
     def delete_replica(self, replica: Replica, server_names: Iterable[str]) -> None:
         key, reachable_names = get_piece_key(replica), set()
+        self.deferred_keys.discard(key)
         for name in server_names:
             self.delete_piece(name, key)
             if self._poller.find_reachable(name):
@@ -43,10 +46,12 @@ class Deleter:
         self._stop_waiting("", [key])
 
     def forget_replica(self, replica: Replica) -> None:
+        self.deferred_keys.discard(get_piece_key(replica))
         self._unconfirmed.pop(get_piece_key(replica), None)
 
     def delete_piece(self, server_name: str, key: PieceKey) -> None:
-        self._queues[server_name][key] = None
+        if key not in self.deferred_keys:
+            self._queues[server_name][key] = None
 
     def has_pending_deletions(self, server_name: str) -> bool:
         return server_name in self._queues

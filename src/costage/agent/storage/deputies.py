@@ -41,6 +41,7 @@ class MultiSiteReconciler(StorageReconciler):
         for site in reply.deputy_sites if self._surplus.is_synchronized else ():
             if site not in self._deputies:
                 self._deputies[site] = StorageReconciler(self._config, site, self._state, is_deputy=True)
+                self._deputies[site].defer_deletion = self.defer_deletion
                 self._deputies[site].handle_synchronized()
             self._deputies[site].handle_broker_sequence(requested_at, reply.sequence)
 

@@ -1,7 +1,9 @@
 """The sans-I/O state machine that makes the site's block servers hold what the control state says."""
 
+import functools
 import itertools
 import math
+from collections.abc import Callable
 from typing import Any
 
 from costage.agent.storage.audits import SCAN_BATCH_SIZE, Auditor
@@ -39,6 +41,8 @@ class StorageReconciler:
 
     def __init__(self, config: ClusterConfig, site: str, state: ClusterState, *, is_deputy: bool = False) -> None:
         """A deputy runs at another site. It leaves the link rates alone, which the site's agent may still set."""
+        self.defer_deletion: Callable[[Replica, Callable[[], None]], None] = lambda replica, delete: delete()
+        """Receives each tombstoned replica, and the function to call once no reader needs its pieces."""
         self._is_deputy = is_deputy
         observer_count = len(state.observers)
         self._site = site
@@ -269,11 +273,16 @@ class StorageReconciler:
             for name in self._poller.servers:
                 self._auditor.request_audit(name)
 
-    def _reconcile_replica(self, now: float, replica: Replica) -> None:
-        if replica.state is ReplicaState.DELETING:
+    def _delete_pieces(self, replica: Replica) -> None:
+        if self._index.get_replica(replica.file_id) == replica:
             layout = self._state.layouts[replica.layout_id]
             names = layout.count_piece_blocks(replica.content_id, replica.size) or layout.get_row(replica.content_id, 0)
             self._deleter.delete_replica(replica, [*names, *self._surplus.take_holders(replica.file_id)])
+
+    def _reconcile_replica(self, now: float, replica: Replica) -> None:
+        if replica.state is ReplicaState.DELETING:
+            self._deleter.deferred_keys.add(get_piece_key(replica))
+            self.defer_deletion(replica, functools.partial(self._delete_pieces, replica))
         elif replica.state is ReplicaState.SEALED:
             self._inspector.schedule_inspection(
                 _round_up(now + STRAGGLER_DELAY, SEALED_BATCH_INTERVAL), replica.file_id

@@ -168,13 +168,14 @@ class PieceStore:
             with contextlib.suppress(OSError):  # The next start removes what a failing disk keeps.
                 os.unlink(write.path)
 
-    def delete_pieces(self, keys: Sequence[PieceKey]) -> None:
+    def delete_pieces(self, keys: Sequence[PieceKey], keeps_data: bool = False) -> None:
         try:
             for key in keys:
                 with self._lock_piece(key):
                     # Unlinking first frees the space and the inode that the tombstone needs on a full disk.
-                    (self._pieces_directory / str(key)).unlink(missing_ok=True)
-                    self._update_piece(key, None)
+                    if not keeps_data:
+                        (self._pieces_directory / str(key)).unlink(missing_ok=True)
+                        self._update_piece(key, None)
                     (self._deleted_directory / str(key)).touch()
             sync_directory(self._deleted_directory)
             sync_directory(self._pieces_directory)

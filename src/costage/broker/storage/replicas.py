@@ -91,6 +91,8 @@ class ReplicaTracker:
             self.mark_unrecoverable(replica.file_id)
         for replica in self._find_replicas(report.site, report.deleted, ReplicaState.DELETING):
             context.apply(ReplicaRemoval(replica.file_id, replica.site))
+        leased_replicas = self._find_replicas(report.site, report.leased, ReplicaState.DELETING)
+        context.space.set_leased_replicas(report.site, list(leased_replicas))
 
     def handle_tick(self, now: float) -> None:
         for site in list(self._scans):

@@ -84,6 +84,8 @@ class SpaceLedger:
         self._capacities: dict[int, int] = {}
         self._cycle_sizes: dict[int, dict[str, int]] = {}
         """By layout id, each server's disk space for one stripe on every row."""
+        self._leased_replicas: dict[str, tuple[list[Replica], Counter[str]]] = {}
+        """By site, the tombstoned replicas that readers keep open, and their disk space by server."""
         self.output_sizes: Counter[str] = Counter()
         """The file bytes of each site's durable replicas."""
         for columns in state.files.iterate_columns():
@@ -149,6 +151,15 @@ class SpaceLedger:
                     )
         return self._used_sizes[site, is_deleting]
 
+    def set_leased_replicas(self, site: str, replicas: list[Replica]) -> None:
+        """Stop expecting the space of these tombstoned replicas, so that evictions make up for it."""
+        if site not in self._leased_replicas or replicas != self._leased_replicas[site][0]:
+            sizes: Counter[str] = Counter()
+            for layout_id in {replica.layout_id for replica in replicas}:
+                members = [replica for replica in replicas if replica.layout_id == layout_id]
+                sizes.update(self.compute_demand(self._state.layouts[layout_id], members))
+            self._leased_replicas[site] = replicas, sizes
+
     def count_replicas(self, layout_id: int) -> int:
         return self._totals[layout_id, False].replica_count + self._totals[layout_id, True].replica_count
 
@@ -187,11 +198,11 @@ class SpaceLedger:
     ) -> dict[str, int]:
         """Return the free disk space on each server of `layout`. A server replacement can make it negative."""
         used, deleting = self._get_used_sizes(layout.site, False), self._get_used_sizes(layout.site, True)
+        if after_deletions:
+            deleting = deleting & self._leased_replicas.get(layout.site, ([], Counter()))[1]
         fraction = 1 if for_output else 1 - OUTPUT_RESERVE
         return {
-            name: int(self._state.servers[name].capacity * fraction)
-            - used[name]
-            - (0 if after_deletions else deleting[name])
+            name: int(self._state.servers[name].capacity * fraction) - used[name] - deleting[name]
             for name in layout.servers
         }
 

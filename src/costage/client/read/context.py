@@ -11,6 +11,7 @@ from typing import NoReturn
 
 from costage.client.io_thread import get_io_loop, run_coroutine
 from costage.client.queries import build_lookup_wait
+from costage.client.read.leases import LeaseRenewer
 from costage.client.read.locations import Locator, RemoteFile
 from costage.client.reservation_monitor import get_monitor
 from costage.client.session import Session
@@ -44,6 +45,7 @@ class ReadContext:
         self.reader = run_coroutine(_create_reader(session))
         self.monitor = get_monitor(session)
         self.locator = Locator(session, self.monitor, self.loop, self.reader)
+        self.leases = LeaseRenewer(session)
         weakref.finalize(self, self.loop.call_soon_threadsafe, self.reader.pool.close).atexit = False
 
 

@@ -11,7 +11,7 @@ from collections.abc import Hashable, Iterable, Iterator
 from typing import Any
 
 from costage.client.read.context import ReadCall, ReadContext
-from costage.client.read.locations import LOOKUP_BATCH_SIZE
+from costage.client.read.locations import LOOKUP_BATCH_SIZE, RemoteFile
 from costage.client.read.ranges import MAX_BATCH_SIZE, Fragment, Range, fetch_fragments, iterate_batches
 from costage.client.read.read_ahead import BlockSink, ReadAhead, Stream
 from costage.client.read.scan import Access
@@ -64,6 +64,7 @@ class InputFile(io.BufferedIOBase):
     mode = "rb"
     _state: _ProcessState | None = None
     _stream: Stream
+    _file: RemoteFile
 
     def __init__(self, session: Session, path: str, timeout: float | None, content_id: int | None = None) -> None:
         if timeout is not None and not (isinstance(timeout, int | float) and timeout >= 0):
@@ -174,6 +175,7 @@ class InputFile(io.BufferedIOBase):
     def close(self) -> None:
         if self._state is _process_state and not self.closed:
             self._stream.close()
+            self._context.leases.remove_lease(id(self))
         super().close()
 
     def _attach_to_process(self) -> None:
@@ -182,7 +184,7 @@ class InputFile(io.BufferedIOBase):
         if not all(map(context.locator.get_cached_file, paths + file_order.list_next_paths(self.name, 32))):
             paths += file_order.list_lookup_paths(self.name, LOOKUP_BATCH_SIZE - 1)
         deadline = math.inf if self._timeout is None else time.monotonic() + self._timeout
-        file = context.locator.start_lookup(paths, deadline)
+        file = context.locator.start_lookup(paths, deadline, self._file.lease if self._state else None)
         call = ReadCall(context, file, self._timeout)
         call.wait_until(lambda timeout: context.locator.wait_for_answer(file, timeout))
         if file.is_located and isinstance(file.error, ConflictError) and not is_output_path(self.name):
@@ -196,6 +198,8 @@ class InputFile(io.BufferedIOBase):
             call.raise_failure(build_incomplete_error(self.name))
         file.announce_wait()
         self._context, self._file, self.content_id = context, file, file.source.content_id
+        if file.lease:
+            context.leases.add_lease(id(self), file.lease)
         self._stream = read_ahead.open_stream(context, file)
         self._state = _process_state
 

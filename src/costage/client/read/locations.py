@@ -23,7 +23,7 @@ from costage.model.paths import is_output_path
 from costage.model.striping.geometry import Layout
 from costage.model.units import format_duration
 from costage.protocol.tape_api import ARCHIVE_LOOKUP_LIFETIME
-from costage.protocol.user_api import LocatedFile, LocateFiles, Locations
+from costage.protocol.user_api import LocatedFile, LocateFiles, Locations, OutputLease
 from costage.transfer.read.reader import BlockReader
 from costage.transfer.read.sources import SourceFile, SourceReplica
 
@@ -51,6 +51,7 @@ class RemoteFile:
     is_located: bool = False
     has_answer: threading.Event = field(default_factory=threading.Event)
     """Set once the file is located, or has an `error`. An open clears it to confirm an old lookup."""
+    lease: OutputLease | None = None
     is_complete: bool = True
     is_reserved: bool = True
     """Whether waits for the file count against the job's reservation."""
@@ -114,10 +115,14 @@ class Locator:
         file = self._cache.get(path) or self._unopened_files.get(path)
         return file if file is not None and file.is_located else None
 
-    def start_lookup(self, paths: Sequence[str], deadline: float) -> RemoteFile:
-        """Start locating those of `paths` that are not cached, and return the first path's file."""
+    def start_lookup(self, paths: Sequence[str], deadline: float, lease: OutputLease | None = None) -> RemoteFile:
+        """Start locating those of `paths` that are not cached, and return the first path's file.
+
+        `lease` selects the version of a single output that the parent of this process has open.
+        """
         with self._lock:
             files = [self._get_file(path, is_opened=path == paths[0]) for path in dict.fromkeys(paths)]
+            files[0].lease = lease
             files[0].lookup_deadline = max(files[0].lookup_deadline, deadline)
             for file in files:
                 if not file.is_located:
@@ -144,7 +149,8 @@ class Locator:
     def request_refresh(self, file: RemoteFile) -> None:
         if not file.is_queued and time.monotonic() >= file.looked_up_at + file.refresh_delay:
             with self._lock:
-                self._enqueue_file(file, queue_key=(is_output_path(file.path), file.requires_current_state))
+                queue_key = is_output_path(file.path), file.lease is None, file.requires_current_state
+                self._enqueue_file(file, queue_key)
 
     def _get_file(self, path: str, *, is_opened: bool) -> RemoteFile:
         if is_output_path(path):
@@ -192,6 +198,7 @@ class Locator:
             should_stage=True,
             requires_current_state=is_strict,
             known_layout_digests=frozenset(digest for digest, _ in known_layouts.values()),
+            leases=tuple(file.lease for file in files if file.lease),
         )
         # The first attempt ends before the caller's timeout, so that the timeout's message can name the cause.
         remaining_times = [file.lookup_deadline - time.monotonic() for file in files if file.looked_up_at == -math.inf]
@@ -250,7 +257,7 @@ class Locator:
         source = SourceFile(location.content_id, location.size, location.grant, replicas, servers)
         if not file.is_located:
             source.request_refresh = functools.partial(self.request_refresh, file)
-            file.source, file.is_located = source, True
+            file.source, file.lease, file.is_located = source, located.lease, True
         elif source.content_id != file.source.content_id:
             return _build_replacement_error(file)
         else:

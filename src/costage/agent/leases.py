@@ -1,0 +1,172 @@
+"""Keeps the pieces of a removed or replaced output while readers have it open; see `journal/reader-leases.md`.
+
+Readers hold leases at any agent. Before an agent deletes a tombstoned output, it asks all agents for their leases.
+"""
+
+import asyncio
+import contextlib
+import math
+import time
+from collections import Counter, defaultdict
+from collections.abc import Callable, Hashable, Iterable
+from dataclasses import dataclass
+
+from costage.agent.storage.replica_index import get_piece_key
+from costage.agent.wakeups import wait_for_event
+from costage.model.config import ClusterConfig
+from costage.model.errors import CostageError, UnavailableError, UsageError
+from costage.model.identity import Identity
+from costage.model.records import Replica, ReplicaState, ServerState, UploadState
+from costage.model.striping.bulk import compute_cell_sizes
+from costage.protocol.block import PieceKey
+from costage.protocol.capabilities import CapabilityAuthority, Claims
+from costage.protocol.service_api import ReplicaKey
+from costage.protocol.user_api import (
+    LEASE_RENEWAL_INTERVAL,
+    MAX_LEASE_COUNT,
+    ListLeases,
+    OutputLease,
+    RenewLeases,
+)
+from costage.store.follower import StateFollower
+from costage.transfer.admin import ServerAdmin
+from costage.transfer.pool import ConnectionPool
+
+RENEWAL_TIMEOUT = 5 * LEASE_RENEWAL_INTERVAL
+"""A running reader reaches some agent in this time, even if its own has failed."""
+LEASE_LIFETIME = 300.0
+"""Of a renewed lease. It covers a reader that is suspended, cut off, or inside a call that holds the GIL."""
+MAX_DEFERRAL_TIME = 86400.0
+MAX_LEASED_FRACTION = 0.25
+"""Of a site's disk space. It is also limited to what `output_fraction` leaves, so no save waits for a reader."""
+_POLL_INTERVAL = 1.0
+_POLL_TIMEOUT = 1.5
+
+
+@dataclass
+class _Deferral:
+    delete_pieces: Callable[[], None]
+    disk_size: int
+    started_at: float
+    leased_at: float = -math.inf
+    """When an agent last had a lease."""
+    has_tombstones: bool = False
+
+
+class LeaseKeeper:
+    def __init__(
+        self, config: ClusterConfig, follower: StateFollower, authority: CapabilityAuthority, pool: ConnectionPool
+    ) -> None:
+        self._config = config
+        self._follower = follower
+        self._state = follower.state
+        self._authority = authority
+        self._pool = pool
+        self._leases: dict[Hashable, tuple[float, list[int]]] = {}
+        """By holder, the expiry time and the file ids."""
+        self._deferrals: dict[Replica, _Deferral] = {}
+        self._has_new_deferrals = asyncio.Event()
+        self._started_at = time.monotonic()
+        self._first_new_file_id = 2**63 - 1
+        """Earlier files may have had leases at this agent's previous process."""
+
+    def check_lease(self, identity: Identity, lease: OutputLease) -> None:
+        self._authority.check_grant(Claims(identity.user, math.inf), lease.content_id, lease.grant)
+
+    def record_lookup(self, file_id: int) -> None:
+        """Lease the file until its reader's first renewal."""
+        self._leases[file_id] = time.monotonic() + RENEWAL_TIMEOUT, [file_id]
+
+    async def renew_leases(self, identity: Identity, request: RenewLeases) -> None:
+        if len(request.leases) > MAX_LEASE_COUNT:
+            raise UsageError(f"{len(request.leases)} leases exceed the limit of {MAX_LEASE_COUNT} for one process")
+        for lease in request.leases:
+            self.check_lease(identity, lease)
+        file_ids = [lease.file_id for lease in request.leases if self.list_replicas(lease)]
+        self._leases[identity.user, request.holder_id] = time.monotonic() + LEASE_LIFETIME, file_ids
+
+    def list_replicas(self, lease: OutputLease) -> list[Replica]:
+        return [each for each in self._state.files.list_replicas(lease.file_id) if each.content_id == lease.content_id]
+
+    async def list_leases(self, identity: Identity, request: ListLeases) -> list[int]:
+        identity.require_service()
+        try:
+            async with asyncio.timeout(_POLL_TIMEOUT):
+                await self._follower.wait_until(lambda: self._state.sequence >= request.sequence)
+        except TimeoutError:
+            raise UnavailableError(f"the agent has not applied delta {request.sequence}") from None
+        now = time.monotonic()
+        leased_ids = {key for expires_at, file_ids in self._leases.values() if now < expires_at for key in file_ids}
+        first_known_id = self._first_new_file_id if now < self._started_at + RENEWAL_TIMEOUT else 0
+        return [file_id for file_id in request.file_ids if file_id in leased_ids or file_id < first_known_id]
+
+    def defer_deletion(self, replica: Replica, delete_pieces: Callable[[], None]) -> None:
+        """Call `delete_pieces` once no reader needs the tombstoned `replica`."""
+        upload, replicas = self._state.uploads.get(replica.content_id), self._state.files.list_replicas(replica.file_id)
+        had_name = replica.is_durable and (upload is None or upload.state is UploadState.COMMITTED)
+        if not had_name or any(each.state is not ReplicaState.DELETING for each in replicas):
+            return delete_pieces()
+        cell_sizes = compute_cell_sizes(self._state.layouts[replica.layout_id], [replica.content_id], [replica.size])
+        self._deferrals[replica] = _Deferral(delete_pieces, int(cell_sizes.sum()), time.monotonic())
+        return self._has_new_deferrals.set()
+
+    def list_leased_replicas(self, site: str) -> tuple[ReplicaKey, ...]:
+        """Return the tombstoned replicas of `site` whose readers have renewed their leases."""
+        return tuple(
+            ReplicaKey(replica.file_id, replica.generation)
+            for replica, deferral in self._deferrals.items()
+            if replica.site == site and deferral.leased_at > deferral.started_at + RENEWAL_TIMEOUT
+        )
+
+    async def run_forever(self) -> None:
+        await self._follower.has_caught_up.wait()
+        self._first_new_file_id = self._state.next_file_id
+        while True:
+            await wait_for_event(self._has_new_deferrals, _POLL_INTERVAL)
+            await self.poll_leases()
+
+    async def poll_leases(self) -> None:
+        """Delete each deferred replica that has no lease, or that exceeds the limit of time or space."""
+        now, replicas = time.monotonic(), list(self._deferrals)
+        self._leases = {holder: lease for holder, lease in self._leases.items() if now < lease[0]}
+        if not replicas:
+            return
+        request = ListLeases([replica.file_id for replica in replicas], self._state.sequence)
+        replies = await asyncio.gather(*(self._call_agent(agent.address, request) for agent in self._config.agents))
+        leased_ids = {file_id for reply in replies for file_id in reply or ()}
+        free_sizes, unrecorded = self._compute_space_limits(), []
+        for replica in sorted(replicas, key=lambda replica: replica.file_id not in leased_ids):
+            deferral = self._deferrals[replica]
+            if is_leased := replica.file_id in leased_ids:
+                deferral.leased_at = now
+            may_be_leased = None in replies and now < max(deferral.started_at, deferral.leased_at) + RENEWAL_TIMEOUT
+            fits = now < deferral.started_at + MAX_DEFERRAL_TIME and deferral.disk_size <= free_sizes[replica.site]
+            if fits and (is_leased or may_be_leased):
+                free_sizes[replica.site] -= deferral.disk_size
+                unrecorded += [] if deferral.has_tombstones else [replica]
+                deferral.has_tombstones = True
+            else:
+                self._deferrals.pop(replica).delete_pieces()
+        await self._record_tombstones(unrecorded)
+
+    async def _call_agent(self, address: str, request: ListLeases) -> list[int] | None:
+        with contextlib.suppress(CostageError):
+            return await self._follower.peers.client.call(address, request, timeout=_POLL_TIMEOUT)
+        return None
+
+    def _compute_space_limits(self) -> Counter[str]:
+        fraction, limits = min(MAX_LEASED_FRACTION, 1 - self._config.output_fraction), Counter[str]()
+        for server in self._state.servers.values():
+            limits[server.site] += int(fraction * server.capacity) * (server.state is not ServerState.LOST)
+        return limits
+
+    async def _record_tombstones(self, replicas: Iterable[Replica]) -> None:
+        """A restore of the control state would otherwise bring the outputs back. One server's record suffices."""
+        keys: defaultdict[str, list[PieceKey]] = defaultdict(list)
+        for replica in replicas:
+            if layout := self._state.layouts.get(replica.layout_id):
+                for name in layout.get_row(replica.content_id, 0):
+                    keys[name].append(get_piece_key(replica))
+        admins = {name: ServerAdmin(self._pool, self._state.servers[name]) for name in keys}
+        calls = [asyncio.wait_for(admins[name].record_tombstones(keys[name]), _POLL_TIMEOUT) for name in keys]
+        await asyncio.gather(*calls, return_exceptions=True)

@@ -1,0 +1,92 @@
+"""The limits within which an agent keeps tombstoned outputs for their readers."""
+
+from types import SimpleNamespace
+from unittest import mock
+
+import pytest
+
+from costage.agent.leases import LEASE_LIFETIME, MAX_DEFERRAL_TIME, RENEWAL_TIMEOUT, LeaseKeeper
+from costage.broker.storage.space import SpaceLedger
+from costage.model.errors import AccessDeniedError, UnavailableError
+from costage.model.identity import Identity
+from costage.model.records import Replica, ReplicaState, Server
+from costage.model.state import ClusterState
+from costage.model.striping.domains import build_layout
+from costage.protocol.capabilities import KEY_SIZE, CapabilityAuthority
+from costage.protocol.user_api import OutputLease, RenewLeases
+
+AUTHORITY = CapabilityAuthority(bytes(KEY_SIZE))
+LAYOUT = build_layout(1, "east", {f"server{index}": 10**8 for index in range(4)})
+REPLICAS = [Replica(index, "east", ReplicaState.DELETING, 1, 1, 30 * 10**6, 70 + index, True) for index in range(3)]
+"""Each takes a tenth of the site."""
+
+
+class Agent:
+    def __init__(self, monkeypatch, output_fraction=0.5):
+        self.now, self.is_peer_reachable, self.deleted_ids, self.state = 0.0, True, set(), ClusterState()
+        monkeypatch.setattr("costage.agent.leases.time", SimpleNamespace(monotonic=lambda: self.now))
+        monkeypatch.setattr("costage.agent.leases.ServerAdmin", lambda pool, server: mock.AsyncMock())
+        for record in (*(Server(name, "east", ":1", 10**8, 1e9, name) for name in LAYOUT.servers), LAYOUT, *REPLICAS):
+            self.state.apply(record)
+        agents = [SimpleNamespace(address=address) for address in ("east", "west")]
+        follower = mock.AsyncMock(state=self.state, **{"peers.client.call": self.call_agent})
+        self.keeper = LeaseKeeper(mock.Mock(agents=agents, output_fraction=output_fraction), follower, AUTHORITY, None)
+        self.now += RENEWAL_TIMEOUT
+        for replica in REPLICAS:
+            self.keeper.defer_deletion(replica, lambda file_id=replica.file_id: self.deleted_ids.add(file_id))
+
+    async def call_agent(self, address, request, timeout):
+        if address == "west" and not self.is_peer_reachable:
+            raise UnavailableError("connection refused")
+        return await self.keeper.list_leases(mock.Mock(), request) if address == "east" else []
+
+    async def renew_leases(self, file_ids, user="alice"):
+        leases = [OutputLease(key, 70 + key, AUTHORITY.issue_grant("alice", 70 + key)) for key in file_ids]
+        await self.keeper.renew_leases(Identity(user), RenewLeases(1, leases))
+
+    async def list_deleted_ids(self, delay=0.0):
+        self.now += delay
+        await self.keeper.poll_leases()
+        return sorted(self.deleted_ids)
+
+
+async def test_lease_ends_with_its_release_or_its_lifetime(monkeypatch):
+    await (agent := Agent(monkeypatch)).renew_leases([0, 1])
+    assert await agent.list_deleted_ids() == [2]
+    await agent.renew_leases([0])
+    assert await agent.list_deleted_ids(LEASE_LIFETIME - 1) == [1, 2]
+    assert await agent.list_deleted_ids(2) == [0, 1, 2]
+
+
+async def test_renewals_defer_a_deletion_only_for_a_limited_time(monkeypatch):
+    (agent := Agent(monkeypatch)).now += MAX_DEFERRAL_TIME - 1
+    await agent.renew_leases([0])
+    assert await agent.list_deleted_ids() == [1, 2]
+    assert await agent.list_deleted_ids(2) == [0, 1, 2]
+
+
+@pytest.mark.parametrize(("output_fraction", "expected_ids"), [(0.5, [2]), (0.85, [1, 2]), (1.0, [0, 1, 2])])
+async def test_leases_never_take_space_that_outputs_may_use(monkeypatch, output_fraction, expected_ids):
+    await (agent := Agent(monkeypatch, output_fraction)).renew_leases([0, 1, 2])
+    assert await agent.list_deleted_ids() == expected_ids
+
+
+async def test_silent_agent_delays_deletions_until_its_readers_have_renewed_elsewhere(monkeypatch):
+    (agent := Agent(monkeypatch)).is_peer_reachable = False
+    assert await agent.list_deleted_ids(RENEWAL_TIMEOUT - 1) == [2]  # It exceeds the space limit.
+    await agent.renew_leases([0])
+    assert await agent.list_deleted_ids(2) == [1, 2]
+    assert [key.file_id for key in agent.keeper.list_leased_replicas("east")] == [0]
+
+
+async def test_lease_needs_the_users_own_grant(monkeypatch):
+    with pytest.raises(AccessDeniedError):
+        await Agent(monkeypatch).renew_leases([0], user="bob")
+
+
+def test_broker_does_not_expect_the_space_of_a_leased_replica(monkeypatch):
+    ledger = SpaceLedger(Agent(monkeypatch).state)
+    ledger.set_leased_replicas("east", REPLICAS[:1])
+    demand = ledger.compute_demand(LAYOUT, REPLICAS[:1])
+    expected = {name: 10**8 - size for name, size in demand.items()}
+    assert ledger.get_free_sizes(LAYOUT, after_deletions=True, for_output=True) == expected
