@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import hashlib
 import itertools
 import mmap
 import os
@@ -13,14 +14,16 @@ from typing import TypeVar
 
 import msgspec
 
-from costage.client.starvation import HISTORY_SIZE, TOTAL_COUNT, Cause
+from costage.client.starvation import HISTORY_SIZE, SHORTFALL_WINDOW, TOTAL_COUNT, Cause
 from costage.model.jobs import Notice
 
 COUNTER_DIRECTORY_VARIABLE = "COSTAGE_COUNTER_DIRECTORY"
 MOUNT_NAME = "mount"
 """Of the counters that carry the mount's heartbeat."""
 _ROOT = Path("/dev/shm")
-_UNUSED_DIRECTORY_LIFETIME = 3600.0
+_PREFIX = "costage-counters-"
+_UNUSED_DIRECTORY_LIFETIME = 2 * SHORTFALL_WINDOW
+"""Counters outlive their process, because the worker's next one continues its measurement window."""
 _UPDATED_AT, _DETAIL_AT, _DETAIL_CAUSE = range(TOTAL_COUNT, TOTAL_COUNT + 3)
 _DETAIL_OFFSET, _DETAIL_SIZE = 8 * (TOTAL_COUNT + 3), 1024
 _FILE_SIZE = _DETAIL_OFFSET + _DETAIL_SIZE + HISTORY_SIZE
@@ -66,6 +69,10 @@ class CounterDirectory:
         weakref.finalize(self, os.close, self._descriptor).atexit = False
         fcntl.flock(self._descriptor, fcntl.LOCK_SH)
         self._notice_offset = 0
+        self.record_use()
+
+    def record_use(self) -> None:
+        os.utime(self._descriptor)
 
     def acquire_counters(self, worker_name: str) -> Counters:
         """Return counters that no live process writes. They continue those of a process that has exited."""
@@ -119,18 +126,26 @@ def _map_counters(descriptor: int) -> Counters:
     return Counters(descriptor)
 
 
-def create_counter_directory(name: str) -> CounterDirectory:
-    """Open or create the directory for `name`, which other accounts must not be able to predict."""
-    prefix = f"costage-counters-{os.getuid()}-"
+def _get_directory_path(secret: str) -> Path:
+    return _ROOT / f"{_PREFIX}{os.getuid()}-{hashlib.sha256(secret.encode()).hexdigest()}"
+
+
+def create_counter_directory(secret: str) -> CounterDirectory:
+    """Open or create the directory for `secret`, which other accounts must not be able to predict."""
     with contextlib.suppress(FileExistsError):
-        (_ROOT / (prefix + name)).mkdir(mode=0o700)
-        for path in _ROOT.glob(f"{prefix}*"):
-            _remove_unused_directory(path)
-    return CounterDirectory(_ROOT / (prefix + name))
+        _get_directory_path(secret).mkdir(mode=0o700)
+        remove_unused_directories()
+    return CounterDirectory(_get_directory_path(secret))
 
 
-def _remove_unused_directory(path: Path) -> None:
-    with contextlib.suppress(OSError), open(path / "notices", "rb") as file:
-        if time.time() - path.stat().st_mtime > _UNUSED_DIRECTORY_LIFETIME:
-            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            shutil.rmtree(path)
+def remove_counter_directory(secret: str) -> None:
+    shutil.rmtree(_get_directory_path(secret), ignore_errors=True)
+
+
+def remove_unused_directories() -> None:
+    """Remove what killed supervisors have left, and workers that exited before the end of their reservation."""
+    for path in _ROOT.glob(f"{_PREFIX}{os.getuid()}-*"):
+        with contextlib.suppress(OSError), open(path / "notices", "rb") as file:
+            if time.time() - os.fstat(file.fileno()).st_mtime > _UNUSED_DIRECTORY_LIFETIME:
+                fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                shutil.rmtree(path)

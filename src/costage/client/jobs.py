@@ -7,6 +7,7 @@ from collections.abc import Generator, Iterator
 from types import TracebackType
 from typing import Self, Unpack
 
+from costage.client.counters import remove_counter_directory
 from costage.client.job_spec import DatasetArgument, RetryOptions, build_resource_changes, normalize_dataset
 from costage.client.session import DEFAULT_CALL_TIMEOUT, Session
 from costage.model.errors import CostageTimeoutError, JobRefusedError, ReservationRevokedError, UnavailableError
@@ -187,6 +188,7 @@ class Reservation(Job):
             return self._update_status(ReleaseReservation(str(self.id)))
 
     def _release_at_site(self, timeout: float) -> JobView:
+        remove_counter_directory(str(self.storage_options["token"]))
         # The workers' agent knows of a revocation or a failed read before the broker does.
         return self._update_status(ReleaseReservation(str(self.id)), timeout, self.storage_options["site"])
 

@@ -6,7 +6,6 @@ under `reserve()`, a process runs the same meter on its own counters, which cont
 
 import contextlib
 import copy
-import hashlib
 import logging
 import math
 import os
@@ -26,6 +25,7 @@ from costage.client.counters import (
     CounterDirectory,
     Counters,
     create_counter_directory,
+    remove_counter_directory,
 )
 from costage.client.session import Session
 from costage.client.starvation import RateMeter
@@ -101,7 +101,7 @@ class ReservationMonitor:
                 self._is_supervised = True
         if not self._is_supervised:
             with contextlib.suppress(OSError):
-                self._directory = create_counter_directory(hashlib.sha256(self._session.token.encode()).hexdigest())
+                self._directory = create_counter_directory(self._session.token)
                 reservation = self._directory.load_value("reservation", Reservation) or reservation
         if self._directory:
             # If each short process waited for a mute agent before it tried the next, the worker would starve.
@@ -221,6 +221,8 @@ class ReservationMonitor:
                 recorder.update_counters(now)
             if self._heartbeat:
                 self._heartbeat.record_heartbeat(now)
+            if self._directory:
+                self._directory.record_use()
             self._receive_local_notices()
             self._check_meters(now)
         self._next_update_at = time.monotonic() + UPDATE_INTERVAL
@@ -281,6 +283,7 @@ class ReservationMonitor:
         except (ReservationRevokedError, errors.AuthenticationError) as error:
             # The attempt has ended. The copy has no traceback, which would keep this monitor alive.
             self._error = self._error or copy.copy(error)
+            remove_counter_directory(self._session.token)
             return -1.0
         except CostageError:
             # This agent has not heard of the job yet.

@@ -17,6 +17,7 @@ from typing import Any, NoReturn, Self, TypeVar
 import msgspec
 import psutil
 
+from costage.client.counters import remove_unused_directories
 from costage.model.config import ClusterConfig, load_config
 from costage.model.errors import CostageError, UnavailableError, UsageError
 from costage.model.identity import Identity
@@ -163,6 +164,7 @@ class Testbed:
         cleanup.kill_processes(partial(cleanup.list_marked_processes, self.directory))
         if self._layout.topology.exists():
             cleanup.detach_mounts(self.directory)
+        remove_unused_directories()
 
     def __enter__(self) -> Self:
         return self
