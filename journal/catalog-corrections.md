@@ -27,6 +27,23 @@ the kernel keep its pages for an hour, and the gateway, `get` and fsspec compare
 compare content ids. An open outside the job's dataset reuses a lookup for 1 s, and a change waits that long before it
 returns. Inside the dataset no lookup is needed, because the job fails.
 
+## A site that is cut off
+
+The command waited only for the agents that answered and followed the log. With one site partitioned it returned 0, and that
+site went on serving the old bytes.
+
+| Option | Result |
+| --- | --- |
+| Agents hold a lease on the catalog, and refuse lookups without it | Any partition would stop all opens at the site, for an event that happens a few times a year. It breaks the availability promise. |
+| Commit only while every agent answers | A partition can begin between the check and the commit, and one dead site would keep the wrong content at all the others. |
+| Commit at once, and acknowledge when every agent has confirmed (chosen) | Reads never wait. Until the acknowledgement either version is a correct answer, and the operator is told where the old one remains. |
+
+The sites that have yet to confirm are records in the control state. Otherwise a repetition of an interrupted command would find
+nothing to change, and succeed. An agent confirms only what is on its disk, because it answers from that disk after a restart.
+
+The review found a second case. After one failed lookup, a client skipped the confirmation of its next open, however much later
+that came. It now does so only while lookups keep failing.
+
 ## Truncated dumps
 
 A number cut short is still a number, so only the missing line end shows the cut. Refusing every such file would refuse many that

@@ -2,6 +2,7 @@ import gzip
 import hashlib
 import json
 import sqlite3
+import subprocess
 from pathlib import Path
 
 import fsspec
@@ -16,7 +17,7 @@ from tests.programs import require_programs
 
 @pytest.fixture(scope="module")
 def topology():
-    sites = tuple(Site(name, 4, (Server(),), gateway=name == "east") for name in ("archive", "east"))
+    sites = tuple(Site(name, 4, (Server(),), gateway=name == "east") for name in ("archive", "east", "west"))
     return Topology(sites=sites, tape=Tape(drives=1, mount_time=0.1, seek_time=0.0))
 
 
@@ -174,3 +175,28 @@ def test_operator_clears_a_failure(testbed, tmp_path):
     listing = run_admin(testbed, "recalls", "--retry").stdout
     assert path in listing and "Cleared 1 failure." in listing
     assert run_costage(testbed, "cat", path).stdout == "abc"
+
+
+@pytest.mark.parametrize("action", ["import", "remove"])
+def test_correction_is_not_acknowledged_while_an_isolated_site_serves_the_old_file(testbed, tmp_path, action):
+    def start_correction():
+        command = ["costage", "admin", "catalog", action, str(dump_path) if action == "import" else path]
+        process = testbed.start_command("archive", command, user="admin", stderr=subprocess.PIPE)
+        assert "waiting for east" in process.stderr.readline()
+        return process
+
+    path, dump_path = f"/data/isolated/{action}", tmp_path / "dump.csv"
+    import_dump(testbed, write_to_tape(testbed, tmp_path / "a", path, "old"))
+    assert run_costage(testbed, "cat", path).stdout == "old"
+    dump_path.write_text(write_to_tape(testbed, tmp_path / "a", path, "newer"))
+    testbed.faults.partition_network("east")
+    with start_correction() as interrupted:
+        interrupted.kill()
+    # The repetition finds nothing to change, and must wait all the same.
+    with start_correction() as repeated:
+        assert run_costage(testbed, "cat", path).stdout == "old"
+        assert "east may still serve" in run_admin(testbed, "status").stdout
+        assert repeated.poll() is None
+        testbed.faults.heal_network()
+        assert repeated.wait(60) == (0 if action == "import" else 1)
+    assert run_costage(testbed, "cat", path).stdout == ("newer" if action == "import" else "")

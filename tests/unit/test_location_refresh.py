@@ -1,6 +1,7 @@
 """A client's location cache against an agent's lookup service."""
 
 import asyncio
+import threading
 import time
 from types import SimpleNamespace
 from unittest.mock import MagicMock
@@ -11,6 +12,7 @@ from msgspec.structs import replace
 
 from costage.agent.lookups import LookupService
 from costage.client.read.locations import Locator, RemoteFile
+from costage.model.errors import UnavailableError
 from costage.model.identity import Identity
 from costage.model.records import FileInfo, Replica, ReplicaState, Server, ServerState
 from costage.model.state import ClusterState
@@ -18,6 +20,7 @@ from costage.model.striping.domains import build_layout
 from costage.protocol.capabilities import load_authority
 from costage.protocol.pki import create_security_directory
 from costage.protocol.user_api import Locations
+from costage.testbed import wait_until
 
 FILE = FileInfo(0, "/data/a", 2**30, 7, "adler32:00000001", "T1")
 
@@ -77,3 +80,19 @@ def test_location_expires_early_while_the_local_replica_is_unreachable(state, lo
         started_at, (file, _) = time.monotonic(), locate_file()
         assert list_layouts(file)[0].site == expected_site
         assert started_at <= file.expires_at - expected_age <= time.monotonic()
+
+
+def test_open_waits_for_its_confirmation_again_after_an_outage(monkeypatch):
+    def call_agent(request, timeout):
+        may_fail.acquire()
+        raise UnavailableError("no agent answers")
+
+    may_fail, clock = threading.Semaphore(), SimpleNamespace(monotonic=lambda: 0.0)
+    monkeypatch.setattr("costage.client.read.locations.time", clock)
+    locator = Locator(SimpleNamespace(site="east", job_id=None, call=call_agent), MagicMock(), MagicMock(), MagicMock())
+    locator._cache[FILE.path] = RemoteFile(FILE.path, is_located=True, is_reserved=False)
+    assert locator.wait_for_answer(locator.start_lookup([FILE.path], 0.0), 30)
+    wait_until(lambda: not locator._queues)
+    clock.monotonic = lambda: 3600.0
+    assert not locator.wait_for_answer(locator.start_lookup([FILE.path], 0.0), 0)
+    may_fail.release()

@@ -175,6 +175,7 @@ class AgentService:
             leased=self._leases.list_leased_replicas(self._site),
             usable_cpu_count=self._jobs.usable_cpu_count,
             compute_error=self._jobs.compute_error,
+            saved_segment_id=self._follower.saved_segment_id,
         )
 
     async def _watch_config(self) -> None:

@@ -144,6 +144,7 @@ class BrokerCore:
         identity.require_service()
         self._seal_waits.handle_agent_report(now, report.site)
         self.context.agent_report_times[self.context.config.get_site(report.site).name] = now
+        self.catalog_changes.handle_agent_report(report)
         deputy_sites = self._deputies.assign_sites(now, report)
         for site_report in (report, *(each for each in report.deputy_reports if each.site in deputy_sites)):
             self.context.agent_reports[site_report.site] = site_report
@@ -191,6 +192,7 @@ class BrokerCore:
             under_replicated_output_count=len(self._repairer.under_replicated_file_ids),
             endangered_outputs=self._repairer.list_endangered_outputs(),
             unsearched_servers=state.list_unsearched_servers() if state.recoveries else None,
+            stale_catalog_sites=tuple(site.name for site in sites if site.name in state.stale_catalogs),
             user_policies=list(state.user_policies.values()),
             output_sizes={user: context.namespace.get_output_size(user) for user in users},
         )

@@ -108,5 +108,7 @@ async def commit_segments(runner: CoreRunner, identity: Identity, request: Commi
         runner.core.catalog_changes.withdraw_files(now, removed_ids)
     for segment in segments:
         runner.add_segment(segment.segment_id, SegmentKind.FILES, segment.file_count, segment.removed_file_ids)
+    if removed_ids:
+        runner.core.catalog_changes.require_confirmations(segments[-1].segment_id)
     await runner.wait_for_commit()
     return runner.follower.state.sequence

@@ -284,6 +284,13 @@ class RemovedContent(Record, frozen=True):
     content_id: int
 
 
+class StaleCatalog(Record, frozen=True):
+    """The agent of `site` has not confirmed that it has saved a segment that replaces or removes archive files."""
+
+    site: str
+    segment_id: str
+
+
 class Receipt(Record, frozen=True):
     """The outcome of a request, which every further copy of that request receives instead of being executed."""
 

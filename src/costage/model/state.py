@@ -28,6 +28,7 @@ from costage.model.records import (
     Restripe,
     Server,
     SharedPaths,
+    StaleCatalog,
     Upload,
     UserPolicy,
 )
@@ -61,6 +62,7 @@ Change = (
     | Restripe
     | Server
     | SharedPaths
+    | StaleCatalog
     | TaskGrant
     | Upload
     | UserPolicy
@@ -118,6 +120,7 @@ class ClusterState:
         """When a broker last continued from an earlier state."""
         self.files = FileTable()
         self.segments: dict[str, CatalogSegment] = {}
+        self.stale_catalogs: dict[str, StaleCatalog] = {}
         self.datasets: dict[str, Dataset] = {}
         self.servers: dict[str, Server] = {}
         self.maintenances: dict[str, Maintenance] = {}
@@ -145,6 +148,7 @@ class ClusterState:
         # By record class name. A record refers only to records of earlier tables.
         self.tables: dict[str, dict[Any, Any]] = {
             "CatalogSegment": self.segments,
+            "StaleCatalog": self.stale_catalogs,
             "Purge": self.purges,
             "Dataset": self.datasets,
             "Server": self.servers,

@@ -49,6 +49,8 @@ class ClusterStatus(msgspec.Struct, frozen=True):
     """By owner."""
     unsearched_servers: tuple[str, ...] | None = None
     """The servers that a recovery awaits, or None if there is no recovery."""
+    stale_catalog_sites: tuple[str, ...] = ()
+    """The sites that may still serve replaced or removed archive files."""
 
 
 class GetClusterStatus(BrokerRequest[ClusterStatus], frozen=True):

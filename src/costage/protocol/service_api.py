@@ -115,6 +115,8 @@ class AgentReport(ChangeRequest[AgentReply], frozen=True):
     """The CPUs, busy or idle, of the compute nodes in service; None if the compute backend does not know."""
     compute_error: str = ""
     """What endangers or prevents launches, such as a full file system."""
+    saved_segment_id: str = ""
+    """That of the site's latest `StaleCatalog` record on the agent's disk."""
 
     def list_subjects(self) -> list[str]:
         return [f"agent {self.site}"]

@@ -74,6 +74,8 @@ class StateFollower:
         self._read_head_revision = 0
         self.may_be_old = True
         """Whether the state may lack deltas that this process had before its start."""
+        self.saved_segment_id = ""
+        """That of the site's latest `StaleCatalog` record that a restart would load."""
         self._directory = Path(process.data_directory, "store")
         self._served_snapshot: tuple[bytes, Snapshot] | None = None
         self._disk: DiskLog | None = None
@@ -203,6 +205,8 @@ class StateFollower:
     def handle_commit(self) -> None:
         if self.namespace.get_stale_kinds():
             self.segments.request_update()
+        if self._disk and (record := self.state.stale_catalogs.get(self.process.site)):
+            self._disk.run_after_writes(lambda: setattr(self, "saved_segment_id", record.segment_id))
         self._notify_listeners()
 
     def _notify_listeners(self) -> None:

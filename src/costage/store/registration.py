@@ -4,15 +4,18 @@ import asyncio
 import contextlib
 import itertools
 import sqlite3
+import time
 from collections.abc import Awaitable, Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 
 from costage.model.config import ClusterConfig
-from costage.model.errors import ConflictError, UsageError
+from costage.model.errors import ConflictError, UnavailableError, UsageError
 from costage.model.segments import ArchiveFile
+from costage.protocol.admin_api import GetClusterStatus
 from costage.protocol.rpc_async import BrokerClient
+from costage.protocol.service_api import REPORT_INTERVAL
 from costage.protocol.store_api import MAX_SEGMENT_FILE_COUNT, CommitSegments, StageSegment, StagingResult
 from costage.protocol.tape_api import ARCHIVE_LOOKUP_LIFETIME
 from costage.store.peers import PeerClient, connect_peers
@@ -21,6 +24,7 @@ MAX_REPLACEMENT_COUNT = 1000
 """More changed files in one dump suggest a wrong radix, seed or algorithm, which would empty the caches."""
 _BROKER_TIMEOUT = 60.0
 _ATTEMPT_COUNT = 5
+_ANNOUNCEMENT_DELAY = 4 * REPORT_INTERVAL
 
 ProgressCallback = Callable[[str, int, int], None]
 """Receives the name of a phase, its completed work and its total work."""
@@ -79,7 +83,10 @@ class SortedFiles:
 
 async def register_files(config: ClusterConfig, files: Iterable[ArchiveFile]) -> RegistrationResult:
     with contextlib.closing(SortedFiles(enumerate(files, start=1))) as sorted_files:
-        return await register_sorted_files(config, sorted_files, lambda phase, completed, total: None)
+        result = await register_sorted_files(config, sorted_files, lambda phase, completed, total: None)
+    if result.updated_count:
+        await wait_for_stale_sites(config, True, lambda sites: None)
+    return result
 
 
 async def register_sorted_files(
@@ -131,9 +138,27 @@ async def _change_catalog(
                 if attempt_number == _ATTEMPT_COUNT:
                     raise
         await wait_for_catalogs(peers, sequence, len(segments), report_progress)
-    if any(segment.removed_file_ids or segment.updated_file_count for segment in segments):
-        await asyncio.sleep(ARCHIVE_LOOKUP_LIFETIME)
     return results
+
+
+async def wait_for_stale_sites(
+    config: ClusterConfig, has_changed_files: bool, announce_sites: Callable[[tuple[str, ...]], None]
+) -> None:
+    """Return once no site serves a replaced or removed file, also of an earlier command that was interrupted."""
+    announced_sites: tuple[str, ...] = ()
+    announcement_time = time.monotonic() + _ANNOUNCEMENT_DELAY
+    async with connect_peers(config) as peers:
+        broker = BrokerClient(peers.client, [broker.address for broker in config.brokers])
+        while True:
+            with contextlib.suppress(UnavailableError):
+                if not (sites := (await broker.call(GetClusterStatus(), timeout=_BROKER_TIMEOUT)).stale_catalog_sites):
+                    break
+                has_changed_files = True
+                if sites != announced_sites and time.monotonic() > announcement_time:
+                    announce_sites(announced_sites := sites)
+            await asyncio.sleep(REPORT_INTERVAL / 2)
+    if has_changed_files:
+        await asyncio.sleep(ARCHIVE_LOOKUP_LIFETIME)
 
 
 async def _stage_segments(

@@ -7,9 +7,10 @@ from msgspec.structs import replace
 from costage.broker.context import BrokerContext
 from costage.broker.tape.queue import TapeQueue
 from costage.model.jobs import Job, JobStatus
-from costage.model.records import FileFailure, Recall
+from costage.model.records import FileFailure, Recall, StaleCatalog
 from costage.model.segments import SegmentKind
 from costage.model.tasks import encode_task_set
+from costage.protocol.service_api import AgentReport
 from costage.store.namespace import Namespace
 
 _BATCH_SIZE = 2000
@@ -41,6 +42,15 @@ class CatalogChanges:
         self._abandon_inputs(now, reasons, file_ids)
         for file_id in sorted(file_ids & state.recalls.keys()):
             context.remove_record(Recall, file_id)
+
+    def require_confirmations(self, segment_id: str) -> None:
+        """Call this in the delta that adds `segment_id`. An agent that is cut off answers from its old catalog."""
+        for agent in self._context.config.agents:
+            self._context.apply(StaleCatalog(agent.site, segment_id))
+
+    def handle_agent_report(self, report: AgentReport) -> None:
+        if self._context.state.stale_catalogs.get(report.site) == StaleCatalog(report.site, report.saved_segment_id):
+            self._context.remove_record(StaleCatalog, report.site)
 
     def handle_tick(self) -> None:
         """A new leader examines all removals again, since its predecessor may not have finished them."""

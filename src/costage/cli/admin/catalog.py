@@ -18,7 +18,7 @@ from costage.cli._output import ProgressCallback, format_count, print_message
 from costage.cli.admin._options import add_config_option
 from costage.cli.admin._phases import show_phases
 from costage.model.checksums import parse_algorithm
-from costage.model.config import load_config
+from costage.model.config import ClusterConfig, load_config
 from costage.model.errors import ConflictError, PathNotFoundError, UsageError
 from costage.model.paths import normalize_path
 
@@ -51,6 +51,20 @@ def _name_file_in_errors(file: BinaryIO) -> Iterator[None]:
     except UsageError as error:
         lines = [f"{file.name}: {line}" for line in str(error).split("\n")]
         raise UsageError("\ncostage: ".join(lines) + "; nothing was imported") from None
+
+
+def _wait_for_stale_sites(config: ClusterConfig, has_changed_files: bool) -> None:
+    import asyncio
+
+    from costage.store.registration import wait_for_stale_sites
+
+    def announce_sites(sites: tuple[str, ...]) -> None:
+        print_message(
+            f"waiting for {', '.join(sites)}, which may still serve replaced or removed files;"
+            " the change is committed, and remains so after an interrupt"
+        )
+
+    asyncio.run(wait_for_stale_sites(config, has_changed_files, announce_sites))
 
 
 @command.command("import")
@@ -86,7 +100,8 @@ def import_catalog(
 
     FILE is CSV or TSV with a header, or JSON Lines, with the fields path, size, checksum and optionally cartridge and
     position; or a Rucio or CTA dump. `-` is standard input. A registered file with another size or checksum is
-    replaced: its cached copies are deleted, and the unfinished jobs that use it fail.
+    replaced: its cached copies are deleted, and the unfinished jobs that use it fail. The command then waits until
+    every site has the change.
     """
     import asyncio
 
@@ -112,6 +127,7 @@ def import_catalog(
             for each in files:
                 click.echo(f"{each.path}\t{each.size}\t{each.checksum}\t{each.cartridge or ''}\t{each.position}")
     else:
+        _wait_for_stale_sites(config, result.updated_count > 0)
         added_files = format_count(result.added_count, "new file")
         click.echo(f"Imported {added_files}; {result.updated_count:,} updated, {result.unchanged_count:,} unchanged.")
         for message in result.replacements:
@@ -129,7 +145,8 @@ def import_catalog(
 def remove_entries(path: str, config_path: Path) -> None:
     """Remove the archive file PATH, or all files below the directory PATH, from the catalog.
 
-    Their cached copies are deleted, and the unfinished jobs that use them fail. The tape is not changed.
+    Their cached copies are deleted, and the unfinished jobs that use them fail. The tape is not changed. The command
+    waits until every site has the change.
     """
     import asyncio
 
@@ -137,6 +154,8 @@ def remove_entries(path: str, config_path: Path) -> None:
 
     if (path := normalize_path(path)) == "/":
         raise UsageError("invalid path '/': name a file or a directory below the root")
-    if not (file_count := asyncio.run(remove_path(load_config(config_path), path))):
+    file_count = asyncio.run(remove_path(config := load_config(config_path), path))
+    _wait_for_stale_sites(config, file_count > 0)
+    if not file_count:
         raise PathNotFoundError(f"{path}: no such archive file or directory")
     click.echo(f"Removed {format_count(file_count, 'file')} from the catalog.")

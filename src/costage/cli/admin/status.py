@@ -16,6 +16,7 @@ from costage.protocol.admin_api import ClusterStatus, GetClusterStatus
 
 def _find_warnings(config: ClusterConfig, status: ClusterStatus) -> Iterator[str]:
     yield from (f"the agent of {site.name} is unreachable" for site in status.sites if not site.is_reachable)
+    yield from (f"{site} may still serve replaced or removed archive files" for site in status.stale_catalog_sites)
     yield from (f"jobs at {site.name}: {site.compute_error}" for site in status.sites if site.compute_error)
     yield from (f"{server.name} is {server.state}" for server in status.servers if server.state is not ServerState.UP)
     yield from (f"the disk of {server.name}: {server.write_error}" for server in status.servers if server.write_error)

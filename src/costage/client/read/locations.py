@@ -103,6 +103,7 @@ class Locator:
         self._layouts: dict[int, tuple[int, Layout]] = {}
         """By id, with the digest. Replaced and never changed, so that a lookup keeps the layouts that it names."""
         self._unconfirmed_since = math.inf
+        self._failed_at = -math.inf
         if locations := _read_launch_locations(session):
             self._cache_layouts(locations)
             self._loop.call_soon_threadsafe(self._update_reader, locations)
@@ -134,7 +135,8 @@ class Locator:
         """The catalog may have replaced the file. For an input of the job, that would have ended the job."""
         if not file.is_reserved and (now := time.monotonic()) > file.looked_up_at + ARCHIVE_LOOKUP_LIFETIME:
             file.has_answer.clear()
-            self._unconfirmed_since = min(self._unconfirmed_since, now)
+            is_outage = "confirmations" in self._queues or now < self._failed_at + _CONFIRMATION_TIMEOUT
+            self._unconfirmed_since = min(self._unconfirmed_since, now) if is_outage else now
             self._enqueue_file(file, queue_key="confirmations")
 
     def wait_for_answer(self, file: RemoteFile, timeout: float) -> bool:
@@ -206,6 +208,7 @@ class Locator:
         try:
             locations = self._session.call(request, timeout=timeout)
         except UnavailableError as error:
+            self._failed_at = time.monotonic()
             for file in files:
                 file.wait_reason, file.estimated_wait, file.looked_up_at = str(error), None, time.monotonic()
                 file.requires_current_state = False
