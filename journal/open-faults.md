@@ -3,7 +3,6 @@
 ## Wrong results and failed reads
 
 - Detection of workers that overwrite a file of the submit directory is an inference; see [worker results](worker-results.md).
-- A running agent that is cut off serves an archive file that was corrected meanwhile.
 - A snapshot rollback of a running etcd member, without a reboot, can lose commits while every holder is unreachable.
 - A mount that is short of CPU time under-counts waiting, so its notice can be late or missing.
 - A job with tasks stays `running` long after its site is destroyed.
