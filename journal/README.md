@@ -43,6 +43,7 @@ One entry for each design decision, with its options, numbers and failures. Star
 | [hot-files](hot-files.md) | One small file with hundreds of readers |
 | [job-environments](job-environments.md) | Job environments |
 | [job-inputs](job-inputs.md) | Secondary datasets, dependencies and exclusions |
+| [sharing-and-quotas](sharing-and-quotas.md) | Sharing and quotas |
 | [missed-faults](missed-faults.md) | What the random checks missed |
 | [monitoring](monitoring.md) | Where metrics and the status page are served |
 | [mount](mount.md) | The mount |

@@ -9,6 +9,7 @@ import click
 
 from costage.cli._files import allow_incomplete_option
 from costage.client.client import Client
+from costage.model.processes import raise_descriptor_limit
 
 
 @click.command("mount")
@@ -25,6 +26,7 @@ def command(directory: str, allow_incomplete: bool, **options: Any) -> None:
 
     # NumPy only sorts and searches here, and its idle BLAS threads would spin for 0.5 s of CPU time.
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
+    raise_descriptor_limit()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with contextlib.suppress(KeyboardInterrupt):
         serve_mount(Client(allow_incomplete=allow_incomplete), directory, **options)

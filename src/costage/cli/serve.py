@@ -7,7 +7,6 @@ import importlib
 import json
 import logging
 import os
-import resource
 import signal
 import socket
 from collections.abc import Coroutine
@@ -20,6 +19,7 @@ import uvloop
 from costage.model.config import load_config, split_address
 from costage.model.durable import create_directory
 from costage.model.errors import UsageError
+from costage.model.processes import raise_descriptor_limit
 from costage.model.roles import get_roles
 from costage.protocol.rpc_base import current_request_id
 
@@ -119,9 +119,7 @@ def command(role: str, config_path: Path, name: str | None, log_level: str) -> N
     handler.setFormatter(JsonFormatter(name))
     logging.basicConfig(level=log_level.upper(), handlers=[handler])
     logging.captureWarnings(True)
-    # The usual soft limit of 1,024 descriptors is below one connection a worker.
-    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    raise_descriptor_limit()
     _restrict_data_directory(config_path, role, name)
     service_module = importlib.import_module(SERVICE_MODULES[role])
     uvloop.run(_run_until_signal(service_module.run_service(config_path, name)))

@@ -2,13 +2,13 @@
 
 import fcntl
 import os
-import resource
 import select
 import signal
 import sys
 from contextlib import suppress
 
 from costage.model.linux import become_subreaper
+from costage.model.processes import raise_descriptor_limit
 from costage.testbed import control, linux
 from costage.testbed.configuration import DirectoryLayout
 from costage.testbed.network import find_shaping_obstacle
@@ -24,8 +24,7 @@ def run_supervisor(layout: DirectoryLayout, is_shaped: bool, owner_pid: int) -> 
         sys.exit(f"a testbed is already running in {layout.root}")
     owner_descriptors = [os.pidfd_open(owner_pid)] if owner_pid else []
     signal.signal(signal.SIGTERM, lambda *_: sys.exit())
-    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    raise_descriptor_limit()
     become_subreaper()
     with control.open_listener(layout.root) as listener:
         unshaped_reason = find_shaping_obstacle() if is_shaped else "as requested"

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import msgspec
 
+from costage.model.processes import raise_descriptor_limit
 from costage.worker.job_directory import JobDirectory, Launch, Share
 from costage.worker.supervisor import Supervisor
 
@@ -35,9 +36,7 @@ def main() -> None:
     launch.environment.update({name: os.environ[name] for name in os.environ if name.startswith(_ALLOCATION_PREFIXES)})
     # The client library, which saves the outputs, finds its configuration and the job's token here.
     os.environ.update(launch.environment)
-    # Each share holds three descriptors.
-    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    raise_descriptor_limit()
     _raise_stack_limit(launch)
     if launch.supervisor_width:
         rank = sys.argv[2]

@@ -13,8 +13,8 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
+from costage.model.processes import list_descendants, list_process_directory, read_process_link
 from costage.worker.inotify import IN_CLOSE_WRITE, IN_CREATE, IN_ISDIR, IN_MOVED_TO, Inotify
-from costage.worker.process_tree import list_descendants, list_process_directory
 
 MAX_DIRECTORY_COUNT = 256
 _SAMPLE_SIZE = 1 << 16
@@ -118,9 +118,9 @@ def _is_ignored(name: str) -> bool:
 
 
 def _is_open_in_descendant(path: Path) -> bool:
-    for process_id in list_descendants(os.getpid()):
-        for number in list_process_directory(process_id, "fd"):
-            with contextlib.suppress(OSError):
-                if os.readlink(f"/proc/{process_id}/fd/{number}") == os.path.realpath(path):
-                    return True
-    return False
+    target = os.path.realpath(path)
+    return any(
+        read_process_link(process_id, f"fd/{number}") == target
+        for process_id in list_descendants(os.getpid())
+        for number in list_process_directory(process_id, "fd")
+    )

@@ -1,34 +1,11 @@
-"""Finds and signals the descendants of a process, whatever their process group or session."""
+"""Signals the descendants of a process, whatever their process group or session."""
 
 import contextlib
 import os
 import signal
 from collections.abc import Callable, Iterable
-from pathlib import Path
 
-
-def read_process_file(process_id: int, name: str) -> bytes:
-    """Return nothing for a process that has ended, or that belongs to another account."""
-    try:
-        return Path(f"/proc/{process_id}/{name}").read_bytes()
-    except OSError:
-        return b""
-
-
-def list_process_directory(process_id: int, name: str) -> list[str]:
-    try:
-        return os.listdir(f"/proc/{process_id}/{name}")
-    except OSError:
-        return []
-
-
-def list_descendants(root_id: int) -> list[int]:
-    """Return parents before their children."""
-    process_ids = [root_id]
-    for process_id in process_ids:
-        for thread_id in list_process_directory(process_id, "task"):
-            process_ids += map(int, read_process_file(process_id, f"task/{thread_id}/children").split())
-    return process_ids[1:]
+from costage.model.processes import list_descendants
 
 
 def signal_processes(process_ids: Iterable[int], signal_number: int) -> None:

@@ -2,7 +2,6 @@
 
 import contextlib
 import os
-import re
 import resource
 import selectors
 import signal
@@ -14,15 +13,17 @@ from typing import BinaryIO
 import msgspec
 
 from costage.model.linux import become_subreaper, set_parent_death_signal
-from costage.worker.errors import ShareError
-from costage.worker.log import ErrorLog, OutputLog
-from costage.worker.process_tree import (
-    kill_descendants,
+from costage.model.processes import (
+    get_program_name,
+    is_write_descriptor,
     list_descendants,
     list_process_directory,
     read_process_file,
-    signal_processes,
+    read_process_link,
 )
+from costage.worker.errors import ShareError
+from costage.worker.log import ErrorLog, OutputLog
+from costage.worker.process_tree import kill_descendants, signal_processes
 
 DRAIN_TIMEOUT = 1.0
 """How long a descendant, such as `tee`, may keep writing after its command has failed."""
@@ -177,14 +178,14 @@ class _RunningCommand:
         private_directory = os.path.realpath(request.directory) if request.is_directory_private else None
         remaining_time = DESCENDANT_TIMEOUT
         while self._has_children and not self._process.returncode:
-            process_ids = [item for item in list_descendants(os.getpid()) if _get_program_name(item) != "sleep"]
+            process_ids = [item for item in list_descendants(os.getpid()) if get_program_name(item) != "sleep"]
             writer_ids = [item for item in process_ids if _may_write(item, self._stdout_name, private_directory)]
             if not writer_ids and (remaining_time <= 0 or all(map(_is_daemon, process_ids))):
                 return
             if remaining_time <= 0:
                 raise ShareError(
                     "background_process",
-                    f"{_get_program_name(writer_ids[0])!r} could still write output {DESCENDANT_TIMEOUT:g} s after the "
+                    f"{get_program_name(writer_ids[0])!r} could still write output {DESCENDANT_TIMEOUT:g} s after the "
                     "command had exited, and was killed: wait for background processes, or end them",
                 )
             self.wait_for_children(_POLL_INTERVAL)
@@ -196,19 +197,8 @@ class _RunningCommand:
                 )
 
 
-def _read_process_link(process_id: int, name: str) -> str:
-    try:
-        return os.readlink(f"/proc/{process_id}/{name}")
-    except OSError:
-        return ""
-
-
-def _get_program_name(process_id: int) -> str:
-    return read_process_file(process_id, "comm").decode(errors="replace").strip()
-
-
 def _is_daemon(process_id: int) -> bool:
-    return _read_process_link(process_id, "cwd") == "/"
+    return read_process_link(process_id, "cwd") == "/"
 
 
 def _waits_for_mount(process_id: int) -> bool:
@@ -216,13 +206,12 @@ def _waits_for_mount(process_id: int) -> bool:
 
 
 def _may_write(process_id: int, stdout_name: str, private_directory: str | None) -> bool:
-    if private_directory and Path(_read_process_link(process_id, "cwd")).is_relative_to(private_directory):
+    if private_directory and Path(read_process_link(process_id, "cwd")).is_relative_to(private_directory):
         return True
     for number in list_process_directory(process_id, "fd"):
-        target = _read_process_link(process_id, f"fd/{number}")
-        flags = re.search(rb"flags:\t(\d+)", read_process_file(process_id, f"fdinfo/{number}"))
+        target = read_process_link(process_id, f"fd/{number}")
         is_file = target.startswith("/") and not target.startswith(("/dev/", "/memfd:")) and not _is_daemon(process_id)
         is_output = "/outputs/" in target or (private_directory and Path(target).is_relative_to(private_directory))
-        if flags and int(flags[1], 8) & os.O_ACCMODE and (target == stdout_name or is_file or is_output):
+        if (target == stdout_name or is_file or is_output) and is_write_descriptor(process_id, number):
             return True
     return _waits_for_mount(process_id)

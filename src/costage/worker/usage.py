@@ -2,14 +2,12 @@
 
 import mmap
 import os
-import re
 from typing import NamedTuple
 
-from costage.worker.process_tree import list_descendants, read_process_file
+from costage.model.processes import list_descendants, read_named_fields, read_stat_fields
 
-# The indexes of the fields of proc_pid_stat(5) that follow the program's name.
-_STATE, _RESIDENT_PAGE_COUNT = 0, 21
-_CPU_TIMES, _CHILD_CPU_TIMES = slice(11, 15), slice(13, 15)
+_STATE, _RESIDENT_PAGE_COUNT = 3, 24
+_CPU_TIMES, _CHILD_CPU_TIMES = range(14, 18), range(16, 18)
 
 
 class ProcessUsage(NamedTuple):
@@ -20,19 +18,15 @@ class ProcessUsage(NamedTuple):
     stopped_ids: frozenset[int]
 
 
-def _read_status_fields(process_id: int) -> list[bytes]:
-    return read_process_file(process_id, "stat").rpartition(b")")[2].split()
-
-
 def measure_descendants(reaper_id: int) -> ProcessUsage:
     # Parents are read first, so a process that is reaped meanwhile is not counted twice.
-    tick_count = sum(map(int, _read_status_fields(reaper_id)[_CHILD_CPU_TIMES]))
+    tick_count = sum(int(value) for number, value in read_stat_fields(reaper_id).items() if number in _CHILD_CPU_TIMES)
     resident_size, peak_sizes, stopped_ids = 0, [0], set()
     for process_id in list_descendants(reaper_id):
-        if fields := _read_status_fields(process_id):
-            tick_count += sum(map(int, fields[_CPU_TIMES]))
+        if fields := read_stat_fields(process_id):
+            tick_count += sum(int(fields[number]) for number in _CPU_TIMES)
             resident_size += int(fields[_RESIDENT_PAGE_COUNT]) * mmap.PAGESIZE
-            peak_sizes += map(int, re.findall(rb"^VmHWM:\s+(\d+) kB", read_process_file(process_id, "status"), re.M))
+            peak_sizes.append(int(read_named_fields(process_id, "status").get(b"VmHWM", 0)))
             if fields[_STATE] == b"T":
                 stopped_ids.add(process_id)
     memory_size = max(resident_size, max(peak_sizes) * 1024)

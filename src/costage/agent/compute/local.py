@@ -14,8 +14,9 @@ from costage.agent.compute.accounts import Account
 from costage.agent.compute.backend import Allocation, Interruption, build_supervisor_command
 from costage.agent.compute.directories import commit_handle
 from costage.model.config import AbsolutePath, Section
+from costage.model.processes import list_descendants, parse_stat_fields, read_process_file
 from costage.worker.job_directory import JobDirectory
-from costage.worker.process_tree import kill_processes, list_descendants, read_process_file
+from costage.worker.process_tree import kill_processes
 
 # Waits until the agent closes standard input or dies, and starts the supervisor only if the handle names this process.
 _GATE_SCRIPT = 'read -r _; read -r id _ <"$0" && [ "$id" = $$ ] && exec >"$1" 2>&1 && shift && exec "$@"'
@@ -32,7 +33,7 @@ class LocalOptions(Section, frozen=True):
 def _build_handle(process_id: int) -> str | None:
     """Return a text that no other process, before or after a reboot, shares; None if the process does not exist."""
     try:
-        start_time = Path(f"/proc/{process_id}/stat").read_bytes().rpartition(b")")[2].split()[19].decode()
+        start_time = parse_stat_fields(Path(f"/proc/{process_id}/stat").read_bytes())[22].decode()
     except (FileNotFoundError, ProcessLookupError):
         return None
     return f"{process_id} {start_time} {_read_boot_id()}"
