@@ -7,7 +7,7 @@ from statistics import mean
 from benchmarks.goodput.options import add_workload_options, build_workload
 from benchmarks.goodput.record import RunRecord
 from benchmarks.goodput.report import build_report, format_report, get_percentile
-from benchmarks.simulation.runner import DISK_EFFICIENCY, Simulation
+from benchmarks.simulation.runner import DataPath, Simulation
 from benchmarks.simulation.tape import MountPolicy
 
 
@@ -37,12 +37,14 @@ def main() -> int:
     parser.add_argument(
         "--shared-library", action="store_true", help="put the drives in a library that mounts like CTA"
     )
-    parser.add_argument("--disk-efficiency", type=float, default=DISK_EFFICIENCY, help="of a disk's streaming rate")
+    for name, default in DataPath._field_defaults.items():
+        parser.add_argument(f"--{name.replace('_', '-')}", type=float, default=default, help="see docs/sizing.md")
     options = parser.parse_args()
-    if not 0 < options.disk_efficiency <= 1:
-        parser.error(f"invalid --disk-efficiency {options.disk_efficiency}: expected more than 0 and at most 1")
+    data_path = DataPath(*(getattr(options, name) for name in DataPath._fields))
+    if not all(0 < efficiency <= 1 for efficiency in data_path):
+        parser.error(f"invalid efficiency in {data_path}: expected more than 0 and at most 1")
     mount_policy = MountPolicy() if options.shared_library else None
-    simulation = Simulation(build_workload(parser, options), mount_policy, options.disk_efficiency)
+    simulation = Simulation(build_workload(parser, options), mount_policy, data_path)
     record = simulation.run_workload()
     report = build_report(record)
     print(format_report(report), format_turnarounds(record, simulation.cold_names), sep="\n")

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from benchmarks.goodput.workload import File
 from benchmarks.simulation.jobs import JobProfile, JobRun
 from benchmarks.simulation.network import LinkKey, NetworkModel
+from benchmarks.simulation.outputs import OutputModel
 from benchmarks.simulation.sites import SiteModel
 from benchmarks.simulation.tape import Drive, LibraryMoverModel, MountPolicy, MoverModel, SharedLibrary
 from costage.broker.core import BrokerCore
@@ -42,7 +43,7 @@ class ClusterModel:
     def __init__(self, config: ClusterConfig, files: Iterable[File], mount_policy: MountPolicy | None = None) -> None:
         self.config, tape = config, config.tape
         self._catalog = Catalog()
-        generator = random.Random(0)
+        generator, files = random.Random(0), list(files)
         self._catalog.add_files(
             FileInfo(index, file.path, file.size, generator.getrandbits(63), "adler32:1", file.cartridge, file.position)
             for index, file in enumerate(files)
@@ -50,7 +51,9 @@ class ClusterModel:
         self.now = START_TIME
         self.slices_per_step = 3
         self.state = ClusterState()
+        self.state.next_file_id = len(files)
         self.network = NetworkModel(self.config)
+        self.outputs = OutputModel(config, self.state, self.network, self.call)
         self.tape_log: list[dict[str, Any]] = []
         self.sites = {
             item.site: SiteModel(item.site, self.config, self.state, self.network) for item in self.config.agents
@@ -145,6 +148,7 @@ class ClusterModel:
         self.network.advance(TIME_STEP, read_rates, {name: site.spare_rate for name, site in self.sites.items()})
         if self.has_leader:
             self._send_reports(sites)
+            self.outputs.send_requests()
             for _ in range(self.slices_per_step):
                 self.run_tick()
                 if not self.core.scheduler.is_planning:
@@ -180,9 +184,7 @@ class ClusterModel:
                 and plan.site not in self.unreachable
                 and (job_id, plan.attempt) not in self.sites[plan.site].runs
             ):
-                others = sorted({server.site for server in self.config.servers} - {plan.site})
-                output_link = plan.site, min(others, key=lambda site: self.config.get_distance(plan.site, site))
-                self.runs[job_id] = JobRun(self.state, plan, self.profiles[job_id], self.network, output_link)
+                self.runs[job_id] = JobRun(self.state, plan, self.profiles[job_id], self.outputs)
                 self.sites[plan.site].runs[job_id, plan.attempt] = self.runs[job_id]
 
     def _is_report_due(self, name: str, has_news: bool) -> bool:

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from benchmarks.simulation.network import LinkKey, NetworkModel, Transfer
+from benchmarks.simulation.outputs import OutputModel
 from costage.model.jobs import JobPlan, JobState, Notice, NoticeKind, find_stop_notice
 from costage.model.records import ReplicaState
 from costage.model.state import ClusterState
@@ -29,6 +29,8 @@ class JobProfile(NamedTuple):
     remote_wait_time: float = 0.0
     """The wait of a share whose first file is remote. The first data of a task is loaded ahead."""
     starvation_timeout: float = math.inf
+    wait_fraction: float = 0.0
+    """The part of its time that a worker waits for the read path although disks and links keep up."""
 
 
 @dataclass
@@ -42,11 +44,8 @@ class TaskRun:
 
 
 class JobRun:
-    def __init__(
-        self, state: ClusterState, plan: JobPlan, profile: JobProfile, network: NetworkModel, output_link: LinkKey
-    ) -> None:
-        self._state, self.plan, self.profile = state, plan, profile
-        self._network, self._output_link = network, output_link
+    def __init__(self, state: ClusterState, plan: JobPlan, profile: JobProfile, outputs: OutputModel) -> None:
+        self._state, self.plan, self.profile, self._outputs = state, plan, profile, outputs
         self._job = state.jobs[plan.job_id]
         self._unstarted = set(list_unfinished_tasks(self._job, state.job_statuses[plan.job_id]))
         self._startable = sorted(self._unstarted, reverse=True)
@@ -112,6 +111,7 @@ class JobRun:
 
     def advance(self, now: float, duration: float, speed: float) -> None:
         """Run from `now` for `duration`, in which the workers get `speed` of the data rate that they need."""
+        speed *= 1 - self.profile.wait_fraction
         self._starved_time = (self._starved_time + duration) * (speed < 0.5)
         if self._starved_time > self.profile.starvation_timeout and not self._notices:
             self._notices = (Notice(NoticeKind.REVOKED, "starved", f"a worker got {speed:.0%} of its rate"),)
@@ -134,9 +134,8 @@ class JobRun:
             if is_last and self.state is JobState.RUNNING:
                 self.state = JobState.COMPLETED
 
-        if size := self.profile.output_fraction * self.profile.task_sizes[index]:
-            self._network.writes[self.plan.site, self.plan.site].append(Transfer(size, lambda: None))
-            self._network.writes[self._output_link].append(Transfer(size, finish_task))
+        if size := int(self.profile.output_fraction * self.profile.task_sizes[index]):
+            self._outputs.save_output(self.plan, size, finish_task)
         else:
             finish_task()
 

@@ -2,7 +2,7 @@
 
 import math
 from collections import deque
-from typing import Any
+from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
@@ -21,14 +21,23 @@ REMOTE_WAIT_TIME = 0.2
 STORAGE_LATENCY = 0.7
 FAILOVER_TIME = 4.0
 STARVATION_TIMEOUT = 10.0
-LINK_EFFICIENCY = 0.85
-DISK_EFFICIENCY = 0.85
 FILL_FRACTION = 0.25
 """The part of a site's interfaces that fills may use."""
 TIMEOUT_FACTOR = 8
 """A job that is unfinished after this many nominal durations is given up."""
 _MAX_MODEL_DURATION = 6048.0
 """A longer workload runs on a faster clock, on which each latency of the control plane counts as many times more."""
+
+
+class DataPath(NamedTuple):
+    """The simulation moves no bytes, so what the data path delivers is an input, which a real run must supply."""
+
+    disk_efficiency: float = 0.85
+    """The part of its streaming rate that a busy disk delivers."""
+    link_efficiency: float = 0.85
+    """The part of a link's unreserved rate that transfers get."""
+    scan_efficiency: float = 1.0
+    """The part of its time in which a scanning worker does not wait, while disks and links keep up."""
 
 
 def _accelerate_config(config: ClusterConfig, factor: float) -> ClusterConfig:
@@ -53,17 +62,21 @@ def _accelerate_config(config: ClusterConfig, factor: float) -> ClusterConfig:
 
 class Simulation:
     def __init__(
-        self, workload: Workload, mount_policy: MountPolicy | None = None, disk_efficiency: float = DISK_EFFICIENCY
+        self, workload: Workload, mount_policy: MountPolicy | None = None, data_path: DataPath | None = None
     ) -> None:
         self._workload = workload
+        self._data_path = data_path = data_path or DataPath()
         self._factor = factor = max(workload.parameters.nominal_duration / _MAX_MODEL_DURATION, 1)
         config = _accelerate_config(build_model_config(workload.topology), factor)
         mount_policy = mount_policy and mount_policy._replace(min_age=mount_policy.min_age / factor)
         self.model = model = ClusterModel(config, workload.files, mount_policy)
-        model.network.latency, model.network.efficiency = STORAGE_LATENCY / factor, LINK_EFFICIENCY
+        model.network.latency, model.network.efficiency = STORAGE_LATENCY / factor, data_path.link_efficiency
+        model.outputs.uses_space = factor == 1
         model.slices_per_step = round(model.slices_per_step * factor)
         for name, site in model.sites.items():
-            site.disk_rate = disk_efficiency * DISK_RATE * factor if workload.parameters.disks_per_host else None
+            site.disk_rate = (
+                data_path.disk_efficiency * DISK_RATE * factor if workload.parameters.disks_per_host else None
+            )
             model.network.fill_rates[name] = FILL_FRACTION * sum(
                 each.rate for each in config.servers if each.site == name
             )
@@ -131,6 +144,7 @@ class Simulation:
             startup_time=STARTUP_TIME / factor,
             remote_wait_time=REMOTE_WAIT_TIME / factor,
             starvation_timeout=STARVATION_TIMEOUT / factor,
+            wait_fraction=(1 - self._data_path.scan_efficiency) * (job.pattern == "scan"),
         )
         result.job_id = view.id
         result.first_estimated_start = view.estimated_start and self._convert_time(view.estimated_start)
