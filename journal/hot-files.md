@@ -23,3 +23,9 @@ storing server sends `r` copies and each relay `n / r`, so clients choose among 
 
 The costs: one more hop for a relay's first reader, and about 2 s before a reader abandons a mute relay, because the
 storing server looks idle to each client and an early hedge would bring all of them back to it.
+
+## After the rewrite
+
+[Relays were deleted](one-read-ahead.md), and the preference for the parity copy was lost with them. It is back: a worker's index
+selects among the copies of a stripe with one data block. A random choice would also spread clients outside jobs, but would make it a matter
+of chance whether a single reader finds a corrupt data block.

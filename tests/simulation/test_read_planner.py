@@ -128,6 +128,16 @@ def test_disk_that_reports_a_low_rate_gets_no_further_load_or_read(runs):
     assert not straggler.loads and not straggler.sent_bytes
 
 
+@pytest.mark.parametrize("fault", ["killed", "mute", "erased"])
+def test_random_reads_around_a_failed_server_fetch_only_their_pages_of_k_blocks(fault):
+    simulator, length, expected_size = ReadSimulator({"east": 12}), BLOCK_SIZE // 8, 0
+    simulator.get_server(3).fault = fault
+    for offset in random.Random(0).sample(range(0, 8 * BLOCK_SIZE, length), 64):
+        assert simulator.read_parts([(offset // BLOCK_SIZE, ((offset % BLOCK_SIZE, length),))]) < 0.1
+        expected_size += length * (8 if offset // BLOCK_SIZE == 3 else 1)
+        assert sum(server.sent_bytes for server in simulator.servers.values()) == expected_size
+
+
 def test_uniform_slowdown_does_not_multiply_the_load():
     simulator = ReadSimulator({"east": 12})
     for server in simulator.servers.values():

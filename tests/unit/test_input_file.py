@@ -188,6 +188,24 @@ def test_random_reads_cause_no_read_ahead(session):
     assert count_sent_bytes(session) - initial_bytes < 1.35 * 200 * 30000
 
 
+def test_readers_of_a_small_file_spread_over_its_copies_and_survive_the_loss_of_its_server(session, monkeypatch):
+    def read_as_new_workers(count):
+        for index in range(count):
+            monkeypatch.setattr(session, "key", object())
+            monkeypatch.setenv("COSTAGE_WORKER_INDEX", str(index))
+            with open_input(session, "/data/hot", timeout=20) as file:
+                assert file.pread(5000, 10) + file.read() == content[5000:5010] + content
+
+    key = session.store_file("/data/hot", content := CONTENT[:200_000])
+    names = [LAYOUT.get_server(key.content_id, number) for number in (0, -1)]
+    initial_sizes = {name: count_sent_bytes(session, [name]) for name in names}
+    read_as_new_workers(60)
+    for name in names:
+        assert 10 * len(content) < count_sent_bytes(session, [name]) - initial_sizes[name] < 40 * len(content)
+    session.run_coroutine(session.servers.get_admin(names[0]).delete_pieces([key]))
+    read_as_new_workers(5)
+
+
 def test_timeout_names_the_servers_and_the_read_resumes_when_they_return(session):
     names = LAYOUT.servers[:2]
     for name in names:

@@ -1,6 +1,7 @@
 """The choice among the ways to obtain a data block: directly or by decoding, from one site or several. Sans-I/O."""
 
 import math
+import os
 from collections.abc import Iterator, Mapping
 
 from costage.transfer.connection import ServerEndpoint
@@ -30,6 +31,7 @@ class RouteFinder:
         self.servers: dict[str, ServerHealth] = {}
         self.avoided_servers: dict[str, ServerEndpoint] = {}
         """The unhealthy servers that a choice has met. The planner takes them out, and pings them."""
+        self._copy_index = int(os.environ.get("COSTAGE_WORKER_INDEX", "0"))
 
     def get_health(self, server: ServerEndpoint) -> ServerHealth:
         if (health := self.servers.get(server.name)) is None:
@@ -47,7 +49,7 @@ class RouteFinder:
         """Return the cheapest route, and whether all of its servers are healthy. A healthy `current` route is kept."""
         if not read.file.replicas:
             return None, False
-        route = current or Route((find_source(read.file, read.file.replicas[0], number),), 0.0)
+        route = current or self._find_direct_route(read.file, number)
         cost = max([self._get_cost(now, read, source, balances_disks) for source in route.sources])
         if cost > _PARITY_COST:
             for other_cost, other in self._iterate_routes(now, read, number, balances_disks):
@@ -69,6 +71,14 @@ class RouteFinder:
                 elif failure := file.block_failures.get((name, other_number)):
                     causes.append(str(failure.error))
         return causes
+
+    def _find_direct_route(self, file: SourceFile, number: int) -> Route:
+        """Each parity block can replace a stripe's only data block, so a job's workers divide among them."""
+        layout = file.replicas[0].layout
+        if layout.data_count == 1 or file.size <= file.block_size:
+            numbers = layout.list_stripe_blocks(file.size, layout.get_stripe_index(number))
+            number = numbers[self._copy_index % len(numbers)]
+        return Route((find_source(file, file.replicas[0], number),), 0.0)
 
     def _get_cost(self, now: float, read: Read, source: Source, balances_disks: bool) -> float:
         file = read.file
