@@ -48,6 +48,7 @@ One entry for each design decision, with its options, numbers and failures. Star
 | [monitoring](monitoring.md) | Where metrics and the status page are served |
 | [mount](mount.md) | The mount |
 | [one-read-ahead](one-read-ahead.md) | One read-ahead for every scan |
+| [page-cache-fills](page-cache-fills.md) | How the mount fills the page cache |
 | [open-faults](open-faults.md) | Known faults and misses after the rewrites |
 | [parity-or-copies](parity-or-copies.md) | Parity or copies, and the block size |
 | [planning-slices](planning-slices.md) | Planning in short slices |

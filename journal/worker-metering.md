@@ -40,4 +40,18 @@ first file that no live process has locked.
 - With only the client library's waits counted, those 20 workers got 2.4 of 50 MB/s and no notice. Adding the time in the mount's
   handlers changed nothing: a saturated mount's requests seem to wait for the GIL before their handlers. Each request is now also charged
   the recent wake-up delay of the counter thread. On 8,000 files that gave a notice with the true rate, but only after 21 s, and it
-  stated 51% of waiting for workers that do little else. The waiting on a saturated mount is still underestimated.
+  stated 51% of waiting for workers that do little else.
+
+## A mount that is short of CPU time
+
+A mount that ran for 2 ms in every 100 gave no notice in 25 s. Its wake-up delay was a mean, charged to every request, while one request
+in each period took the whole pause.
+
+| Option | Assessment |
+| --- | --- |
+| Probe requests from outside | Also a mean. |
+| Charge the run-queue delay of the mount's threads | It counts read-ahead's delays, for which no worker waits. |
+| **Sample the callers' `wchan`, 40 times a second** | It observes the wait itself. The same test gets its notice after the first window. |
+
+The mount publishes which threads read from it last, and which are inside a handler, where it does the counting. Only workers below
+90% of their rate are sampled. The wake-up delay is deleted.

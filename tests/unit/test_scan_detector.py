@@ -65,8 +65,7 @@ def test_reads_that_are_several_seeks_apart_are_no_scan():
 @pytest.mark.parametrize("coverage", [0.1, 0.35, 1.0])
 def test_holes_in_the_page_cache_keep_the_scan_near_its_reader_with_few_requests(coverage):
     detector, hole_sizes, block = ScanDetector(FILE_SIZE), {}, bytes(BLOCK_SIZE)
-    executor = SimpleNamespace(submit=lambda function, *arguments: function(*arguments))
-    cache = SimpleNamespace(executor=executor)
+    cache = SimpleNamespace()
     cache.store_pages = lambda path, content_id, offset, data: hole_sizes.update([divmod(offset, BLOCK_SIZE)])
     sink = PageCacheSink(cache, "/data/a", 1)
     ranges, request_count, stored_count = list_sparse_ranges(coverage, FILE_SIZE // 2), 0, 0

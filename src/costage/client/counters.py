@@ -1,6 +1,7 @@
 """The shared memory through which the processes of one job on one machine exchange counters and notices."""
 
 import contextlib
+import enum
 import fcntl
 import hashlib
 import itertools
@@ -24,12 +25,21 @@ _ROOT = Path("/dev/shm")
 _PREFIX = "costage-counters-"
 _UNUSED_DIRECTORY_LIFETIME = 2 * SHORTFALL_WINDOW
 """Counters outlive their process, because the worker's next one continues its measurement window."""
-_UPDATED_AT, _DETAIL_AT, _DETAIL_CAUSE = range(TOTAL_COUNT, TOTAL_COUNT + 3)
-_DETAIL_OFFSET, _DETAIL_SIZE = 8 * (TOTAL_COUNT + 3), 1024
+_UPDATED_AT, _PROCESS_ID, _DETAIL_AT, _DETAIL_CAUSE, _FIRST_CALLER = range(TOTAL_COUNT, TOTAL_COUNT + 5)
+_CALLER_COUNT = 16
+_DETAIL_OFFSET, _DETAIL_SIZE = 8 * (_FIRST_CALLER + _CALLER_COUNT), 1024
 _FILE_SIZE = _DETAIL_OFFSET + _DETAIL_SIZE + HISTORY_SIZE
 _DETAIL_LIFETIME = 10.0
 
 _ValueT = TypeVar("_ValueT")
+
+
+class CallerState(enum.IntEnum):
+    """Of a thread that uses a mount, according to its latest request."""
+
+    IN_HANDLER = -1
+    WRITING = 0
+    READING = 1
 
 
 class Counters:
@@ -39,14 +49,23 @@ class Counters:
         self._memory = mmap.mmap(descriptor, _FILE_SIZE)
         self._values = memoryview(self._memory)[:_DETAIL_OFFSET].cast("d")
         self.totals = self._values[:TOTAL_COUNT]
+        self.caller_ids = self._values[_FIRST_CALLER:].cast("B").cast("q")
+        """The ids of the worker's threads that have used the mount last, each multiplied by its `CallerState`."""
         self.history = memoryview(self._memory)[-HISTORY_SIZE:]
 
     @property
     def updated_at(self) -> float:
         return self._values[_UPDATED_AT]
 
+    @property
+    def process_id(self) -> int:
+        return int(self._values[_PROCESS_ID])
+
     def record_heartbeat(self, now: float) -> None:
-        self._values[_UPDATED_AT] = now
+        self._values[_UPDATED_AT], self._values[_PROCESS_ID] = now, os.getpid()
+
+    def record_caller(self, thread_id: int, state: CallerState) -> None:
+        self.caller_ids[thread_id % _CALLER_COUNT] = thread_id * state
 
     def set_detail(self, now: float, cause: Cause, text: str) -> None:
         data = text.encode(errors="replace")[:_DETAIL_SIZE].ljust(_DETAIL_SIZE)

@@ -7,7 +7,6 @@ under `reserve()`, a process runs the same meter on its own counters, which cont
 import contextlib
 import copy
 import logging
-import math
 import os
 import threading
 import time
@@ -22,6 +21,7 @@ import msgspec
 from costage.client.counters import (
     COUNTER_DIRECTORY_VARIABLE,
     MOUNT_NAME,
+    CallerState,
     CounterDirectory,
     Counters,
     create_counter_directory,
@@ -42,7 +42,6 @@ MIN_ROUND_TRIP = 0.005
 """The plan's round trip inside a site. It covers the request handling in the client and the server."""
 MAX_REQUEST_SLACK = 2.0
 UPDATE_INTERVAL = 0.1
-_WAKE_DELAY_SMOOTHING = 0.1
 _REPORT_TIMEOUT = 0.5
 _FAILURE_REPORT_TIMEOUT = 10.0
 """Covers a failover to the agent of another site."""
@@ -65,9 +64,6 @@ class ReservationMonitor:
         self.round_trip = MIN_ROUND_TRIP
         self.version = -1
         """Changes whenever locations may have changed."""
-        self.wake_delay = 0.0
-        """The recent time for which a woken thread of this process has waited for a core and for the GIL."""
-        self._next_update_at = math.inf
         self._session = session
         self._policy = RevokePolicy.STOP
         self._notices: list[Notice] = []
@@ -138,6 +134,12 @@ class ReservationMonitor:
             with self._lock:
                 self._read_size += byte_count
                 self._get_recorder().record_bytes(time.monotonic(), byte_count, self.rate)
+
+    def record_caller(self, thread_id: int, state: CallerState) -> None:
+        """Tell the supervisor which thread of the calling worker may be waiting for this process, the job's mount."""
+        if self._is_supervised:
+            with self._lock:
+                self._get_recorder().counters.record_caller(thread_id, state)
 
     @contextlib.contextmanager
     def measure_wait(self, wait: Wait) -> Iterator[None]:
@@ -213,8 +215,6 @@ class ReservationMonitor:
         return counters
 
     def _update_counters(self) -> float:
-        delay = min(max(time.monotonic() - self._next_update_at, 0.0), UPDATE_INTERVAL)
-        self.wake_delay += _WAKE_DELAY_SMOOTHING * (delay - self.wake_delay)
         with self._lock:
             now = time.monotonic()
             for recorder in self._recorders.values():
@@ -225,7 +225,6 @@ class ReservationMonitor:
                 self._directory.record_use()
             self._receive_local_notices()
             self._check_meters(now)
-        self._next_update_at = time.monotonic() + UPDATE_INTERVAL
         return UPDATE_INTERVAL
 
     def _receive_local_notices(self) -> None:

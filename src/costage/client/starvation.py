@@ -35,7 +35,7 @@ _DESCRIPTIONS = {
     Cause.DATA: "slow or unreachable block servers",
     Cause.LOOKUP: "an agent to answer a lookup",
     Cause.MOUNT: "its mount process, which was not responding",
-    Cause.ROUND_TRIP: "the round trips of opens and of random reads, which read-ahead cannot predict",
+    Cause.ROUND_TRIP: "the round trips of opens, of random reads that read-ahead cannot predict, or to a busy mount",
     Cause.UNRESERVED: "a path outside the job's dataset, which has no reservation without --secondary",
 }
 _REASON_CODES = {Cause.ROUND_TRIP: "round_trips", Cause.UNRESERVED: "unreserved_read"}

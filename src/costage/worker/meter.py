@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import os
+import random
 import shutil
 import threading
 import time
@@ -14,6 +15,7 @@ from costage.client.counters import MOUNT_NAME, Counters, create_counter_directo
 from costage.client.starvation import (
     FAULT_CAUSES,
     SAMPLE_INTERVAL,
+    SHORTFALL_FRACTION,
     TOTAL_COUNT,
     Cause,
     RateMeter,
@@ -24,12 +26,15 @@ from costage.client.starvation import (
 from costage.model.jobs import Notice, NoticeKind, WorkerUsage, find_stop_notice
 from costage.protocol.worker_api import Reservation
 from costage.worker.job_directory import Share
+from costage.worker.mount_waits import is_waiting_for_mount
 from costage.worker.report import REPORT_INTERVAL, SupervisorReport, write_report
 from costage.worker.usage import measure_descendants
 
 _HEARTBEAT_TIMEOUT = 0.4
 _MOUNT_START_TIME = 20.0
 """Until the mount's first heartbeat. Its imports may come from a cold network file system."""
+_OBSERVATION_INTERVAL = 0.025
+"""The mean. 400 observations give the waiting in a starvation window with a standard error of at most 2.5%."""
 _STOPPED_REPORT_COUNT = 5
 _ZERO_TOTALS = (0.0,) * TOTAL_COUNT
 
@@ -42,6 +47,9 @@ class _Worker:
         self.totals: Totals = _ZERO_TOTALS
         self.process_totals: dict[Counters, Totals] = {}
         """As of the previous sample."""
+        self.recent_rate = 0.0
+        self.observed_wait_time = 0.0
+        """For its mount, outside the mount's handlers. It is not in `totals` yet."""
 
     def take_sample(self, duration: float, is_mount_stalled: bool) -> None:
         # Requests for a stalled mount wait in the kernel, where no process counts them.
@@ -51,7 +59,12 @@ class _Worker:
         for counters, previous_totals in self.process_totals.items():
             self.process_totals[counters] = list(counters.totals)
             increments.append(subtract_totals(self.process_totals[counters], previous_totals))
-        self.totals = add_increments(self.totals, increments, duration)
+        totals = list(add_increments(self.totals, increments, duration))
+        read_size, *wait_times = subtract_totals(totals, self.totals)
+        added_time = min(self.observed_wait_time, max(duration - sum(wait_times), 0.0))
+        totals[Cause.ROUND_TRIP] += added_time
+        self.observed_wait_time = min(self.observed_wait_time - added_time, duration)
+        self.totals, self.recent_rate = totals, read_size / duration
 
     def get_detail(self, now: float, cause: Cause) -> str:
         return max((counters.get_detail(now, cause) for counters in self.process_totals), key=len, default="")
@@ -89,6 +102,7 @@ class SupervisorMeter:
         self._sequences = itertools.count()
         self._mounts: dict[int, tuple[int, Callable[[], bool]]] = {}
         self._first_heartbeat_deadline = 0.0
+        self._observed_at = time.monotonic()
         self._is_closed = threading.Event()
         self._thread = threading.Thread(target=self._take_samples, name="costage-meter", daemon=True)
 
@@ -128,7 +142,7 @@ class SupervisorMeter:
         sampled_at = reported_at = time.monotonic()
         is_closed = False
         while not is_closed:
-            is_closed = self._is_closed.wait(SAMPLE_INTERVAL - time.monotonic() % SAMPLE_INTERVAL)
+            is_closed = self._observe_until_next_sample()
             now, notice_count = time.monotonic(), len(self._notices)
             for notice in self.directory.read_new_notices():
                 self._record_notice(notice)
@@ -143,6 +157,28 @@ class SupervisorMeter:
                 reported_at = now
                 self._check_processes()
                 self._write_report()
+
+    def _observe_until_next_sample(self) -> bool:
+        """Return whether the meter is closed. Random intervals cannot follow the period of a CPU quota."""
+        end_time = (time.monotonic() // SAMPLE_INTERVAL + 1) * SAMPLE_INTERVAL
+        while (delay := end_time - time.monotonic()) > 0:
+            if self._is_closed.wait(
+                min(delay, random.uniform(0, 2 * _OBSERVATION_INTERVAL) if self._mounts else delay)
+            ):
+                return True
+            previous_time, self._observed_at = self._observed_at, time.monotonic()
+            self._observe_callers(min(self._observed_at - previous_time, SAMPLE_INTERVAL))
+        return False
+
+    def _observe_callers(self, duration: float) -> None:
+        min_rate = SHORTFALL_FRACTION * self._get_rate()
+        for share_index, (first_share_index, _) in list(self._mounts.items()):
+            heartbeat = self._counters.get(f"{MOUNT_NAME}{first_share_index}-0")
+            for worker in self._shares[share_index].workers:
+                if heartbeat and worker.recent_rate < min_rate:
+                    worker.observed_wait_time += duration * any(
+                        is_waiting_for_mount(each.caller_ids, heartbeat.process_id) for each in worker.process_totals
+                    )
 
     def _open_new_counters(self) -> None:
         for file_name in self.directory.list_file_names():

@@ -12,7 +12,6 @@ from pathlib import Path
 
 import msgspec
 
-from costage.model.linux import get_cached_file_identity
 from costage.protocol.worker_api import TaskStart
 from costage.worker.errors import ShareError
 
@@ -29,7 +28,6 @@ class Mount:
         # Not in the job directory: its recursive removal would enter a stale mount and remove the user's outputs.
         self.directory = tempfile.mkdtemp(prefix="costage-mount-")
         self._log_path = log_path
-        self._device_id: int | None = None
         with log_path.open("wb") as log:
             arguments = [sys.executable, "-I", "-m", "costage", "mount", self.directory, *options]
             self._process = subprocess.Popen(
@@ -53,7 +51,6 @@ class Mount:
         while not os.path.ismount(self.directory):
             raise_if_failed()
             time.sleep(_POLL_INTERVAL)
-        self._device_id, _ = get_cached_file_identity(self.directory)
 
     def is_running(self) -> bool:
         return self._process.poll() is None
@@ -68,10 +65,6 @@ class Mount:
         try:
             self._process.wait(UNMOUNT_TIMEOUT)
         except subprocess.TimeoutExpired:
-            # A thread that stores pages can wait in the kernel for a read that no thread is left to answer.
-            with contextlib.suppress(OSError):
-                if (device_id := get_cached_file_identity(self.directory)[0]) == self._device_id:
-                    Path(f"/sys/fs/fuse/connections/{os.minor(device_id)}/abort").write_text("1")
             self._process.kill()
         with contextlib.suppress(OSError):
             os.rmdir(self.directory)

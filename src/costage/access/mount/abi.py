@@ -53,7 +53,6 @@ FOPEN_NOFLUSH = 1 << 5
 FATTR_SIZE = 1 << 3
 FATTR_FH = 1 << 6
 RENAME_NOREPLACE = 1
-NOTIFY_STORE = 4
 
 IN_HEADER = Struct("=4xIQQ8xI4x")  # opcode, unique, nodeid, pid
 OUT_HEADER = Struct("=IiQ")  # len, error, unique
@@ -77,5 +76,4 @@ WRITE_FILE_FLAGS_IN = Struct("=32xI")
 TRANSFER_IN = Struct("=QQI20x")  # fh, offset and size of a read or a write
 GETXATTR_IN = SIZE_OUT = Struct("=I4x")  # size
 DIRENT = Struct("=QQII")  # ino, off, namelen, type
-NOTIFY_STORE_OUT = Struct("=QQI4x")  # nodeid, offset, size
 STATFS_OUT = Struct("=5Q3I28x")  # blocks, bfree, bavail, files, ffree, bsize, namelen, frsize

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from costage.access.mount.abi import Opcode
 from costage.access.mount.channel import Handler, Reply, Request
+from costage.client.counters import CallerState
 from costage.client.reservation_monitor import ReservationMonitor
 from costage.client.starvation import Cause
 from costage.client.wait_recorder import Wait
@@ -21,35 +22,46 @@ REVOKED_READ_DELAY = 60.0
 _READ_OPCODES = Opcode.LOOKUP, Opcode.READDIRPLUS, Opcode.OPEN, Opcode.READ
 _NAMING_OPCODES = Opcode.CREATE, Opcode.SETATTR, Opcode.RENAME, Opcode.RENAME2, Opcode.UNLINK, Opcode.RMDIR
 """Like an open, they may begin or remove an output, which belongs to the caller's task."""
+_WRITE_OPCODES = Opcode.WRITE, Opcode.FSYNC, Opcode.FLUSH
 _RESOURCE_ERRORS = errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.ENOSPC, errno.EIO
 _MAX_CACHED_THREAD_COUNT = 1024
 _MAX_UNSUPERVISED_WORKER_COUNT = 256
 
 
 class Callers:
-    def __init__(self, shares: Iterable[tuple[int, int, int]], monitor: ReservationMonitor) -> None:
-        """`shares` has the id of the common ancestor of a share's processes, its index, and its worker count."""
+    def __init__(self, shares: Iterable[tuple[int, int, int]], monitor: ReservationMonitor, requester_id: int) -> None:
+        """`shares` has the id of the common ancestor of a share's processes, its index, and its worker count.
+
+        No worker waits for the requests of the process `requester_id`.
+        """
+        self._requester_id = requester_id
         self._shares = {ancestor_id: (index, worker_count) for ancestor_id, index, worker_count in shares}
         self._monitor = monitor
         self._find_share = functools.lru_cache(_MAX_CACHED_THREAD_COUNT)(self._search_ancestors)
 
     def wrap_handlers(self, handlers: Mapping[int, Handler]) -> dict[int, Handler]:
-        return {
-            opcode: functools.partial(self._run_handler, handler)
-            if opcode in _READ_OPCODES + _NAMING_OPCODES
-            else handler
-            for opcode, handler in handlers.items()
-        }
+        wrappers = dict.fromkeys(_READ_OPCODES + _NAMING_OPCODES, self._run_handler)
+        wrappers |= dict.fromkeys(_WRITE_OPCODES, self._run_write_handler)
+        return {**handlers, **{opcode: functools.partial(wrappers[opcode], handlers[opcode]) for opcode in wrappers}}
 
-    def _run_handler(self, handler: Handler, request: Request) -> Reply | None:
+    def _run_write_handler(self, handler: Handler, request: Request) -> Reply | None:
+        self._set_current_worker(request)
+        self._monitor.record_caller(request.thread_id, CallerState.WRITING)
+        return handler(request)
+
+    def _set_current_worker(self, request: Request) -> None:
         # The kernel's read-ahead may outlive its caller.
         with contextlib.suppress(ProcessLookupError):
             current_worker.set(self._identify_worker(request.thread_id))
-        # In a saturated mount, a request waits longer for the GIL before its handler than in it.
-        sent_at = time.monotonic() - self._monitor.wake_delay
+
+    def _run_handler(self, handler: Handler, request: Request) -> Reply | None:
+        if request.thread_id == self._requester_id:
+            return handler(request)
+        self._set_current_worker(request)
+        self._monitor.record_caller(request.thread_id, CallerState.IN_HANDLER)
         try:
             # The caller also waits while the mount computes. A wait for the cluster inside it has its own cause.
-            with self._monitor.measure_wait(Wait(Cause.ROUND_TRIP, sent_at, 0.0, str)):
+            with self._monitor.measure_wait(Wait(Cause.ROUND_TRIP, time.monotonic(), 0.0, str)):
                 return handler(request)
         except ReservationRevokedError:
             time.sleep(REVOKED_READ_DELAY)
@@ -60,6 +72,8 @@ class Callers:
             if not isinstance(error, OSError) or error.errno in _RESOURCE_ERRORS:
                 self._monitor.record_read_failure(f"{Opcode(request.opcode).name} on the mount", error)
             raise
+        finally:
+            self._monitor.record_caller(request.thread_id, CallerState.READING)
 
     def _identify_worker(self, thread_id: int) -> WorkerId:
         if not self._shares:

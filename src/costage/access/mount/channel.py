@@ -11,7 +11,7 @@ import subprocess
 import threading
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from typing import NamedTuple
 
 from costage.access.mount import abi
@@ -79,14 +79,6 @@ def open_device(directory: str) -> Iterator[int]:
             subprocess.run([executable, "-u", "-q", "-z", "--", directory], stderr=subprocess.DEVNULL)
 
 
-def store_pages(descriptor: int, node_id: int, offset: int, data: Buffer) -> None:
-    """Put `data` into the page cache, unless the kernel has forgotten the node or the mount."""
-    body = abi.NOTIFY_STORE_OUT.pack(node_id, offset, len(data))
-    header = abi.OUT_HEADER.pack(abi.OUT_HEADER.size + len(body) + len(data), abi.NOTIFY_STORE, 0)
-    with suppress(OSError):
-        os.writev(descriptor, [header, body, data])
-
-
 class Channel:
     """The thread that receives a request answers it. Another listens meanwhile, so a blocked request delays no other.
 
@@ -95,8 +87,14 @@ class Channel:
     """
 
     def __init__(
-        self, descriptor: int, handlers: Mapping[int, Handler], on_lost_reply: Callable[[Request], None]
+        self,
+        descriptor: int,
+        handlers: Mapping[int, Handler],
+        on_lost_reply: Callable[[Request], None],
+        requester_id: int,
     ) -> None:
+        """The process `requester_id` fills the page cache, and does not count as a caller."""
+        self._requester_id = requester_id
         self._descriptor = descriptor
         self._handlers = {**handlers, Opcode.INTERRUPT: self._handle_interrupt}
         self._on_lost_reply = on_lost_reply
@@ -152,7 +150,9 @@ class Channel:
                 return self._needs_attention.set()
             request = Request._make((*abi.IN_HEADER.unpack_from(buffer), buffer[abi.IN_HEADER.size : size]))
             has_sole_caller = self._begin_request(request)
-            should_poll = has_sole_caller and time.monotonic() < poll_deadline
+            should_poll = (
+                has_sole_caller and request.thread_id != self._requester_id and time.monotonic() < poll_deadline
+            )
             self._answer_request(request)
             with self._lock:
                 del self._active_requests[threading.get_ident()]
@@ -164,7 +164,7 @@ class Channel:
         """Make sure that the next request is received, and return whether the recent ones had a sole caller."""
         with self._lock:
             self._active_requests[threading.get_ident()], self._last_request_id = request, request.id
-            if request.thread_id not in (0, self._last_caller):
+            if request.thread_id not in (0, self._requester_id, self._last_caller):
                 self._last_caller, self._caller_request_count = request.thread_id, 0
             self._caller_request_count += 1
             has_sole_caller = self._caller_request_count > _SOLE_CALLER_REQUEST_COUNT

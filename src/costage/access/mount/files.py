@@ -21,6 +21,8 @@ from costage.model.paths import is_output_path
 from costage.protocol.incidents import record_incident
 from costage.protocol.user_api import Entry
 
+_REQUESTER_HANDLE_ID = 0
+
 
 class _Handle(NamedTuple):
     node: Node
@@ -34,11 +36,13 @@ class _Handle(NamedTuple):
 class OpenFiles:
     """A handle's id is that of the request that opened it."""
 
-    def __init__(self, session: Session, nodes: NodeTable, tree: Tree, cache_policy: CachePolicy) -> None:
+    def __init__(
+        self, session: Session, nodes: NodeTable, tree: Tree, cache_policy: CachePolicy, page_cache: PageCache
+    ) -> None:
         self.cache_policy = cache_policy
         self.device_id = 0
         """The `st_dev` of the mount, which is known once it exists."""
-        self.page_cache: PageCache | None = None
+        self._page_cache = page_cache
         self._monitor = get_monitor(session)
         self._session = session
         self._nodes = nodes
@@ -51,6 +55,8 @@ class OpenFiles:
         """By thread id: the handle of the file that the thread last opened for reading, if that file is incomplete."""
 
     def open_file(self, request: Request) -> Reply:
+        if request.thread_id == self._page_cache.requester_id:
+            return [abi.OPEN_OUT.pack(_REQUESTER_HANDLE_ID, abi.FOPEN_KEEP_CACHE | abi.FOPEN_NOFLUSH)]
         return self.open_node(request, self._nodes.get_node(request.node_id), *abi.OPEN_IN.unpack_from(request.body))
 
     def open_node(self, request: Request, node: Node, flags: int) -> Reply:
@@ -72,13 +78,8 @@ class OpenFiles:
                         source=(source := self._open_for_reading(request.thread_id, node))
                     )
                     # A writer may change the pages of an output.
-                    if (
-                        self.page_cache
-                        and source.content_id is not None
-                        and not is_direct
-                        and not is_output_path(node.path)
-                    ):
-                        source.attach_sink(PageCacheSink(self.page_cache, node.path, source.content_id))
+                    if source.content_id is not None and not is_direct and not is_output_path(node.path):
+                        source.attach_sink(PageCacheSink(self._page_cache, node.path, source.content_id))
                 self._incomplete_sources.pop(request.thread_id, None)
                 if not node.is_complete:
                     self._incomplete_sources[request.thread_id] = request.id
@@ -154,6 +155,9 @@ class OpenFiles:
 
     def read_file(self, request: Request) -> Reply:
         handle_id, offset, length = abi.TRANSFER_IN.unpack_from(request.body)
+        if handle_id == _REQUESTER_HANDLE_ID:
+            entry = self._nodes.get_node(request.node_id).entry
+            return [self._page_cache.read_pages(entry.content_id, offset, min(length, entry.size - offset))]
         node, source, _, is_direct, worker_id = self._handles[handle_id]
         if node.spool:
             return [node.spool.read_data(offset, length)]

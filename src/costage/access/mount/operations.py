@@ -66,13 +66,12 @@ def serve_mount(
         tree.load_inputs(Path(list_path).read_text(encoding="utf-8").split("\n")[:-1])
     if has_tasks:
         follow_task_starts(client.session, tree)
-    files = OpenFiles(client.session, nodes, tree, CachePolicy(direct_io))
+    files = OpenFiles(client.session, nodes, tree, CachePolicy(direct_io), page_cache := PageCache(directory))
     operations = _Operations(nodes, tree, files)
     with open_device(directory) as descriptor:
-        files.page_cache = PageCache(descriptor, directory, nodes, monitor)
         files.device_id, _ = get_cached_file_identity(directory)
-        handlers = Callers(shares, monitor).wrap_handlers(operations.handlers)
-        Channel(descriptor, handlers, operations.undo_open).serve_requests()
+        handlers = Callers(shares, monitor, page_cache.requester_id).wrap_handlers(operations.handlers)
+        Channel(descriptor, handlers, operations.undo_open, page_cache.requester_id).serve_requests()
 
 
 def _decode_names(data: memoryview) -> list[str]:

@@ -4,39 +4,73 @@ The mount then sees no reads, so it leaves a hole at intervals. The request for 
 """
 
 import contextlib
+import errno
 import os
+import queue
+import subprocess
+import sys
 import threading
-from concurrent.futures import ThreadPoolExecutor
+from typing import NamedTuple
 
-from costage.access.mount.channel import store_pages
-from costage.access.mount.nodes import NodeTable
+import msgspec
+
+from costage.access.mount import page_requester
 from costage.client.read.scan import Scan
-from costage.client.reservation_monitor import ReservationMonitor
 from costage.model.striping.geometry import BLOCK_SIZE, PAGE_SIZE
 from costage.model.striping.tags import Buffer, count_pages
 
 _MIN_HOLES_PER_WINDOW = 3
-_MIN_LEAD = BLOCK_SIZE // 2
-"""Nearer pages may be locked by the kernel's own read-ahead."""
+_MAX_BATCH_LENGTH = 8
+_MAX_QUEUE_LENGTH = 128
+
+
+class _Pages(NamedTuple):
+    path: str
+    content_id: int
+    offset: int
+    data: memoryview
 
 
 class PageCache:
-    def __init__(self, descriptor: int, directory: str, nodes: NodeTable, monitor: ReservationMonitor) -> None:
-        self.executor = ThreadPoolExecutor(thread_name_prefix="costage-pages")
-        self._descriptor = descriptor
-        self._directory = os.path.abspath(directory)
-        self._nodes = nodes
-        self._monitor = monitor
+    """The process `requester_id` requests the pages, and `read_pages` answers it.
 
-    def store_pages(self, path: str, content_id: int, offset: int, data: Buffer) -> None:
-        # A revoked read blocks with its pages locked, and a store that waits for them cannot be killed.
-        if self._monitor.is_stopped:
-            return
-        if self._nodes.find_node(path) is None:
-            with contextlib.suppress(OSError):
-                os.stat(self._directory + path)  # The kernel keeps pages only for a file that it has looked up.
-        if (node := self._nodes.find_node(path)) and node.entry.content_id == content_id:
-            store_pages(self._descriptor, node.id, offset, data)
+    FUSE_NOTIFY_STORE would need no requests, but it waits for locked pages and cannot be killed meanwhile.
+    """
+
+    def __init__(self, directory: str) -> None:
+        self._directory = os.path.abspath(directory)
+        self._queue: queue.Queue[_Pages] = queue.Queue(_MAX_QUEUE_LENGTH)
+        self._batch: list[_Pages] = []
+        self._requester = subprocess.Popen(
+            [sys.executable, "-I", "-S", page_requester.__file__],
+            bufsize=0,
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.DEVNULL,
+        )
+        self.requester_id = self._requester.pid
+        threading.Thread(target=self._request_batches, name="costage-pages", daemon=True).start()
+
+    def store_pages(self, path: str, content_id: int, offset: int, data: memoryview) -> None:
+        """Raises queue.Full."""
+        self._queue.put_nowait(_Pages(self._directory + path, content_id, offset, data))
+
+    def read_pages(self, content_id: int | None, offset: int, length: int) -> memoryview:
+        for pages in self._batch:
+            if pages.content_id == content_id and 0 <= (start := offset - pages.offset) <= len(pages.data) - length:
+                return pages.data[start : start + length]
+        # A reader that needs these pages then requests them itself.
+        raise OSError(errno.ENODATA, f"no stored range has {offset=} and {length=}")
+
+    def _request_batches(self) -> None:
+        assert self._requester.stdin and self._requester.stdout
+        with contextlib.suppress(BrokenPipeError):
+            while True:
+                self._batch = [self._queue.get() for _ in range(min(self._queue.qsize(), _MAX_BATCH_LENGTH) or 1)]
+                ranges = [(pages.path, pages.offset, len(pages.data)) for pages in self._batch]
+                self._requester.stdin.write(msgspec.json.encode(ranges) + b"\n")
+                self._requester.stdout.read(1)
+                self._batch = []
 
 
 class PageCacheSink:
@@ -56,16 +90,16 @@ class PageCacheSink:
         hole_size = PAGE_SIZE * count_pages(min(int(2 * scan.mean_gap) + 1, interval // 4))
         end = PAGE_SIZE * count_pages(len(data)) - hole_size * is_last
         if (start := max(hole_size - offset % interval, 0)) < end:
-            with contextlib.suppress(RuntimeError):  # The interpreter is exiting.
-                self._cache.executor.submit(self._store_range, scan, offset + start, memoryview(data)[start:end])
+            with contextlib.suppress(queue.Full):
+                self._store_range(scan, offset + start, memoryview(data)[start:end])
 
     def take_stored_size(self, start: int, end: int) -> int:
         with self._lock:
             ranges, self._stored_ranges = self._stored_ranges, [each for each in self._stored_ranges if each[1] > end]
         return sum([min(last, end) - max(first, start) for first, last in ranges if first < end > start < last])
 
-    def _store_range(self, scan: Scan, offset: int, data: Buffer) -> None:
-        if offset >= scan.position + _MIN_LEAD or not scan.position:
+    def _store_range(self, scan: Scan, offset: int, data: memoryview) -> None:
+        if offset >= scan.position + BLOCK_SIZE // 2 or not scan.position:
+            self._cache.store_pages(self._path, self._content_id, offset, data)
             with self._lock:
                 self._stored_ranges.append((offset, offset + len(data)))
-            self._cache.store_pages(self._path, self._content_id, offset, data)
