@@ -6,7 +6,6 @@ import functools
 import os
 import time
 from collections.abc import Iterable, Mapping
-from pathlib import Path
 
 from costage.access.mount.abi import Opcode
 from costage.access.mount.channel import Handler, Reply, Request
@@ -16,6 +15,7 @@ from costage.client.starvation import Cause
 from costage.client.wait_recorder import Wait
 from costage.client.worker_share import UNKNOWN_CALLER_ID, WorkerId, current_worker
 from costage.model.errors import CostageError, ReservationRevokedError
+from costage.model.processes import read_stat_fields
 
 REVOKED_READ_DELAY = 60.0
 """After a revocation a read blocks until the job's SIGTERM. It fails after this long, in case no signal comes."""
@@ -88,7 +88,7 @@ class Callers:
         """`group_id` is part of the cache key, since thread ids are reused."""
         try:
             while process_id not in self._shares:
-                process_id = int(Path(f"/proc/{process_id}/stat").read_bytes().rpartition(b")")[2].split()[1])
-        except OSError:
+                process_id = int(read_stat_fields(process_id)[4])
+        except KeyError:
             return None
         return self._shares[process_id]

@@ -19,7 +19,6 @@ from costage.access.mount.channel import Channel, Handler, Reply, Request, open_
 from costage.access.mount.files import OpenFiles
 from costage.access.mount.nodes import NodeTable
 from costage.access.mount.page_cache import PageCache
-from costage.access.mount.processes import get_program_name
 from costage.access.mount.tasks import follow_task_starts
 from costage.access.mount.tree import Tree
 from costage.client.client import Client
@@ -28,6 +27,7 @@ from costage.client.reservation_monitor import get_monitor
 from costage.model.errors import ConflictError
 from costage.model.linux import get_cached_file_identity
 from costage.model.paths import OUTPUT_ROOT, normalize_path
+from costage.model.processes import get_program_name
 from costage.protocol.rpc_base import GetIdentity
 from costage.protocol.user_api import Entry
 

@@ -7,7 +7,6 @@ import signal
 from collections.abc import Iterable
 
 from costage.model.linux import get_cached_file_identity
-from costage.model.processes import get_program_name as get_program_name
 from costage.model.processes import (
     is_write_descriptor,
     iterate_process_tree,

@@ -129,12 +129,14 @@ class UploadManager:
         used_size = self._context.namespace.get_output_size(upload.owner) - (replaced.size if replaced else 0)
         used_size += sum(other.size for other in self._open_uploads.values() if other.owner == upload.owner)
         used_size += self._staged_sizes[upload.owner]
-        if used_size + upload.size > quota:
+        reserved_size = self._context.output_reservations.get_reserved_size(upload.owner, upload.job_id)
+        if used_size + reserved_size + upload.size > quota:
             if self._context.get_user_policy(upload.owner).output_quota is None:
                 self._check_site_limits(upload)  # A larger quota would not help then.
             raise QuotaExceededError(
                 f"{upload.path}: {format_size(upload.size)} exceeds the output quota of {upload.owner}, who uses "
                 f"{format_size(used_size)} of {format_size(quota)}"
+                + (f", and whose other jobs reserve {format_size(reserved_size)}" if reserved_size else "")
             )
 
     def _reserve_upload(self, now: float, identity: Identity, request: ReserveUpload) -> UploadReservation:

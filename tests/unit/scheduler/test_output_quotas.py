@@ -1,0 +1,78 @@
+"""Jobs that are known to fail are refused before any recall."""
+
+import pytest
+
+from costage.broker.storage.output_reservations import OutputReservations
+from costage.model.errors import JobRefusedError, QuotaExceededError
+from costage.model.identity import Identity
+from costage.model.jobs import JobSpec
+from costage.model.records import UserPolicy
+from costage.protocol.admin_api import SetUserPolicy
+from costage.protocol.job_api import CancelJob, RetryJob
+from costage.protocol.upload_api import ReserveUpload, UploadSpec
+from costage.protocol.user_api import GetQuota
+from tests.unit.scheduler.test_task_outputs import USER, Attempt
+
+
+def reserve_upload(model, user, name, size):
+    return model.call(ReserveUpload(UploadSpec(name, f"/outputs/{user}/{name}", size, False, "east")), Identity(user))
+
+
+def test_output_size_reserves_quota_until_it_is_used_or_the_job_ends(create_model):
+    model = create_model({"a": 10})
+    model.call(SetUserPolicy(UserPolicy("demo", output_quota=1000)))
+    model.submit("/data/a", output_size=600, runtime=1000)
+    with pytest.raises(JobRefusedError, match="other jobs reserve 600 B"):
+        model.submit("/data/a", output_size=401)
+    second_id = model.submit("/data/a", output_size=400, after=("1",))
+    with pytest.raises(JobRefusedError, match="need space"):
+        model.submit("/data/a", output_globs=("out",))
+    with pytest.raises(QuotaExceededError, match="reserve"):
+        reserve_upload(model, "demo", "other", 1)
+
+    attempt = Attempt(model)
+    attempt.stage_files("1/0/a", "1/0/b")
+    for name in "cdef":
+        attempt.save_file(name)
+    with pytest.raises(QuotaExceededError):
+        attempt.save_file("g")
+    assert model.call(GetQuota(), USER).reserved_output_size == 400
+    assert OutputReservations(model.state).get_reserved_size("demo") == 400
+
+    model.call(CancelJob(str(second_id)), USER)
+    model.submit("/data/a", output_size=300)
+    with pytest.raises(JobRefusedError, match="other jobs reserve 300 B"):
+        model.call(RetryJob(str(second_id)), USER)
+
+
+def test_dependent_job_is_not_refused_for_its_own_reservation(create_model):
+    model = create_model({"a": 10})
+    model.call(SetUserPolicy(UserPolicy("demo", output_quota=1000)))
+    model.run_job("/data/a", output_size=1000, after=(str(model.submit("/data/a")),))
+
+
+def test_default_quota_leaves_as_much_to_other_users(create_model):
+    model = create_model({"a": 10})
+    quota = model.call(GetQuota(), USER)
+    assert quota.output_quota == pytest.approx(quota.free_output_size / 2)
+    reserve_upload(model, "demo", "a", quota.output_quota)
+    with pytest.raises(QuotaExceededError, match="quota of demo"):
+        reserve_upload(model, "demo", "b", 1)
+    reserve_upload(model, "ada", "a", quota.output_quota - 1)
+
+
+def test_reservations_of_all_users_fit_the_output_space(create_model):
+    model = create_model({"a": 10})
+    size = model.call(GetQuota(), USER).output_quota - 10
+    for user in "abc":
+        model.submit("/data/a", user=user, output_size=size)
+    with pytest.raises(JobRefusedError, match="space for outputs"):
+        model.submit("/data/a", user="d", output_size=size)
+
+
+@pytest.mark.parametrize("script", ["cat {files} {files}", "#" * 50_000 + " {files}"], ids=["repeated", "long"])
+def test_argument_limit_counts_the_whole_argument_in_bytes(create_model, script):
+    model = create_model({"a": 1, "å" * 800: 60})
+    model.submit_job(JobSpec(("/data",), ("sh", "-c", "cat {files}"), site="east", worker_count=1), 1, "demo")
+    with pytest.raises(JobRefusedError, match="file_list"):
+        model.submit_job(JobSpec(("/data",), ("sh", "-c", script), site="east", worker_count=1), 1, "demo")
