@@ -35,3 +35,6 @@ at submission, at a retry and at every save.
 
 The sizes are derived from the records of jobs, uploads and outputs, like pins, so no failover leaks one. Queueing such a job
 was rejected: saved outputs do not expire, so the wait would never end by itself.
+
+Subtracting all users' reservations from the shared space was a mistake: it refused 3 to 7 of the main benchmark's 26 jobs in the
+simulation, and would let a few users' queued jobs refuse everybody's. Only saved outputs count there.

@@ -61,13 +61,11 @@ def test_default_quota_leaves_as_much_to_other_users(create_model):
     reserve_upload(model, "ada", "a", quota.output_quota - 1)
 
 
-def test_reservations_of_all_users_fit_the_output_space(create_model):
+def test_reservations_refuse_no_job_of_another_user(create_model):
     model = create_model({"a": 10})
     size = model.call(GetQuota(), USER).output_quota - 10
-    for user in "abc":
-        model.submit("/data/a", user=user, output_size=size)
-    with pytest.raises(JobRefusedError, match="space for outputs"):
-        model.submit("/data/a", user="d", output_size=size)
+    job_ids = [model.submit("/data/a", user=user, output_size=size) for user in "abcde"]
+    model.wait_for_state(job_ids[-1], "completed")
 
 
 @pytest.mark.parametrize("script", ["cat {files} {files}", "#" * 50_000 + " {files}"], ids=["repeated", "long"])

@@ -168,8 +168,8 @@ def check_free_output_size(context: BrokerContext, job: Job) -> None:
     subject = f"the output quota of {job.user}"
     subject += f", of which other jobs reserve {format_size(reserved_size)}" if reserved_size else ""
     free_sizes = {subject: max(quota - context.namespace.get_output_size(job.user) - reserved_size, 0)}
-    if any(context.space.output_sizes.values()) or context.output_reservations.get_reserved_size(None):
-        free_sizes["the space for outputs at two sites"] = get_free_output_size(context, job.job_id)
+    if any(context.space.output_sizes.values()):
+        free_sizes["the space for outputs at two sites"] = get_free_output_size(context)
     for subject, free_size in free_sizes.items():
         if size > free_size:
             raise JobRefusedError(

@@ -44,10 +44,8 @@ class OutputReservations:
     def get_unused_size(self, job: Job) -> int:
         return max((job.spec.output_size or 0) - self._used_sizes[job.job_id], 0)
 
-    def get_reserved_size(self, user: str | None, excluded_job_id: int | None = None) -> int:
-        """A `user` of None selects all users."""
-        size = self._user_sizes[user] if user else self._user_sizes.total()
-        return size - self._reservations.get(excluded_job_id, ("", 0))[1]
+    def get_reserved_size(self, user: str, excluded_job_id: int | None = None) -> int:
+        return self._user_sizes[user] - self._reservations.get(excluded_job_id, ("", 0))[1]
 
 
 def _uses_quota(record: Output | Upload) -> bool:

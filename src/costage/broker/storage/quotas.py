@@ -19,11 +19,10 @@ def get_output_quota(context: BrokerContext, user: str) -> int | None:
     return math.ceil(DEFAULT_QUOTA_FRACTION * context.config.output_fraction * sizes[-2:][0]) or None
 
 
-def get_free_output_size(context: BrokerContext, job_id: int | None = None) -> int:
-    """Return the further output bytes that two sites may take, and that no job but `job_id` has reserved."""
+def get_free_output_size(context: BrokerContext) -> int:
+    """Return the further output bytes, of all users, that two sites may take."""
     sizes = sorted(get_output_allowance(context, site.name, with_lost_servers=True) for site in context.config.sites)
-    total_size = min(sum(sizes) // 2, sum(sizes[:-1]))
-    return max(min(sizes[-2:][0], total_size - context.output_reservations.get_reserved_size(None, job_id)), 0)
+    return max(sizes[-2:][0], 0)
 
 
 def get_quota(context: BrokerContext, now: float, identity: Identity, request: GetQuota) -> Quota:
