@@ -42,6 +42,26 @@ everyone answered. A member with an empty disk now answers, or the others would 
 Agents use the same marker. Listings always need confirmation, because a running agent that is cut off lists a grown
 directory just as wrongly as a restored one. During an etcd outage all agents together confirm the catalog.
 
+## A rollback without a reboot
+
+A marker on the data disk is rolled back with it. A test that restored the files in place made east vote with west, which lacked
+three acknowledged outputs. The evidence has to be off that disk, and as new as the last acknowledgement.
+
+| Option | Result |
+| --- | --- |
+| No marker: every restart waits for all members | Exact and the least code, but after the loss of a site one crash of a member needs an operator. |
+| A counter in shared memory and on the disk, advanced by a timer | Misses a snapshot taken between the last tick and the exit, when tens of commits can happen. |
+| The launcher stays as etcd's parent | It would receive the SIGKILL and SIGSTOP that are meant for etcd. |
+| Chosen: a guard beside etcd hashes the write-ahead log into shared memory after the exit | Exact for restarts. If the guard is killed too, the disk is unconfirmed, which only costs time. |
+
+A rollback under a running etcd is worse than an old disk: etcd appends at its old offset, and the hole ends the log at the next
+start while the launcher's search still finds the later heads. So the guard also changes two stamp files, and such a disk counts
+as empty. One file would lose a rollback between its check and its change; a renamed file would break tools that copy the directory.
+
+Not covered: a snapshot that is both taken and rolled back within one 50 ms tick, a block device that is reverted beneath a mounted
+file system, and a virtual machine's memory snapshot. The last leaves no local trace. Refusing its vote would mean refusing that of every
+member that was paused or cut off while another is absent. No real ZFS or LVM snapshot was available, so the tests overwrite files in place.
+
 ## Newer and older etcd (E2)
 
 - Of the options used, only the one that skips the peers' SAN check changed its name, in 3.6. The gateway keeps the proto

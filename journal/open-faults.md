@@ -3,18 +3,16 @@
 ## Wrong results and failed reads
 
 - Detection of workers that overwrite a file of the submit directory is an inference; see [worker results](worker-results.md).
-- A snapshot rollback of a running etcd member, without a reboot, can lose commits while every holder is unreachable.
 - A mount that is short of CPU time under-counts waiting, so its notice can be late or missing.
 - A job with tasks stays `running` long after its site is destroyed.
 - A SIGKILL during a push into the page cache can hang a mount.
-- A restore can leave an output under a `recovered-` name: after a failover during its search, and in simulator seed 4572.
 
 ## Checks
 
 Of 2,200 new simulator seeds, four failed: two for a job that stayed queued (fixed), one for a justified name conflict that the
 workload now accepts, and 4572. None of three histories of 200 s was clean, though none showed wrong data or a lost output.
 Their violations were a fault of the testbed's erasure (fixed), a restore that waits for a server that was removed without a
-drain, and an HTTPS read that failed while its gateway was killed.
+drain (fixed), and an HTTPS read that failed while its gateway was killed.
 
 These tests became weaker in the rewrites, and need their strictness back: hot-file spreading,
 extra bytes of random page reads around a failed server, backfill during planning, the deletion of eviction candidates, and the

@@ -52,3 +52,14 @@ first, 27 and 15 s. The first still took 116 s in one run, before copies from tw
 and 23 s in one run after it. These are single runs on a busy machine.
 
 The same test showed 26 deltas a second: restripes of damaged cached files were started and aborted on each tick.
+
+## Outputs left under a fallback name
+
+| Cause | Fix |
+| --- | --- |
+| "A new leader starts again" was wrong: the search consumes its evidence. A registered output's pieces look expected, and a tombstoned replica's record is gone. Failovers in the simulator failed three of four existing scenarios. | `PendingOutput` records keep the intended name and the suspected removal. Deriving them again would cost a catalog query for each piece. |
+| Seed 4572: both sites that held the old version lost their disks after its deletion, and so its tombstones. | A later output at, above or below the path raises the same suspicion as a tombstone. The old name goes once no server has its data. |
+| No server had yet deleted the replaced version, so the new one looked like a refused upload. | A commit that replaces an output writes a label. Labelling every output would add an fsync to each small save. |
+
+A server that left the configuration without a drain was awaited forever. Having `restore` drain it would miss a rewrite of etcd and
+a removal during the search, so the search reads the configuration file itself.

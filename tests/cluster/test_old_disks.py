@@ -1,6 +1,8 @@
 """No agent answers, and no etcd member votes, from a disk that may be old."""
 
+import os
 import time
+from pathlib import Path
 
 import psutil
 import pytest
@@ -53,6 +55,33 @@ def read_archive_file(path):
         assert file.read() == generate_content(path, 0, FILE_SIZE)
 
 
+def roll_back_in_place(testbed, name):
+    """Like a file system's rollback, keep the inodes, and leave no trace in the files that have not changed."""
+    directory, snapshot = Path(testbed.get_process(name).data_directory), testbed.directory / f"faults/{name}.snapshot"
+    for path in [path for path in directory.rglob("*") if path.is_file()]:
+        if not (source := snapshot / path.relative_to(directory)).exists():
+            path.unlink()
+        elif (source.stat().st_mtime_ns, source.read_bytes()) != (path.stat().st_mtime_ns, path.read_bytes()):
+            with path.open("r+b") as file:
+                file.truncate(file.write(source.read_bytes()))
+            # No call can restore the status change time, so a backdated write would differ from a real rollback.
+            if not source.stat().st_size:
+                os.utime(path, ns=(0, source.stat().st_mtime_ns))
+
+
+@pytest.fixture(params=["copy", "in place"])
+def faults(request, testbed, monkeypatch):
+    def kill_and_roll_back(name):
+        faults.kill_process(name)
+        time.sleep(0.5)
+        roll_back_in_place(testbed, name)
+
+    faults = testbed.faults
+    if request.param == "in place":
+        monkeypatch.setattr(faults, "roll_back_disk", kill_and_roll_back)
+    return faults
+
+
 def test_agent_that_is_cut_off_lists_nothing_and_answers_nothing_from_a_restored_disk(testbed):
     faults, paths = testbed.faults, [f"/data/grown/{number}" for number in range(8)]
     testbed.archive_files(ArchiveFile(path, FILE_SIZE) for path in paths[:4])
@@ -73,6 +102,18 @@ def test_agent_that_is_cut_off_lists_nothing_and_answers_nothing_from_a_restored
     assert listing_after_restart is None
 
 
+@pytest.mark.parametrize("faults", ["in place"], indirect=True)
+def test_agent_answers_nothing_from_a_disk_that_was_rolled_back_in_place(testbed, faults):
+    paths = [f"/data/in-place/{number}" for number in range(2)]
+    testbed.archive_files([ArchiveFile(paths[0], FILE_SIZE)])
+    faults.snapshot_disk("agent-east")
+    testbed.archive_files([ArchiveFile(paths[1], FILE_SIZE)])
+    faults.partition_network("east")
+    faults.roll_back_disk("agent-east")
+    faults.restart_process("agent-east")
+    assert testbed.run_function("east", call_east_agent, testbed.config, StatPath("/data/in-place")) is None
+
+
 def test_agents_confirm_each_others_catalog_while_etcd_is_down(testbed):
     faults, path = testbed.faults, "/data/outage/a"
     testbed.archive_files([ArchiveFile(path, FILE_SIZE)])
@@ -86,8 +127,8 @@ def test_agents_confirm_each_others_catalog_while_etcd_is_down(testbed):
     testbed.run_function("east", read_archive_file, path)
 
 
-def test_site_that_is_rolled_back_as_a_whole_does_not_vote(testbed):
-    faults, paths = testbed.faults, [f"/outputs/demo/rollback/{number}" for number in range(3)]
+def test_site_that_is_rolled_back_as_a_whole_does_not_vote(testbed, faults, tmp_path):
+    paths = [f"/outputs/demo/{tmp_path.name}/{number}" for number in range(3)]
     names = [f"{role}-east" for role in ("etcd", "agent", "broker")]
     for name in names:
         faults.snapshot_disk(name)
@@ -107,6 +148,20 @@ def test_site_that_is_rolled_back_as_a_whole_does_not_vote(testbed):
     faults.restore_site("archive")
     wait_for_etcd_member(testbed, "east")
     testbed.run_function("west", check_outputs, paths)
+
+
+def test_member_stops_when_its_disk_is_rolled_back_while_it_runs(testbed):
+    faults, paths = testbed.faults, [f"/outputs/demo/running/{number}" for number in range(3)]
+    faults.snapshot_disk("etcd-east")
+    testbed.run_function("east", save_outputs, paths, timeout=90)
+    directory = Path(testbed.get_process("etcd-east").data_directory)
+    replaced_count = len(list(directory.glob("replaced-*")))
+    roll_back_in_place(testbed, "etcd-east")
+    wait_until(lambda: testbed.get_process("etcd-east").state == "exited")
+    faults.restart_process("etcd-east")
+    wait_for_etcd_member(testbed, "east")
+    assert len(list(directory.glob("replaced-*"))) > replaced_count
+    testbed.run_function("east", check_outputs, paths)
 
 
 def test_operator_confirms_a_disk_when_a_member_never_returns(testbed):

@@ -167,3 +167,14 @@ def test_outputs_in_a_layout_that_the_backup_lacks_survive_lost_servers_at_each_
     run_admin_command(testbed, "restore", "--force", tmp_path / "backup")
     wait_for_state(testbed, lambda state: all(f"/outputs/demo/{name}" in state.outputs for name in seeds))
     testbed.run_function("west", check_directory, "layout", seeds)
+
+
+def test_restore_finishes_without_a_server_that_left_the_configuration_undrained(testbed, tmp_path):
+    for site in ("east", "west"):
+        testbed.faults.restore_site(site)
+    name = testbed.faults.add_server("east")
+    wait_for_state(testbed, lambda state: name in state.servers and not state.recoveries)
+    run_admin_command(testbed, "backup", tmp_path / "backup")
+    testbed.faults.remove_server(name)
+    run_admin_command(testbed, "restore", "--force", tmp_path / "backup")
+    wait_for_state(testbed, lambda state: not state.recoveries)

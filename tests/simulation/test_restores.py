@@ -1,5 +1,6 @@
 """Directed restores in the simulated cluster."""
 
+import pytest
 from msgspec.structs import replace
 
 from costage.protocol.admin_api import SetDraining
@@ -28,7 +29,7 @@ def test_removed_output_stays_removed_although_one_site_has_lost_its_tombstones(
     cluster.wait_for_convergence()
     for server in cluster.list_servers("east"):
         server.replace_disk(server.create_disk())
-    assert not check_restore(cluster, sequence, cluster.servers.keys() - {"east-0"}).outputs
+    assert not check_restore(cluster, sequence, cluster.servers.keys() - {"east-0"})
 
 
 def test_output_that_moved_to_late_servers_survives_the_tombstones_of_its_former_replicas(create_cluster):
@@ -53,4 +54,33 @@ def test_output_that_is_restriped_and_removed_during_the_search_stays_removed(cr
     sequence = len(cluster.etcd.deltas)
     save_output(cluster)
     early_names = [server.name for server in cluster.list_servers("east")]
-    assert not check_restore(cluster, sequence, early_names, restripe_and_remove, {PATH}).outputs
+    assert not check_restore(cluster, sequence, early_names, restripe_and_remove, {PATH})
+
+
+def remove_output(cluster, path):
+    cluster.workload.start_action(lambda client, _: cluster.workload.remove_output(client, USER, path))
+    cluster.wait_for_convergence()
+
+
+@pytest.mark.parametrize(("old_path", "new_path"), [(PATH, PATH), (PATH, f"{PATH}/a"), (f"{PATH}/a", PATH)])
+def test_output_gets_its_name_although_no_tombstone_of_its_predecessor_remains(create_cluster, old_path, new_path):
+    cluster = create_cluster(archive=3, east=3)
+    save_output(cluster, path=old_path)
+    sequence = len(cluster.etcd.deltas)
+    remove_output(cluster, old_path)
+    save_output(cluster, 5000, new_path)
+    for server in cluster.list_servers():
+        server.disk.tombstones = frozenset()
+    assert check_restore(cluster, sequence, cluster.servers.keys()) == {new_path}
+
+
+def test_replacement_gets_its_name_although_no_server_has_deleted_the_previous_version(create_cluster):
+    cluster = create_cluster(archive=3, east=3)
+    save_output(cluster)
+    sequence, disks = len(cluster.etcd.deltas), {server: server.copy_disk() for server in cluster.list_servers()}
+    save_output(cluster, 5000)
+    cluster.wait_for_convergence()
+    for server, disk in disks.items():
+        server.disk.pieces.update(disk.pieces)
+        server.disk.tombstones = frozenset()
+    check_restore(cluster, sequence, cluster.servers.keys())

@@ -5,11 +5,14 @@ import contextlib
 import errno
 import os
 import shutil
-import time
+import signal
+import subprocess
+import sys
 from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
+import psutil
 import pytest
 
 from costage.model.config import ProcessConfig
@@ -17,6 +20,7 @@ from costage.model.errors import UnavailableError
 from costage.protocol.store_api import Position
 from costage.store import disk_marker, service, voting
 from costage.store.codec import encode_value
+from costage.store.disk_guard import ROLLBACK_FLAG
 from costage.store.voting import MemberStatus, explain_unsafe_vote, read_disk_position
 
 WAL_PATH = "member/wal/0.wal"
@@ -102,27 +106,72 @@ def test_unconfirmed_disk_votes_only_if_every_member_answers(member_count, other
     assert bool(reason) == (other_count < member_count - 1)
 
 
-@pytest.mark.parametrize("event", ["restart", "reboot", "copy", "copy in place", "copy of changed files"])
-def test_marker_survives_only_a_restart(tmp_path, monkeypatch, event):
-    monkeypatch.setattr(disk_marker, "_MAX_RENAME_DELAY", 0.02)
-    directory, snapshot = tmp_path / "member", tmp_path / "snapshot"
-    disk_marker.write_marker(directory)
-    (directory / "log").write_text("old")
-    shutil.copytree(directory, snapshot)
-    time.sleep(0.05)
-    (directory / "log").write_text("new")
+MEMBER_PROGRAM = """
+import pathlib, sys
+from costage.store.disk_guard import DiskGuard
+guard = DiskGuard(pathlib.Path(sys.argv[1]))
+guard.wait_for_predecessor()
+is_confirmed = guard.confirm_disk()
+guard.start()
+print(is_confirmed, flush=True)
+sys.stdin.read()
+"""
+
+
+@pytest.fixture
+def data_directory(tmp_path):
+    directory = tmp_path / "data"
+    (directory / WAL_PATH).parent.mkdir(parents=True)
+    (directory / WAL_PATH).write_text("old")
+    yield directory
+    disk_marker.remove_marker(directory)
+
+
+@contextlib.contextmanager
+def run_member(directory):
+    """Yield a stand-in for etcd, and whether its disk was confirmed. Then kill it, and wait for its guard."""
+    pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
+    with subprocess.Popen([sys.executable, "-c", MEMBER_PROGRAM, directory], **pipes) as process:
+        yield process, {b"True\n": True, b"False\n": False}[process.stdout.readline()]
+        process.kill()
+        process.stderr.read()
+
+
+@pytest.mark.parametrize(
+    "event", ["restart", "reboot", "killed guard", "copy", "copy in place", "copy of changed files"]
+)
+def test_disk_is_confirmed_only_after_a_restart(data_directory, tmp_path, event):
+    with run_member(data_directory):
+        pass
+    with run_member(data_directory) as (process, _):
+        snapshot = shutil.copytree(data_directory, tmp_path / "snapshot")
+        (data_directory / WAL_PATH).write_text("new")
+        if event == "killed guard":
+            psutil.Process(process.pid).children()[0].kill()
     if event == "reboot":
-        (tmp_path / "boot_id").write_text("another")
-        monkeypatch.setattr(disk_marker, "_BOOT_ID_PATH", tmp_path / "boot_id")
+        disk_marker.remove_marker(data_directory)
     elif event == "copy":
-        shutil.rmtree(directory)
-        snapshot.rename(directory)
+        shutil.rmtree(data_directory)
+        snapshot.rename(data_directory)
     elif event == "copy in place":
-        shutil.copytree(snapshot, directory, copy_function=shutil.copyfile, dirs_exist_ok=True)
+        shutil.copytree(snapshot, data_directory, dirs_exist_ok=True)
     elif event == "copy of changed files":
-        shutil.copy2(snapshot / "log", directory)
-    disk_marker.remove_marker_if_restored(directory)
-    assert disk_marker.has_marker(directory) == (event == "restart")
+        shutil.copy2(snapshot / WAL_PATH, data_directory / WAL_PATH)
+    with run_member(data_directory) as (_, is_confirmed):
+        assert is_confirmed == (event == "restart")
+
+
+@pytest.mark.parametrize("is_in_place", [False, True])
+def test_rollback_kills_a_running_member(data_directory, tmp_path, is_in_place):
+    with run_member(data_directory):
+        snapshot = shutil.copytree(data_directory, tmp_path / "snapshot")
+    with run_member(data_directory) as (process, _):
+        if not is_in_place:
+            shutil.rmtree(data_directory)
+        shutil.copytree(snapshot, data_directory, dirs_exist_ok=True)
+        assert process.wait(30) == -signal.SIGKILL
+    assert (data_directory / ROLLBACK_FLAG).exists() == is_in_place
+    assert disk_marker.read_marker(data_directory) is None
 
 
 @pytest.mark.parametrize(("version", "prefix"), [((3, 5, 30), "experimental-"), ((3, 6, 0), ""), ((3, 7, 5), "")])

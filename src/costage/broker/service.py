@@ -32,7 +32,10 @@ _logger = logging.getLogger(__name__)
 
 
 class BrokerService:
-    def __init__(self, config: ClusterConfig, broker: ProcessConfig, follower: StateFollower, etcd: EtcdClient) -> None:
+    def __init__(
+        self, config: ClusterConfig, config_path: Path, broker: ProcessConfig, follower: StateFollower, etcd: EtcdClient
+    ) -> None:
+        self._config_path = config_path
         self._config = config
         self._broker = broker
         self._follower = follower
@@ -96,7 +99,7 @@ class BrokerService:
         writer = LogWriter(
             self._etcd, follower.logged, follower.status, self._broker.name, min_epoch, follower.segments
         )
-        term = self._term = Term(self._indexes, follower, self._election, writer, self._leader_clock)
+        term = self._term = Term(self._indexes, follower, self._election, writer, self._leader_clock, self._config_path)
         await follower.stop_following()
         delay = 0.0
         try:
@@ -127,7 +130,7 @@ async def run_service(config_path: Path, name: str) -> None:
     if broker is None:
         raise UsageError(f"{config_path} has no broker named {name!r}")
     async with StateFollower(config, broker) as follower, connect_etcd(config, broker.site) as etcd:
-        service = BrokerService(config, broker, follower, etcd)
+        service = BrokerService(config, config_path, broker, follower, etcd)
         request_types = [*follower.handlers, *list_subtypes(BrokerRequest)]
         server = RpcServer(config.security_directory, request_types, service.handle_request, service.get_revision)
         server.application.add_routes(follower.routes)

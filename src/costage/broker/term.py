@@ -25,8 +25,15 @@ _logger = logging.getLogger(__name__)
 
 class Term:
     def __init__(
-        self, indexes: StateIndexes, follower: StateFollower, election: Election, writer: LogWriter, clock: LeaderClock
+        self,
+        indexes: StateIndexes,
+        follower: StateFollower,
+        election: Election,
+        writer: LogWriter,
+        clock: LeaderClock,
+        config_path: Path,
     ) -> None:
+        self._config_path = config_path
         self._config = config = indexes.context.config
         self._indexes = indexes
         self._follower = follower
@@ -111,7 +118,9 @@ class Term:
             _logger.info("active in epoch %d at delta %d", self._writer.epoch, state.sequence)
             async with asyncio.TaskGroup() as tasks:
                 archiver = tasks.create_task(run_archiver(self.runner))
-                recovery = tasks.create_task(run_recovery(self.runner, follower.process.site, self._content_key))
+                recovery = tasks.create_task(
+                    run_recovery(self.runner, follower.process.site, self._content_key, self._config_path)
+                )
                 collector = tasks.create_task(EnvironmentCollector(self.runner, self._writer).run_forever())
                 await self.runner.run(self._commit_changes)
                 collector.cancel()

@@ -291,6 +291,17 @@ class StaleCatalog(Record, frozen=True):
     segment_id: str
 
 
+class PendingOutput(Record, frozen=True):
+    """What a recovery has yet to settle about an output, and the next leader could not find on the servers again."""
+
+    content_id: int
+    file_id: int
+    may_be_removed: bool = False
+    """A tombstone has deleted one of its replicas, or a later output needs its path."""
+    label: Output | None = None
+    """Its intended name, if it has been given a fallback path."""
+
+
 class Receipt(Record, frozen=True):
     """The outcome of a request, which every further copy of that request receives instead of being executed."""
 

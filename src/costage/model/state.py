@@ -16,6 +16,7 @@ from costage.model.records import (
     FileFailure,
     Maintenance,
     Output,
+    PendingOutput,
     Recall,
     RecallCompletion,
     RecallDeferral,
@@ -48,6 +49,7 @@ Change = (
     | Maintenance
     | Output
     | OutputTombstone
+    | PendingOutput
     | Purge
     | Recall
     | RecallCharge
@@ -135,6 +137,7 @@ class ClusterState:
         self.receipts: dict[int, Receipt] = {}
         self.recoveries: dict[int, Recovery] = {}
         self.removed_contents: dict[int, RemovedContent] = {}
+        self.pending_outputs: dict[int, PendingOutput] = {}
         self.outputs: dict[str, Output] = {}
         self.shared_paths: dict[str, SharedPaths] = {}
         self.user_policies: dict[str, UserPolicy] = {}
@@ -164,6 +167,7 @@ class ClusterState:
             "Receipt": self.receipts,
             "Recovery": self.recoveries,
             "RemovedContent": self.removed_contents,
+            "PendingOutput": self.pending_outputs,
             "Output": self.outputs,
             "OutputTombstone": self.output_tombstones,
             "SharedPaths": self.shared_paths,

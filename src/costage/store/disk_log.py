@@ -10,8 +10,10 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from costage.model.errors import CostageError
+from costage.protocol.store_api import Position
 from costage.store.catalog import erase_deleted_rows, open_database, remove_database
 from costage.store.codec import decode_value, encode_value
+from costage.store.disk_marker import read_marker, remove_marker, write_marker
 from costage.store.log import Checkpoint, Image, LoggedState, load_image
 from costage.store.pages import Snapshot
 
@@ -33,6 +35,7 @@ class DiskLog:
         self._executor = ThreadPoolExecutor(1, "disk-log")
         self._connection: sqlite3.Connection | None = None
         self._failed_at: float | None = None
+        self._is_confirmed = False
 
     def _open_database(self) -> sqlite3.Connection:
         self._connection = self._connection or open_database(self._path, _SCHEMA)
@@ -70,15 +73,36 @@ class DiskLog:
             self._executor.submit(
                 self._run_transaction, lambda: self._open_database().execute("INSERT INTO entries VALUES (?,?)", row)
             )
+            self._executor.submit(self._mark_position, logged.position)
 
     def save_checkpoint(self, logged: LoggedState, *, is_full: bool) -> None:
         checkpoint, snapshot = logged.take_snapshot(is_full=is_full)
         logged.finish_checkpoint(checkpoint)
         self._executor.submit(self._run_transaction, lambda: self._write_pages(checkpoint, snapshot, is_full), is_full)
+        self._executor.submit(self._mark_position, logged.position)
 
     def run_after_writes(self, action: Callable[[], None]) -> None:
         """Run `action` once the pending writes have succeeded."""
         self._executor.submit(lambda: action() if self._failed_at is None else None)
+
+    def may_be_old(self, position: Position) -> bool:
+        """Return whether the previous process may have had a later state than the loaded one at `position`."""
+        marker = read_marker(self._path.parent)
+        return not marker or position.precedes(decode_value(bytes.fromhex(marker), Position))
+
+    def confirm_position(self, position: Position) -> None:
+        """Record that the process has caught up at `position`. The marker then follows each write."""
+        self._executor.submit(self._mark_position, position, is_confirmed=True)
+
+    def _mark_position(self, position: Position, *, is_confirmed: bool = False) -> None:
+        self._is_confirmed |= is_confirmed
+        if self._is_confirmed:
+            try:
+                write_marker(self._path.parent, encode_value(position).hex())
+            except OSError as error:
+                _logger.warning("after a restart, %s will count as old: %s", self._path, error)
+                remove_marker(self._path.parent)
+                self._is_confirmed = False
 
     def _write_pages(self, checkpoint: Checkpoint, snapshot: Snapshot, is_full: bool) -> None:
         connection = self._open_database()

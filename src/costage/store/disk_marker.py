@@ -1,45 +1,42 @@
-"""Tells a restart of a process from a reboot or a restored directory, after which the data may be old.
+"""Records outside a data directory what its process last wrote there, because old data looks valid by itself.
 
-Old data looks valid by itself. The marker therefore names what no copy reproduces: the kernel's boot id, and the inode
-number and status change time of a file.
+A marker is in shared memory, which no rollback of a disk changes, and which a reboot clears. It is a symbolic link,
+which is replaced atomically and needs no file space.
 """
 
 import contextlib
+import hashlib
+import os
 from pathlib import Path
 
-_ANCHOR_NAME = "costage-marker"
-_BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
-_MAX_RENAME_DELAY = 1.0
-"""From the last write of a file to its rename, which also updates its status change time."""
+_MARKER_DIRECTORY = Path("/dev/shm")
 
 
 def _get_marker_path(directory: Path) -> Path:
-    anchor = (directory / _ANCHOR_NAME).stat()
-    return directory / f"{_ANCHOR_NAME}-{_BOOT_ID_PATH.read_text().strip()}-{anchor.st_ino}-{anchor.st_ctime_ns}"
+    return _MARKER_DIRECTORY / f"costage-marker-{hashlib.sha256(bytes(directory.resolve())).hexdigest()}"
 
 
-def _remove_marker(directory: Path) -> None:
-    for path in directory.glob(f"{_ANCHOR_NAME}*"):
-        path.unlink()
+def write_marker(directory: Path, value: str) -> None:
+    path = _get_marker_path(directory)
+    temporary_path = path.with_suffix(f".{os.urandom(8).hex()}")
+    temporary_path.symlink_to(value)
+    try:
+        if os.geteuid() == 0:
+            os.lchown(temporary_path, directory.stat().st_uid, -1)
+        temporary_path.replace(path)
+    finally:
+        temporary_path.unlink(missing_ok=True)
 
 
-def write_marker(directory: Path) -> None:
-    """Record that `directory` has everything that its process has acknowledged. Empty files need no disk space."""
-    directory.mkdir(0o700, exist_ok=True)
-    _remove_marker(directory)
-    (directory / _ANCHOR_NAME).touch()
-    _get_marker_path(directory).touch()
+def read_marker(directory: Path) -> str | None:
+    """Any account can create files in shared memory, so only a marker of the directory's owner counts."""
+    path = _get_marker_path(directory)
+    with contextlib.suppress(OSError):
+        if path.lstat().st_uid == directory.stat().st_uid:
+            return os.readlink(path)
+    return None
 
 
-def has_marker(directory: Path) -> bool:
-    with contextlib.suppress(FileNotFoundError):
-        return _get_marker_path(directory).exists()
-    return False
-
-
-def remove_marker_if_restored(directory: Path) -> None:
-    """Call before any write. A tool such as rsync leaves the unchanged marker, and backdates the files it replaces."""
-    statuses = [path.stat() for path in directory.rglob("*") if path.is_file()]
-    modified_at = max((status.st_mtime for status in statuses), default=0.0)
-    if any(status.st_ctime > modified_at + _MAX_RENAME_DELAY for status in statuses):
-        _remove_marker(directory)
+def remove_marker(directory: Path) -> None:
+    with contextlib.suppress(FileNotFoundError, PermissionError):
+        _get_marker_path(directory).unlink()

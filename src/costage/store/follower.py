@@ -21,7 +21,7 @@ from costage.protocol import store_api
 from costage.protocol.catalog_api import CatalogVersion, GetCatalogVersion
 from costage.protocol.rpc_server import RequestHandler
 from costage.protocol.store_api import PeerStatus, Position, SnapshotPart
-from costage.store import disk_marker, log
+from costage.store import log
 from costage.store.catalog import open_catalog
 from costage.store.codec import decode_value, encode_value
 from costage.store.disk_log import DiskLog
@@ -87,14 +87,13 @@ class StateFollower:
             create_directory(directory)
             # The state includes each job's command.
             directory.chmod(0o700)
-            disk_marker.remove_marker_if_restored(directory)
             self.segments = SegmentStore(directory / "segments", process.site, self.peers)
             self.catalog = open_catalog(directory)
             self.etcd = await stack.enter_async_context(connect_etcd(config, process.site))
             if process in config.agents:
                 self._disk = stack.enter_context(contextlib.closing(DiskLog(directory / "state-v1.sqlite")))
             self.logged = await self._disk.load() if self._disk else LoggedState()
-            if self.logged.position.sequence and disk_marker.has_marker(directory):
+            if self._disk and self.logged.position.sequence and not self._disk.may_be_old(self.logged.position):
                 self._confirm_state()
             await self._load_initial_state()
             # With the default threshold, a burst of new records triggers full collections that each scan the state.
@@ -184,7 +183,7 @@ class StateFollower:
 
     def _confirm_state(self) -> None:
         if self.may_be_old and self._disk:
-            self._disk.run_after_writes(lambda: disk_marker.write_marker(self._directory))
+            self._disk.confirm_position(self.logged.position)
         self.may_be_old = False
 
     async def _read_head(self) -> Position | None:

@@ -22,7 +22,7 @@ from costage.model.errors import UnavailableError, UsageError
 from costage.protocol import tls
 from costage.protocol.store_api import POSITION_PATH, Position
 from costage.store.codec import decode_value
-from costage.store.disk_marker import has_marker, remove_marker_if_restored, write_marker
+from costage.store.disk_guard import ROLLBACK_FLAG, DiskGuard
 from costage.store.etcd import MAX_REQUEST_SIZE, EtcdClient, RangeReply, TransactionReply, build_put
 from costage.store.etcd_install import find_etcd, read_version
 from costage.store.log import HEAD_KEY
@@ -65,6 +65,7 @@ class MemberLauncher:
         self._executable = executable
         self._directory = Path(member.data_directory)
         self._member_directory = self._directory / "member"
+        self.guard = DiskGuard(self._directory)
         self._peer_url = f"https://{member.peer_address}"
         self._initial_cluster = {other.name: f"https://{other.peer_address}" for other in config.etcd}
         self._cluster_state = "existing"
@@ -113,8 +114,11 @@ class MemberLauncher:
         # A second launcher must stop before it mistakes the exit of its etcd for a damaged disk.
         _bind_address(self._member.address)
         _bind_address(self._member.peer_address)
-        if any(self._directory.glob("member/wal/*.wal")):
-            remove_marker_if_restored(self._member_directory)
+        self.guard.wait_for_predecessor()
+        if was_rolled_back := (self._directory / ROLLBACK_FLAG).exists():
+            _logger.warning("%s was rolled back while etcd ran, so it counts as empty", self._directory)
+        if not was_rolled_back and any(self._directory.glob("member/wal/*.wal")):
+            self.guard.confirm_disk()
             async with self._serve_status():
                 if await self._restore_quorum() or await self._catch_up():
                     return
@@ -122,7 +126,7 @@ class MemberLauncher:
             self._require_free_space()
             _logger.warning("the data in %s is old or damaged", self._directory)
             await self._replace_member()
-        elif await self._is_cluster_new():
+        elif not was_rolled_back and await self._is_cluster_new():
             self._cluster_state = "new"
         else:
             # The others need not wait for a member that has nothing.
@@ -195,7 +199,7 @@ class MemberLauncher:
         return {follower: position for follower, position in zip(followers, positions, strict=True) if position}
 
     def _get_status(self) -> MemberStatus:
-        is_confirmed = has_marker(self._member_directory)
+        is_confirmed = self.guard.confirm_disk()
         return MemberStatus(self._member.name, self._disk_position, self._is_voting, is_confirmed=is_confirmed)
 
     @contextlib.asynccontextmanager
@@ -320,6 +324,7 @@ class MemberLauncher:
         set_process_option = ctypes.CDLL(None).prctl
         process = await asyncio.create_subprocess_exec(
             *self.build_command(client_address),
+            pass_fds=self.guard.writer_descriptors,
             preexec_fn=lambda: set_process_option(_PR_SET_PDEATHSIG, signal.SIGKILL),
         )
         try:
@@ -373,5 +378,5 @@ async def run_service(config_path: Path, name: str) -> None:
     async with EtcdClient(endpoints, config.security_directory) as others:
         launcher = MemberLauncher(config, member, others, executable)
         await launcher.prepare_disk()
-    write_marker(Path(member.data_directory, "member"))
+    launcher.guard.start()
     os.execv(executable, launcher.build_command(member.address))

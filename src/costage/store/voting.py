@@ -33,7 +33,7 @@ class MemberStatus(msgspec.Struct, frozen=True):
     is_serving: bool = False
     """A serving member tells only what it has applied. Its log may also hold the next delta."""
     is_confirmed: bool = False
-    """The member has run on this disk since its host booted, and nothing has restored the disk since."""
+    """The disk is known to have everything that the member has acknowledged."""
 
 
 def _read_positions(path: Path) -> list[Position]:

@@ -23,6 +23,7 @@ from costage.model.config import ProcessConfig, split_address
 from costage.model.errors import UsageError
 from costage.model.roles import get_roles
 from costage.protocol import pki
+from costage.store.disk_marker import remove_marker
 from costage.testbed import cleanup, linux
 from costage.testbed.configuration import (
     DirectoryLayout,
@@ -349,6 +350,10 @@ class Supervisor:
         cleanup.terminate_processes([process for process in commands if process.pid != caller_pid], timeout=3.0)
         cleanup.kill_processes(lambda: [process for process in self._list_members() if process.pid != caller_pid])
         self.reap_children()
+        for member in self._config.etcd:
+            remove_marker(Path(member.data_directory))
+        for agent in self._config.agents:
+            remove_marker(Path(agent.data_directory, "store"))
         self._hardware.release()
         cleanup.detach_mounts(self._layout.root)
 

@@ -1,6 +1,7 @@
 """Restores a backup from any point of a finished run, with the real `BrokerCore`, `LabelWriter` and `PieceSearch`.
 
 They work on copies of the final disks, some of which answer only after their servers are lost. No agent runs meanwhile.
+Each restore runs twice: under one leader, and with a failover before each pass and after its listing of the servers.
 """
 
 import asyncio
@@ -11,7 +12,7 @@ from unittest.mock import AsyncMock, patch
 from costage.broker.core import BrokerCore
 from costage.broker.recovery import labels, names, search
 from costage.model.errors import UnavailableError
-from costage.model.records import ReplicaState, UploadManifest
+from costage.model.records import ReplicaRemoval, ReplicaState, UploadManifest
 from costage.protocol.admin_api import SetDraining
 from costage.protocol.block import PieceKey
 from costage.protocol.block_admin import InventoryPage, PieceInfo
@@ -73,7 +74,8 @@ class Restore:
 
     wait_for_commit = AsyncMock()
 
-    def __init__(self, cluster):
+    def __init__(self, cluster, has_failovers):
+        self._has_failovers = has_failovers
         self._cluster, self._now = cluster, cluster.find_leader().get_leader_time()
         self._servers = [server for server in cluster.list_servers() if server.disk_failure != "EIO"]
         self.disks = {server.name: server.copy_disk() for server in self._servers}
@@ -107,11 +109,23 @@ class Restore:
                 self.core.handle_request(self._now, SERVICE, AgentReport(site, 0, heartbeats))
             self.core.handle_tick(self._now)
 
-    async def _run_search(self, piece_search):
+    async def _run_pass(self):
+        if self._has_failovers:
+            # The agents confirm deletions during the election.
+            replicas = self.follower.state.files.iterate_replicas()
+            deleted = [each for each in replicas if each.state is ReplicaState.DELETING]
+            self.apply_changes(ReplicaRemoval(each.file_id, each.site) for each in deleted)
+            self._search = search.PieceSearch(self, CONTENT_KEY, self)
+        with contextlib.suppress(UnavailableError):
+            await self._search.run_pass()
+
+    async def _run_search(self):
         for _ in range(2):
             self._advance_time(2)
-            with contextlib.suppress(UnavailableError):
-                await piece_search.run_pass()
+            if self._has_failovers:
+                with patch.object(search.PieceSearch, "_identify_archive_files", side_effect=UnavailableError("")):
+                    await self._run_pass()
+            await self._run_pass()
 
     async def restore_backup(self, sequence, early_names, before_late_servers):
         cluster = self._cluster
@@ -125,19 +139,19 @@ class Restore:
         backup.add_new_servers(state, cluster.config)
         begin_recovery(state, cluster.etcd.epoch + 1, self._now)
         self.core = BrokerCore(cluster.config, state, self.follower.namespace, CONTENT_KEY, self._now)
-        piece_search = search.PieceSearch(self, CONTENT_KEY, self)
+        self._search = search.PieceSearch(self, CONTENT_KEY, self)
         state.observers += [
-            piece_search.observe_change,
+            lambda old, new: self._search.observe_change(old, new),
             lambda old, new: cluster.kernel.trace("RESTORE", new or ("removes", old)),
         ]
-        await self._run_search(piece_search)
+        await self._run_search()
         self._advance_time(cluster.config.server_lost_timeout + 2)
         if gone_names := tuple(name for name in state.servers if name not in self.disks):
             self.core.handle_request(self._now, SERVICE, SetDraining(gone_names, True))
-        await self._run_search(piece_search)
+        await self._run_search()
         before_late_servers(self.core, self._now)
         self.reachable_names = set(self.disks)
-        await self._run_search(piece_search)
+        await self._run_search()
 
     def _is_stored(self, file):
         replicas = self.follower.state.files.list_replicas(file.file_id)
@@ -162,14 +176,15 @@ class Restore:
 
 
 def check_restore(cluster, sequence, early_names, before_late_servers=lambda core, now: None, removed_paths=()):
-    """Restore and return the state after the delta `sequence`. At first, only the servers in `early_names` answer."""
-    restore = Restore(cluster)
+    """Restore the delta `sequence`, and return the outputs' paths. At first, only `early_names` answer."""
     with (
         patch.object(search, "ServerAdmin", MockServerAdmin),
         patch.object(labels, "ServerAdmin", MockServerAdmin),
         patch.object(search._logger, "disabled", True),
         patch.object(names._logger, "disabled", True),
     ):
-        asyncio.run(restore.restore_backup(sequence, early_names, before_late_servers))
-    restore.check_outputs(removed_paths)
-    return restore.follower.state
+        restores = [Restore(cluster, has_failovers) for has_failovers in (False, True)]
+        for restore in restores:
+            asyncio.run(restore.restore_backup(sequence, early_names, before_late_servers))
+            restore.check_outputs(removed_paths)
+    return {path for restore in restores for path in restore.follower.state.outputs}

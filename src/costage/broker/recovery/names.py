@@ -4,6 +4,7 @@ import contextlib
 import logging
 import posixpath
 from collections.abc import Callable
+from pathlib import PurePosixPath
 
 import msgspec
 from msgspec.structs import replace
@@ -37,6 +38,12 @@ def find_output(namespace: Namespace, file_id: int) -> Output | None:
     return namespace.get_output(file.path) if file else None
 
 
+def list_conflicts(namespace: Namespace, path: str) -> list[Output]:
+    """Return the outputs at, above and below `path`."""
+    paths = [path, *map(str, PurePosixPath(path).parents)]
+    return [*filter(None, map(namespace.get_output, paths)), *namespace.iterate_outputs(path)]
+
+
 def _move_to_fallback_path(output: Output) -> Output:
     name = f"recovered-{output.content_id:016x}-"
     name += posixpath.basename(output.path).removeprefix(name)[:200]
@@ -57,26 +64,32 @@ def build_output(content_id: int, manifest: UploadManifest) -> Output:
     return output
 
 
-def assign_name(runner: CoreRunner, output: Output, may_displace: Callable[[Output], bool]) -> None:
-    """Record `output` instead of its file's present name. `may_displace` receives the output that has its path."""
+def assign_name(runner: CoreRunner, output: Output, may_displace: Callable[[Output], bool]) -> list[Output]:
+    """Record `output` instead of its file's present name. `may_displace` receives the output that has its path.
+
+    Return the outputs, with their intended paths, that now have a fallback path.
+    """
     namespace, state = runner.follower.namespace, runner.follower.state
     holder = namespace.get_output(output.path)
     previous, fallback = find_output(namespace, output.file_id), _move_to_fallback_path(output)
 
     def is_path_free() -> bool:
         try:
-            check_output_name(namespace, state, Identity(output.owner, is_admin=True), output.path, False)
+            return not check_output_name(namespace, state, Identity(output.owner, is_admin=True), output.path, False)
         except OSError:
             return False
-        return True
 
+    displaced = []
     if holder and holder != previous and may_displace(holder):
         runner.apply_changes([Removal("Output", holder.path), _move_to_fallback_path(holder)])
+        displaced.append(holder)
     if previous == fallback and not is_path_free():
-        return
+        return displaced
     if previous:
         runner.apply_changes([Removal("Output", previous.path)])
     if not is_path_free():
+        displaced.append(output)
         output = fallback
     runner.apply_changes([output])
     _logger.warning("recovered the output %s", output.path)
+    return displaced

@@ -8,6 +8,7 @@ import random
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Container, Iterable
 from dataclasses import dataclass, field
+from pathlib import Path
 from typing import TypeVar
 
 import msgspec
@@ -17,14 +18,17 @@ from msgspec.structs import replace
 from costage.broker.core_runner import CoreRunner
 from costage.broker.recovery.labels import LabelWriter
 from costage.broker.recovery.layouts import HeldBlocks, find_layout, infer_holdings, is_piece_in_layout
-from costage.broker.recovery.names import assign_name, build_output, find_output, parse_manifest
-from costage.model.errors import CostageError, UnavailableError
+from costage.broker.recovery.names import assign_name, build_output, find_output, list_conflicts, parse_manifest
+from costage.model.config import load_config
+from costage.model.errors import CostageError, UnavailableError, UsageError
 from costage.model.file_table import FileTable, ReplicaColumns
 from costage.model.id_sets import ContentIndex, Integers
+from costage.model.placement import OUTPUT_SITE_COUNT
 from costage.model.records import (
     PROVISIONAL_GENERATION_BASE,
     FileInfo,
     Output,
+    PendingOutput,
     RecallCompletion,
     Removal,
     Replica,
@@ -98,7 +102,10 @@ async def _run_concurrently(action: Callable[[_Item], Awaitable[None]], items: I
 
 
 class PieceSearch:
-    """Every step is idempotent, so a new leader starts again from the first server."""
+    """Every step is idempotent, so a new leader starts again from the first server.
+
+    What an earlier step has made invisible to that listing is in the state's `PendingOutput` records.
+    """
 
     def __init__(self, runner: CoreRunner, content_key: bytes, pool: ConnectionPool) -> None:
         self._runner = runner
@@ -110,16 +117,19 @@ class PieceSearch:
         self._initial_layouts = dict(state.layouts)
         """The broker removes a layout that no recorded replica uses."""
         self._initial_index: ContentIndex | None = None
-        self._recovered_file_ids: dict[int, int] = {}
+        pending_outputs = state.pending_outputs.values()
+        self._recovered_file_ids = {each.content_id: each.file_id for each in pending_outputs}
+        self.removed_servers: Container[str] = ()
+        """The servers that the configuration no longer has."""
         self._listed_servers: set[str] = set()
         self._candidates: defaultdict[int, _Candidate] = defaultdict(_Candidate)
         self._pending_ids: set[int] = set()
         """The content ids of the candidates that have pieces which were not yet examined."""
         self._tombstones: set[tuple[int, int, str]] = set()
         self._tombstoned_ids: set[int] = set()
-        self._shrunk_file_ids: set[int] = set()
-        """The outputs of which a tombstone has removed a replica."""
-        self._labels: dict[int, Output] = {}
+        self._suspect_file_ids = {each.file_id for each in pending_outputs if each.may_be_removed}
+        """The outputs that lose their names unless a server has their data."""
+        self._labels = {each.content_id: each.label for each in pending_outputs if each.label}
         """By content id, the latest label, or else the manifest's name, until the output has that name."""
 
     def observe_change(self, old: Change | None, new: Change | None) -> None:
@@ -137,29 +147,33 @@ class PieceSearch:
         await self._identify_archive_files()
         known_ids = [content_id for content_id in self._pending_ids if self._find_file_id(content_id) is not None]
         await _run_concurrently(self._recover_file, known_ids, _FILE_CONCURRENCY)
-        await _run_concurrently(self._remove_erased_output, self._shrunk_file_ids, 1)
+        await _run_concurrently(self._remove_erased_output, self._suspect_file_ids, 1)
         await _run_concurrently(self._apply_label, self._labels, 1)
         versions: defaultdict[str, list[int]] = defaultdict(list)
         new_outputs = map(self._describe_output, self._pending_ids.difference(known_ids))
         for output in sorted(new_outputs, key=lambda output: -output.named_at):
             versions[output.path].append(output.content_id)
         await _run_concurrently(self._recover_versions, versions.values(), _FILE_CONCURRENCY)
+        # The last renames may have freed further paths.
+        await _run_concurrently(self._apply_label, self._labels, 1)
         self._record_progress()
 
     def _list_pending_servers(self) -> list[Server]:
-        """An operator gives up a lost server by draining it."""
+        """An operator gives up a lost server by draining it, or by removing it from the configuration."""
         return [
             server
             for name, server in sorted(self._state.servers.items())
-            if name not in self._listed_servers and not (server.state is ServerState.LOST and server.is_draining)
+            if name not in self._listed_servers
+            and not (server.state is ServerState.LOST and (server.is_draining or name in self.removed_servers))
         ]
 
     def _record_progress(self) -> None:
         names = tuple(server.name for server in self._list_pending_servers())
         output_count = sum(self._candidates[content_id].manifest is not None for content_id in self._pending_ids)
         for recovery in list(self._state.recoveries.values()):
-            if not (names or output_count or self._shrunk_file_ids):
+            if not (names or output_count or self._suspect_file_ids):
                 self._runner.apply_changes([Removal("RemovedContent", key) for key in self._state.removed_contents])
+                self._runner.apply_changes([Removal("PendingOutput", key) for key in self._state.pending_outputs])
                 self._runner.apply_changes([Removal("Recovery", recovery.epoch)])
             elif names != recovery.pending_servers:
                 _logger.warning("the search for outputs awaits %d copies and the servers %s", output_count, names)
@@ -217,7 +231,17 @@ class PieceSearch:
         if (replica := self._find_replica(key, site)) and replica.state is not ReplicaState.DELETING:
             self._runner.apply_changes([replace(replica, state=ReplicaState.DELETING)])
             if replica.is_durable:
-                self._shrunk_file_ids.add(replica.file_id)
+                self._suspect_removal(replica)
+
+    def _get_pending_output(self, file: Output | Replica) -> PendingOutput:
+        return self._state.pending_outputs.get(file.content_id) or PendingOutput(file.content_id, file.file_id)
+
+    def _suspect_removal(self, file: Output | Replica) -> None:
+        if not (pending := self._get_pending_output(file)).may_be_removed:
+            self._runner.apply_changes([replace(pending, may_be_removed=True)])
+        # A conflict of names is found again in each pass, but is examined only once.
+        if isinstance(file, Replica) or not pending.may_be_removed:
+            self._suspect_file_ids.add(file.file_id)
 
     async def _identify_archive_files(self) -> None:
         candidates = {content_id: self._candidates[content_id] for content_id in self._pending_ids}
@@ -252,7 +276,7 @@ class PieceSearch:
             self._runner.apply_changes(replace(replica, state=ReplicaState.DELETING) for replica in replicas)
             self._runner.apply_changes([Removal("Output", output.path)])
         if is_decided:
-            self._shrunk_file_ids.remove(file_id)
+            self._suspect_file_ids.remove(file_id)
 
     async def _apply_label(self, content_id: int) -> None:
         file_id, label = self._find_file_id(content_id), self._labels[content_id]
@@ -266,11 +290,23 @@ class PieceSearch:
     def _assign_name(self, output: Output) -> None:
         def may_displace(holder: Output) -> bool:
             label = self._labels.get(holder.content_id, holder)
-            # Without a tombstone of the holder, the newer output may be an upload whose commit was refused.
-            is_replaced = holder.content_id in self._tombstoned_ids and holder.named_at < output.named_at
+            # Only a label proves that the newer output is not an upload whose commit was refused.
+            is_replaced = holder.named_at < output.named_at and (bool(output.renamed_at) or self._is_deleted(holder))
             return is_replaced or (label.renamed_at > holder.renamed_at and label.path != holder.path)
 
-        assign_name(self._runner, output, may_displace)
+        for holder in list_conflicts(self._context.namespace, output.path):
+            if holder.named_at < output.named_at:
+                self._suspect_removal(holder)
+        for displaced in assign_name(self._runner, output, may_displace):
+            label = self._labels.setdefault(displaced.content_id, displaced)
+            if (pending := self._get_pending_output(displaced)).label != label:
+                self._runner.apply_changes([replace(pending, label=label)])
+
+    def _is_deleted(self, output: Output) -> bool:
+        """A restripe or a move to another site leaves a tombstone too, but also a new replica."""
+        generations = (replica.generation for replica in self._list_live_replicas(output.file_id))
+        replica_count = sum(map(self._state.is_generation_under_recovery, generations))
+        return output.content_id in self._tombstoned_ids and replica_count < OUTPUT_SITE_COUNT
 
     def _describe_output(self, content_id: int) -> Output:
         manifest = self._candidates[content_id].manifest
@@ -429,7 +465,7 @@ class PieceSearch:
         return generation
 
 
-async def run_recovery(runner: CoreRunner, site: str, content_key: bytes) -> None:
+async def run_recovery(runner: CoreRunner, site: str, content_key: bytes, config_path: Path) -> None:
     """Finish the state's recoveries, and keep the labels current for the next one."""
     state, security_directory = runner.follower.state, runner.core.context.config.security_directory
     capability = load_authority(security_directory).issue_service_capability("broker", RequestClass.REPAIR)
@@ -437,13 +473,20 @@ async def run_recovery(runner: CoreRunner, site: str, content_key: bytes) -> Non
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(LabelWriter(runner, pool).run_forever())
             if state.recoveries:
-                await _finish_recoveries(runner, PieceSearch(runner, content_key, pool))
+                await _finish_recoveries(runner, PieceSearch(runner, content_key, pool), config_path)
 
 
-async def _finish_recoveries(runner: CoreRunner, search: PieceSearch) -> None:
+async def _finish_recoveries(runner: CoreRunner, search: PieceSearch, config_path: Path) -> None:
     state = runner.follower.state
     state.observers.append(search.observe_change)
+    configured_names, loaded_time = set(state.servers), None
     while state.recoveries:
+        # Servers join and leave the file without a restart of the broker.
+        with contextlib.suppress(OSError, UsageError):
+            if (modified_time := config_path.stat().st_mtime_ns) != loaded_time:
+                config = await asyncio.to_thread(load_config, config_path)
+                configured_names, loaded_time = {server.name for server in config.servers}, modified_time
+            search.removed_servers = state.servers.keys() - configured_names
         with contextlib.suppress(UnavailableError):
             await search.run_pass()
         await asyncio.sleep(_RETRY_INTERVAL)

@@ -51,7 +51,7 @@ def format_unit(role: str, process: ProcessConfig, config_path: Path, service_ac
         data_directory=_quote_unit_argument(process.data_directory),
         command=" ".join(map(_quote_unit_argument, arguments)).replace("$", "$$"),
         account=get_account(role, service_account),
-        # Jobs and their mounts outlive the agent.
-        kill_mode="process" if role == "agent" else "mixed",
+        # Jobs and their mounts outlive the agent. "mixed" would kill the guard of etcd's disk before it has finished.
+        kill_mode={"agent": "process", "etcd": "control-group"}.get(role, "mixed"),
         no_new_privileges="no" if role == "agent" else "yes",
     )

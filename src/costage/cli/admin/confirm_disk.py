@@ -7,6 +7,7 @@ import click
 from costage.cli.admin._options import add_config_option
 from costage.model.config import load_config
 from costage.model.errors import UsageError
+from costage.store.disk_guard import compute_fingerprint
 from costage.store.disk_marker import write_marker
 
 
@@ -20,5 +21,5 @@ def command(name: str, config_path: Path) -> None:
         raise UsageError(f"{config_path} has no etcd member named {name!r} that costage runs")
     if not (directory := Path(member.data_directory, "member")).is_dir():
         raise UsageError(f"{directory} does not exist: run this command on the host of {name}")
-    write_marker(directory)
-    click.echo(f"The disk of {name} counts as current until the next reboot.")
+    write_marker(directory.parent, compute_fingerprint(directory.parent))
+    click.echo(f"The disk of {name} counts as current.")
