@@ -56,6 +56,7 @@ One entry for each design decision, with its options, numbers and failures. Star
 | [read-ahead](read-ahead.md) | Read-ahead |
 | [read-deadlines](read-deadlines.md) | The deadline of a read |
 | [read-efficiency](read-efficiency.md) | The cost of a cached read |
+| [reader-leases](reader-leases.md) | Readers of an output that is replaced |
 | [recall-benchmarks](recall-benchmarks.md) | Benchmarks that can detect thrash, the stampede and idle drives |
 | [recovery](recovery.md) | Outputs after the loss of control state |
 | [redundancy](redundancy.md) | Restoring redundancy |
