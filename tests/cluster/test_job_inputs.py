@@ -133,3 +133,10 @@ def test_exclusion_moves_no_file_to_another_task(testbed, tmp_path, files_per_ta
         return read_lists(job.retry(exclude=paths[4]).id)
 
     assert testbed.run_function("east", run_job) == paths[:4]
+
+
+def test_command_line_above_a_quarter_of_the_usual_stack_runs(testbed, run_costage):
+    directory = "/data/long" + f"/{'a' * 200}" * 17
+    testbed.archive_files(ArchiveFile(f"{directory}/{index}", 10) for index in range(20))
+    command = ["sh", "-c", "echo $#", "sh", *["{files}"] * 60]
+    assert run_costage("run", "/data/long", "--workers", 1, "--", *command) == "1200"
