@@ -550,3 +550,12 @@ def test_only_the_crash_of_its_gateway_excuses_a_broken_connection(history, kind
     history.add_fault(kind, 1, 5, "gateway-east")
     history.add_event("read", 0.5, 1.2, path=PATH, interface="https", error="GatewayError", message=message)
     assert history.find_rules() == expected_rules
+
+
+@pytest.mark.parametrize(("end", "expected_rules"), [(8, {"failed_read"}), (20, set())])
+def test_read_of_a_replaced_output_fails_only_after_its_lease(history, end, expected_rules):
+    history.add_write("old-1000", 1)
+    history.add_write("new-1000", 4)
+    history.add_fault("pause", 3, end, "agent-east")
+    history.add_event("read", 3, end, path=OUTPUT, error="VersionConflictError")
+    assert history.find_rules() == expected_rules

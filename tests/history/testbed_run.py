@@ -48,6 +48,7 @@ def build_topology(has_gateways, disks_per_host, file_size):
         server_lost_timeout=30.0,
         upload_timeout=20.0,
         grace_period=3.0,
+        config_overrides={"output_quota": "1TB"},  # The only user may fill the output space.
     )
 
 

@@ -15,6 +15,8 @@ MAX_DELAY = 30
 """The seconds for which a read may stay blocked while a disk copy is reachable."""
 SIZE_PER_DELAY = 250e6
 """A read that returned more gets `MAX_DELAY` for each part of this size."""
+MIN_LEASE_TIME = 10.0
+"""During a fault, an open output that is replaced stays readable for at least this long."""
 PUBLICATION_TIME = 5.0
 """A copy that was completed less than this long before a fault may be unknown to the reader's agent."""
 
@@ -47,8 +49,9 @@ def check_read_errors(history):
                 change.start < read.end and (change.error or change.end > read.start - CLOCK_TOLERANCE)
                 for change in changes[read.path]
             )
+            has_lost_lease = read.end - read.start > MIN_LEASE_TIME and history.list_faults(read.start, read.end)
             if error == "FileNotFoundError" or (
-                error in (None, "ConflictError", "VersionConflictError") and is_replaced
+                error in (None, "ConflictError", "VersionConflictError") and is_replaced and has_lost_lease
             ):
                 continue
         if read.error == "CostageTimeoutError" or not history.has_lost_host(read):
