@@ -30,7 +30,7 @@ from costage.worker.errors import ShareError
 from costage.worker.job_directory import STREAMS, JobDirectory, Launch, Share, ShareResult
 from costage.worker.meter import SupervisorMeter
 from costage.worker.mount import MAX_MOUNT_RATE, Mount
-from costage.worker.outputs import find_outputs
+from costage.worker.outputs import find_outputs, has_linked_output
 from costage.worker.overwrites import detect_overwrites
 from costage.worker.private_directory import PrivateDirectories, PrivateDirectory
 from costage.worker.process_tree import kill_descendants
@@ -209,14 +209,18 @@ class Supervisor:
         for task, next_task in self._iterate_tasks(worker):
             self._task_indexes[worker.index] = task.index
             self._meter.resume_share(worker.index)
+            is_linked = False
             with self._record_failure(task):
                 with self._check_gateways(worker.index):
                     private_directory = self._run_task(worker.index, task, next_task)
+                if private_directory and self._queue:
+                    globs = self._launch.output_globs
+                    is_linked = has_linked_output(private_directory.path, globs, private_directory.is_unchanged)
                 saves.append(threading.Thread(target=self._finish_task, args=[task, private_directory], daemon=True))
                 saves[-1].start()
             self._meter.finish_share(worker.index, self._workers[worker.index].peak_memory_size)
             self._recorder.record_exit(task.index)
-            if len(saves) > _MAX_PENDING_SAVE_COUNT:
+            while len(saves) > (0 if is_linked else _MAX_PENDING_SAVE_COUNT):
                 saves.popleft().join()
         for thread in saves:
             thread.join()
