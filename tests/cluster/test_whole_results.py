@@ -178,6 +178,54 @@ def test_concurrent_appends_of_tasks_through_one_mount_are_all_kept(testbed, tmp
     testbed.run_function("east", run_job)
 
 
+@pytest.mark.parametrize(
+    ("command", "failing_index", "expected_run_count"),
+    [
+        ("echo {index} >> rows", 0, 4),
+        ("echo {index} >> rows", 1, 4),
+        ("mkdir -p 2024; echo {index} > 2024/part-$$", 1, 3),
+        ("mkdir -p 1; echo {index} > 1/part-$$", 1, 3),
+    ],
+    ids=["first append", "last append", "year", "other index"],
+)
+def test_each_task_counts_once_after_a_retry(testbed, tmp_path, command, failing_index, expected_run_count):
+    def run_job():
+        script = f""": {{files}}; echo >> $shared/runs; cd $COSTAGE_MOUNT$COSTAGE_OUTPUT_DIRECTORY/..; {command}
+            [ {{index}} != {failing_index} ] || [ -e $shared/retried ]
+        """
+        job = submit_command(script, tmp_path, workers=1, files_per_task=1)
+        assert job.wait(TIMEOUT).state == "failed"
+        if "2024" in command:
+            with pytest.raises(costage.ConflictError):
+                costage.Client().stage(f"/outputs/demo/{job.id}/2024", dry_run=True)
+        (tmp_path / "retried").touch()
+        assert job.retry().wait(TIMEOUT).state == "completed"
+        assert sorted(b"".join(read_outputs(job.id)).split()) == [b"0", b"1"]
+        assert (tmp_path / "runs").read_text() == "\n" * expected_run_count
+
+    testbed.run_function("east", run_job)
+
+
+def test_task_that_renames_another_tasks_output_fails(testbed, tmp_path):
+    def run_job():
+        script = ": {files}; cd $COSTAGE_MOUNT$COSTAGE_OUTPUT_DIRECTORY; echo a > a; [ {index} = 0 ] || mv ../0/a b"
+        status = submit_command(script, tmp_path, workers=1, files_per_task=1).wait(TIMEOUT)
+        assert status.state == "failed"
+        assert costage.open(f"/outputs/demo/{status.id}/0/a").read() == b"a\n"
+
+    testbed.run_function("east", run_job)
+
+
+@pytest.mark.parametrize("command", ["ln -s", "ln"])
+def test_output_that_links_to_a_scratch_file_is_saved_before_the_next_task(testbed, tmp_path, command):
+    def run_job():
+        script = f"echo {{index}} > $shared/scratch; {command} $shared/scratch result"
+        status = submit_command(script, tmp_path, workers=1, files_per_task=1, output="result").wait(TIMEOUT)
+        assert read_outputs(status.id) == [b"0\n", b"1\n"]
+
+    testbed.run_function("east", run_job)
+
+
 def test_glob_on_the_mount_fails_instead_of_skipping_an_unfinished_job(testbed, mount, tmp_path):
     def run_jobs():
         script = "echo {index} > part-{index}.txt; "

@@ -260,6 +260,8 @@ class JobStatus(Record, frozen=True):
     """The latest attempt whose workers a batch system has started."""
     usages: tuple[WorkerUsage, ...] = ()
     """For each worker, that of the latest attempt which ran it and has ended."""
+    coupled_tasks: bytes = b""
+    """The tasks that have written one file of the job's directory together with another task."""
 
 
 class RecallCharge(Record, frozen=True):

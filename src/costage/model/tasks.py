@@ -1,4 +1,4 @@
-"""Which tasks of a job are finished. A task is one run of the command; a finished one never runs again."""
+"""Which tasks of a job are finished. A task is one run of the command."""
 
 from collections.abc import Iterable, Sequence
 
@@ -92,3 +92,15 @@ def count_finished_tasks(job: Job, status: JobStatus) -> int:
 
 def add_finished_tasks(status: JobStatus, task_indexes: Iterable[int]) -> JobStatus:
     return replace(status, finished_tasks=unite_task_sets(status.finished_tasks, encode_task_set(task_indexes)))
+
+
+def reopen_coupled_tasks(job: Job, status: JobStatus) -> JobStatus:
+    """One task's part cannot be removed from a shared file, so if one of its writers runs again, all of them do."""
+    unfinished_tasks = get_unfinished_tasks(job, status)
+    if subtract_task_set(status.coupled_tasks, unfinished_tasks) == status.coupled_tasks:
+        return status
+    all_tasks = encode_task_set(range(count_tasks(job)))
+    finished_tasks = subtract_task_set(all_tasks, unite_task_sets(unfinished_tasks, status.coupled_tasks))
+    return replace(
+        status, finished_tasks=finished_tasks, coupled_tasks=b"", failed_worker_indexes=(), worker_indexes=None
+    )

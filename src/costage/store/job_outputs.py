@@ -43,14 +43,16 @@ class JobOutputs:
         if may_lack_job or isinstance(new or old, JobStatus | CatalogSegment):
             self._get_progress.cache_clear()
 
-    def _load_progress(self, user: str, job_id: int) -> tuple[Collection[int], str]:
-        """Return the unfinished tasks of a job of `user`, and a description of its progress."""
+    def _load_progress(self, user: str, job_id: int) -> tuple[Collection[int], int, str]:
+        """Return the unfinished tasks of a job of `user`, its task count, and a description of its progress."""
         if (found := self._find_job(job_id)) is None or found[0].user != user:
             if self._is_record_lost(user, job_id):
-                return _ALL_TASK_INDEXES, f"a recovery lost the record of job {job_id}, which may not have completed"
-            return frozenset(), ""
+                reason = f"a recovery lost the record of job {job_id}, which may not have completed"
+                return _ALL_TASK_INDEXES, len(_ALL_TASK_INDEXES), reason
+            return frozenset(), 0, ""
         indexes, task_count = frozenset(list_unfinished_tasks(*found)), count_tasks(found[0])
-        return indexes, f"job {job_id} is {found[1].state}, and {len(indexes)} of its {task_count} tasks are unfinished"
+        reason = f"job {job_id} is {found[1].state}, and {len(indexes)} of its {task_count} tasks are unfinished"
+        return indexes, task_count, reason
 
     def _is_record_lost(self, user: str, job_id: int) -> bool:
         """Return whether a job without a record has saved outputs too recently for its record to have expired."""
@@ -64,9 +66,9 @@ class JobOutputs:
             reason = f"{OUTPUT_ROOT}/{user}/{EARLIER_ATTEMPTS_NAME} has the files of unfinished attempts of jobs"
             return PartialResult(f"{OUTPUT_ROOT}/{user}", reason)
         job_id, task_index = parse_job_output_path(path)
-        unfinished_indexes, reason = self._get_progress(user, job_id) if job_id else ((), "")
+        unfinished_indexes, task_count, reason = self._get_progress(user, job_id) if job_id else ((), 0, "")
         if not (job_id and unfinished_indexes):
             return None
-        is_finished = task_index is not None and task_index not in unfinished_indexes
+        is_finished = task_index is not None and task_index < task_count and task_index not in unfinished_indexes
         directory = get_job_output_directory(user, job_id) if is_finished else posixpath.dirname(path)
         return PartialResult(directory, reason, job_id)

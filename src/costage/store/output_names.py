@@ -24,18 +24,22 @@ def select_superseded_outputs(state: ClusterState, job_id: int | None, outputs: 
         return []
     indexes: set[int | None] = set(list_unfinished_tasks(state.jobs[status.job_id], status))
     indexes.update(state.jobs[status.job_id].excluded_tasks)
-    if len(indexes) == count_tasks(state.jobs[status.job_id]):
+    if len(indexes) == (task_count := count_tasks(state.jobs[status.job_id])):
         indexes.add(None)
     return [
         output
         for output in outputs
-        if output.job_id == job_id and output.attempt < status.attempt and _find_task_index(output) in indexes
+        if output.job_id == job_id
+        and output.attempt < status.attempt
+        and _find_task_index(output, task_count) in indexes
     ]
 
 
-def _find_task_index(output: Output) -> int | None:
+def _find_task_index(output: Output, task_count: int) -> int | None:
+    """A numbered directory may be a year or a run, so it counts only if the writer is unknown."""
     job_id, directory_index = parse_job_output_path(output.path)
-    return directory_index if directory_index is not None and job_id == output.job_id else output.task_index
+    is_task_directory = job_id == output.job_id and directory_index is not None and directory_index < task_count
+    return directory_index if output.task_index is None and is_task_directory else output.task_index
 
 
 def check_output_name(

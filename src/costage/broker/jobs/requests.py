@@ -31,7 +31,7 @@ from costage.model.paths import get_job_output_directory
 from costage.model.records import FileFailure
 from costage.model.segments import SegmentKind
 from costage.model.state import Change
-from costage.model.tasks import count_finished_tasks, count_tasks, list_unfinished_tasks
+from costage.model.tasks import count_finished_tasks, count_tasks, list_unfinished_tasks, reopen_coupled_tasks
 from costage.protocol.admin_api import SetJobPriority
 from costage.protocol.job_api import (
     CancelJob,
@@ -243,7 +243,7 @@ class JobRequests:
             )
         self._check_queue_length(job.user)
         last_attempt = self._find_last_saving_attempt(job)
-        job, status = update_replaced_inputs(self._context.namespace, job, status)
+        job, status = update_replaced_inputs(self._context.namespace, job, reopen_coupled_tasks(job, status))
         if request.exclude:
             job, status = exclude_files(self._context.namespace, identity, job, status, request.exclude)
         job = change_resources(self._context, job, request.resources)
@@ -260,7 +260,7 @@ class JobRequests:
                 self._previewer.check_job(job_input)
         if self._state.jobs.get(job.job_id) is not job:
             self._context.apply(job)
-            self._context.apply(status)
+        self._context.apply(status)
         for file_id in sorted(self._state.file_failures.keys() & job.file_ids):
             self._context.remove_record(FileFailure, file_id)
         if last_attempt > status.attempt:

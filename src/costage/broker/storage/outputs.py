@@ -15,8 +15,9 @@ from costage.model.errors import (
     VersionConflictError,
 )
 from costage.model.identity import Identity
-from costage.model.paths import EARLIER_ATTEMPTS_NAME, OUTPUT_ROOT, normalize_path
+from costage.model.paths import EARLIER_ATTEMPTS_NAME, OUTPUT_ROOT, normalize_path, parse_job_output_path
 from costage.model.records import Dataset, Output
+from costage.model.tasks import count_tasks, encode_task_set, unite_task_sets
 from costage.protocol.user_api import (
     ABSENT_CONTENT_ID,
     ListDatasets,
@@ -55,9 +56,20 @@ class OutputNames:
         # An empty file, such as a lock or a marker, holds no result.
         if identity.job_id and replaced.size and not is_superseded:
             raise TaskOverwriteError(
-                f"{replaced.path}: task {task_index} would overwrite or remove the output of task "
+                f"{replaced.path}: task {task_index} would overwrite, rename or remove the output of task "
                 f"{replaced.task_index}; use {{index}} in the name"
             )
+
+    def couple_tasks(self, output: Output, replaced: Output) -> None:
+        """Record that two tasks share a file, if `output` is one task's append to another's, or its update."""
+        state, job_id = self._context.state, parse_job_output_path(output.path)[0]
+        if job_id and output.job_id == replaced.job_id == job_id and replaced.size:
+            valid_indexes, status = range(count_tasks(state.jobs[job_id])), state.job_statuses[job_id]
+            indexes = {each.task_index for each in (output, replaced) if each.task_index is not None}
+            if len(indexes) == 2 and all(index in valid_indexes for index in indexes):
+                tasks = unite_task_sets(status.coupled_tasks, encode_task_set(indexes))
+                if tasks != status.coupled_tasks:
+                    self._context.apply(replace(status, coupled_tasks=tasks))
 
     def move_aside(self, now: float, output: Output, job_id: int) -> None:
         """Give `output` a free name outside the directory of job `job_id`, which has superseded it."""
@@ -116,6 +128,7 @@ class OutputNames:
         new_path = normalize_path(request.new_path)
         if new_path == output.path:
             return
+        self.check_task_overwrite(identity, request.task_index, output)
         if replaced := self.check_name(identity, new_path, request.overwrite):
             task_index = output.task_index if request.task_index is None else request.task_index
             self.check_task_overwrite(identity, task_index, replaced)

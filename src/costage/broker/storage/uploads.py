@@ -271,6 +271,7 @@ class UploadManager:
             context.apply(replica)
         if not upload.is_staged:
             if replaced:
+                self._names.couple_tasks(output, replaced)
                 self._names.retire_output(now, identity, replaced)
             context.apply(output)
         return output
