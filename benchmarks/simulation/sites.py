@@ -25,6 +25,7 @@ class SiteModel:
         self._sealed: list[ReplicaKey] = []
         self._deleted: list[ReplicaKey] = []
         self.stopped_servers: set[str] = set()
+        self.usable_cpu_count: int | None = None
         self.disk_rate: float | None = None
         """What a hard disk delivers in long runs. With None, disks limit nothing."""
         self.disk_speeds: dict[str, float] = {}
@@ -115,6 +116,7 @@ class SiteModel:
             link_rates={
                 link[1]: network.get_rate(link) for link in sorted(network.saturated_links) if link[0] == self.name
             },
+            usable_cpu_count=self.usable_cpu_count,
             disk_loads=self._disk_loads,
             writing_disk_count=_WRITE_FACTOR * network.write_rates[self.name] / (self.disk_rate or float("inf")),
         )

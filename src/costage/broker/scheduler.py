@@ -182,7 +182,7 @@ class Scheduler:
             if not self._active or now >= self._next_staging_time:
                 self._next_staging_time = now + STAGING_INTERVAL
                 self.cache.order.scan_chunk(now)
-                self.stager.handle_tick(now)
+                self.stager.handle_tick(now, is_idle=self._space.is_idle(now))
                 self._prefetcher.feed_drives(now)
                 if self._active and self.stager.is_busy:
                     return
@@ -210,6 +210,7 @@ class Scheduler:
                 now, site, f"it pins cache space that outputs or lost replicas need at {site}"
             )
         self.stager.full_sites.clear()
+        self._space.measure_activity(now)
         self._space.begin_round()
         planning_round = self._create_round(now)
         self._active = planning_round, planning_round.iterate_steps(self._plan_times)

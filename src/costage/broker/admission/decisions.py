@@ -137,11 +137,14 @@ class Decider:
         """The claimant evicts the files of later jobs, if waiting for space is much slower than recalling them."""
         tape, now = self.context.config.tape, self.timeline.now
         recall_time = tape.mount_time + job.total_size / tape.drive_rate
-        if not any(
-            each.job_id == job.job_id and now > each.claimed_at + recall_time for each in self.space.claims.values()
-        ):
+        if not (claim := next((each for each in self.space.claims.values() if each.job_id == job.job_id), None)):
             return []
-        release_time = self._estimate_release_time(job, site) - now
+        if self.space.is_idle(now):
+            return [UNPINNED]
+        if (wait_time := now - claim.claimed_at) <= recall_time:
+            return []
+        # The other jobs may be blocked themselves, so a wait is expected to take at least as long again.
+        release_time = max(self._estimate_release_time(job, site) - now, wait_time)
         return [Allowance(urgency, release_time)] * (release_time > recall_time + self.space.cache.order.short_deferral)
 
     def _estimate_release_time(self, job: Job, site: str) -> float:

@@ -168,16 +168,11 @@ class Prefetcher:
     def feed_drives(self, now: float) -> None:
         if now < self._next_feed_time or not self._search:
             return
-        self._next_feed_time, self.is_short_of_space, state = now + _FEED_INTERVAL, False, self._context.state
+        self._next_feed_time, self.is_short_of_space = now + _FEED_INTERVAL, False
         for mover in self._tape.get_drives(now):
             if (size := _LEAD_TIME * self._context.config.tape.drive_rate - self._sum_ordered_size(mover)) > 0:
                 self._feed_drive(now, mover, math.inf if self._tape.queue_depth else size)
-        is_active = (
-            state.recalls
-            or self.stager.count_pending_replicas()
-            or any(plan.source_rates for plan in state.job_plans.values())
-        )
-        if self.is_short_of_space and not is_active:
+        if self.is_short_of_space and not (self._space.is_active or self.stager.count_pending_replicas()):
             self._unserved_id = self._unserved_id or self._first_job[0]
 
     def _get_latest_cartridge(self, mover: str) -> str:

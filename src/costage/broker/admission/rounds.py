@@ -272,20 +272,16 @@ class PlanningRound:
             return
         # A drained server that was switched off stays marked as draining.
         changing_names = (context.servers.unavailable | context.servers.draining) - context.servers.lost
-        is_idle = not (context.state.recalls or changing_names)
-        is_idle &= self.decider.gate.has_drives(now)
         for site, use in plan.uses.items():
             self._supervisor.overruns.revoke_for_space(
                 now, site, f"job {job.job_id} needs {format_size(use.size)} of cache at {site}"
             )
-            is_idle &= space.cache.is_site_writable(now, site) and not space.sum_pinned_size(site)
-        claim = space.claims[site]
-        claim.idle_since = min(claim.idle_since, now) if is_idle else math.inf
-        fits = all(use.size <= space.get_input_capacity(name) for name, use in plan.uses.items())
-        if fits and not job.spec.files_per_task and now > claim.idle_since + _IDLE_TIMEOUT / 4:
-            # Its own replicas are at the wrong sites. They become evictable as their copies are sealed.
+        is_stable = not changing_names and plan.uses.keys() <= set(space.list_writable_sites(now))
+        if not (is_stable and space.is_idle(now) and self.decider.gate.has_drives(now)):
+            space.claims[site].blocked_since = now
+        elif not job.spec.files_per_task and space.has_space_after_moves(now, plan):
             self._booker.admit_job(self.decider.force_admission(plan))
-        elif now > claim.idle_since + _IDLE_TIMEOUT:
+        elif now > space.claims[site].blocked_since + _IDLE_TIMEOUT and not any(map(space.sum_pinned_size, plan.uses)):
             text = (
                 f"needs {format_size(use.size + (job.spec.output_size or 0))} of cache, but {site} holds "
                 f"{format_size(space.cache.estimate_capacity(site))}, of which saved outputs take "

@@ -6,12 +6,12 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from costage.broker.cache.eviction import UNNEEDED, Allowance
+from costage.broker.cache.eviction import UNNEEDED, UNPINNED, Allowance
 from costage.broker.cache.replica_index import Booleans, ReplicaIndex
 from costage.broker.cache.space import CacheSpace, Contents
 from costage.broker.cache.staging import Stager
-from costage.broker.context import BrokerContext
-from costage.broker.jobs.bookings import BookingTable, Proposal
+from costage.broker.context import SILENCE_TIMEOUT, BrokerContext
+from costage.broker.jobs.bookings import Booking, BookingTable, Proposal
 from costage.broker.jobs.inputs import JobInput
 from costage.broker.jobs.reasons import Wait, WaitReason
 from costage.broker.storage.space import OUTPUT_RESERVE
@@ -29,9 +29,9 @@ class SpaceClaim:
     claimed_at: float
     spare_size: float
     """What other jobs may still take. They get no more once it is used up, so the claimed space becomes free."""
+    blocked_since: float
+    """Since when the cluster has been idle and without a fault."""
     overtake_count: int = 0
-    idle_since: float = math.inf
-    """Since when nothing in the cluster has been about to free space."""
 
 
 def _get_output_size(proposal: Proposal) -> int:
@@ -53,9 +53,27 @@ class SpacePlanner:
         """What exact checks have shown in this round, which spares later jobs the same failures."""
         self._output_sites: dict[str, list[str]] = {}
         self._output_sizes: Counter[str] = Counter()
+        self.is_active = True
+        """Whether a worker, a recall or a fill is under way, so that space may still be released."""
+        self.active_at = context.started_at
+        """The latest time at which that held, or no job waited for space."""
 
     def list_writable_sites(self, now: float) -> list[str]:
         return [site for site in self._index.site_bits if self.cache.is_site_writable(now, site)]
+
+    def is_idle(self, now: float) -> bool:
+        return now > self.active_at + SILENCE_TIMEOUT
+
+    def _is_active(self, booking: Booking) -> bool:
+        if booking.started_at is not None and booking.held_worker_count:
+            return True
+        return bool((booking.proposal.sources & self._index.get_filling(booking.proposal.job_input.file_ids)).any())
+
+    def measure_activity(self, now: float) -> None:
+        is_waiting = self.claims or self._stager.count_pending_replicas()
+        self.is_active = bool(self._context.state.recalls) or any(map(self._is_active, self._bookings.values()))
+        if self.is_active or not is_waiting:
+            self.active_at = now
 
     def begin_round(self) -> None:
         """Sum the declared output sizes of the bookings at the two sites that will store each."""
@@ -129,6 +147,18 @@ class SpacePlanner:
         """Unlike a budget, this is exact for each server."""
         return all(self._has_site_space(now, proposal, allowance, site) for site in proposal.uses)
 
+    def has_space_after_moves(self, now: float, proposal: Proposal) -> bool:
+        """Return whether `proposal` fits once its own replicas that are at other sites than their sources are gone."""
+        job_input, index, cache = proposal.job_input, self._index, self.cache
+        for site in proposal.uses:
+            is_new, file_ids = self.find_new_files(proposal, site), job_input.file_ids
+            is_moved = index.sealed[file_ids] & ~(proposal.sources | index.pinned[file_ids]) & index.site_bits[site] > 0
+            demand = cache.compute_demand(site, Contents(job_input.content_ids[is_new], job_input.sizes[is_new]))
+            demand -= cache.compute_demand(site, Contents(job_input.content_ids[is_moved], job_input.sizes[is_moved]))
+            if cache.select_victims(now, site, demand, UNPINNED, file_ids) is None:
+                return False
+        return True
+
     def request_replicas(self, now: float, proposal: Proposal, allowance: Allowance) -> None:
         """Request the files that are neither at their source nor on their way there."""
         index, job_input = self._index, proposal.job_input
@@ -140,6 +170,11 @@ class SpacePlanner:
             file_ids = job_input.file_ids[indexes[job_input.is_read_later[indexes].argsort(kind="stable")]].tolist()
             files = self._context.namespace.get_files(file_ids)
             self._stager.request_replicas(now, site, filter(None, map(files.get, file_ids)), allowance)
+
+    def cancel_requests(self, now: float, file_ids: list[int]) -> None:
+        self.active_at = now
+        for file_id in file_ids:
+            self._stager.discard_incomplete_replicas(file_id, ~int(self._index.pending[file_id]))
 
     def find_stalled_files(self, proposal: Proposal) -> Booleans:
         index, file_ids = self._index, proposal.job_input.file_ids
@@ -167,7 +202,7 @@ class SpacePlanner:
         for site in proposal.uses.keys() - self.claims.keys():
             # Files spread unevenly over servers, so the job may need more than its size.
             size = 1.2 * proposal.uses[site].size + (job.spec.output_size or 0)
-            self.claims[site] = SpaceClaim(job.job_id, now, self.get_input_capacity(site) - size)
+            self.claims[site] = SpaceClaim(job.job_id, now, self.get_input_capacity(site) - size, now)
         return True
 
     def release_claims(self, job_id: int) -> None:

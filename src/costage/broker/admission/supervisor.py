@@ -14,19 +14,21 @@ from costage.broker.admission.overruns import OverrunRevoker
 from costage.broker.admission.proposer import Proposer, Staging
 from costage.broker.admission.timeline import Timeline
 from costage.broker.cache.eviction import UNNEEDED, UNPINNED
-from costage.broker.cache.replica_index import Booleans, ReplicaIndex
+from costage.broker.cache.replica_index import Booleans, ReplicaIndex, SiteMasks
 from costage.broker.context import SILENCE_TIMEOUT, BrokerContext
 from costage.broker.jobs.bookings import Booking
 from costage.broker.jobs.lifecycle import JobLifecycle
 from costage.broker.jobs.reasons import Reason, Wait, describe_silence
 from costage.broker.tape.dispatch import RecallDispatcher
 from costage.model.jobs import OVERRUN_CODE, TASKS_LOST_CODE, JobKind, JobState, Notice, NoticeKind, RevokePolicy
-from costage.model.units import format_duration, format_rate
+from costage.model.units import format_duration, format_rate, format_size
 
 STARVATION_FRACTION = 0.5
 """Jobs that share a link starve when it delivers less than this fraction of their bookings."""
 CONGESTION_TIMEOUT = 6.0
 """How long a link stays that slow before a revocation: beyond one observation's lifetime, within the workers' 10 s."""
+_EVICTION_TIMEOUT = 10 * SILENCE_TIMEOUT
+"""In an idle cluster, evictions free a booking's space within this time or never."""
 
 
 class Supervisor:
@@ -53,8 +55,21 @@ class Supervisor:
         is_missing = booking.proposal.find_missing_files(self._index)
         if (missing_count := int(is_missing.sum())) != booking.missing_count:
             booking.missing_count, booking.progressed_at = missing_count, now
-        if not booking.job.spec.files_per_task:
+        pending = self._index.pending[booking.proposal.job_input.file_ids] & booking.proposal.sources
+        is_late = booking.started_at is None and now > booking.plan.start_deadline
+        if pending.any() and (is_late or now > booker.space.active_at + _EVICTION_TIMEOUT):
+            self._give_up_space(booker, booking, pending)
+        elif not booking.job.spec.files_per_task:
             self._repair_sources(booker, booking, is_missing)
+
+    def _give_up_space(self, booker: Booker, booking: Booking, pending: SiteMasks) -> None:
+        """Outputs or a lost disk have taken the booking's space. In the queue, its job blocks no other's space."""
+        now, job_input = booker.timeline.now, booking.proposal.job_input
+        booker.space.cancel_requests(now, job_input.file_ids[pending > 0].tolist())
+        if booking.started_at is None:
+            size, sites = job_input.sizes[pending > 0].sum(), ", ".join(self._index.list_sites(pending))
+            text = f"outputs or lost disks have taken {format_size(size)} of its cache space at {sites}"
+            self._lifecycle.revoke_job(now, booking.job.job_id, Reason(str(Wait.CACHE), text))
 
     def _enforce_launch(self, now: float, booking: Booking) -> None:
         """Revoke a job whose site fell silent before it confirmed the launch, once the start deadline has passed."""

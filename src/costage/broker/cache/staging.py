@@ -227,18 +227,22 @@ class Stager:
             self._remaining_eviction_count -= len(batch)
             self._space.evict_replicas(now, site, batch)
 
-    def _evict_for_pending(self, now: float, site: str) -> None:
+    def _evict_for_pending(self, now: float, site: str, is_idle: bool = False) -> None:
         if not (self._pending[site] and self._remaining_eviction_count):
             return
         allowance, (file_id, oldest) = self._allowances[site], next(iter(self._pending[site].items()))
         # An output or a rebuild may have taken the space that was promised to a job.
-        if self._index.pinned[file_id] and now > oldest.requested_at + self._context.config.server_lost_timeout:
+        is_overdue = is_idle or now > oldest.requested_at + self._context.config.server_lost_timeout
+        if self._index.pinned[file_id] and is_overdue:
             allowance = UNPINNED
-        if (victims := self._space.select_victims(now, site, self.compute_pending_demand(site), allowance)) is None:
+        select_victims = partial(self._space.select_victims, now, site, allowance=allowance)
+        if (victims := select_victims(self.compute_pending_demand(site))) is None:
             self.full_sites.add(site)
             for file_id in list(self._pending[site]):
                 if not self._index.pinned[file_id] & self._index.site_bits[site]:
                     self._remove_pending(file_id, site)
+            # Each copy that this allows makes its source evictable, which may free the rest.
+            victims = select_victims(self.compute_pending_demand(site), allows_shortfall=True)
         self._evict_batch(now, site, victims or [])
 
     def _evict_for_outputs(self, now: float) -> None:
@@ -295,7 +299,8 @@ class Stager:
                 self._next_rebuild_check_time = now
                 return
 
-    def handle_tick(self, now: float) -> None:
+    def handle_tick(self, now: float, *, is_idle: bool) -> None:
+        """`is_idle` says that no job is going to release space."""
         self._remaining_count, self._remaining_eviction_count = _MAX_REPLICAS_PER_TICK, _MAX_EVICTIONS_PER_TICK
         self._evict_for_outputs(now)
         if now >= self._next_rebuild_check_time:
@@ -310,4 +315,4 @@ class Stager:
                     self._remove_pending(file_id, site)
                 continue
             self._create_replicas(now, site)
-            self._evict_for_pending(now, site)
+            self._evict_for_pending(now, site, is_idle)

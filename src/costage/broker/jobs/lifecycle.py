@@ -166,7 +166,7 @@ class JobLifecycle:
         self.release_booking(now, job.job_id)
         should_requeue = (
             (
-                reason.code == TASKS_LOST_CODE
+                reason.code in (TASKS_LOST_CODE, Wait.CACHE)
                 or (state is JobState.REVOKED and job.spec.on_revoke is RevokePolicy.REQUEUE)
             )
             and reason.code != OVERRUN_CODE

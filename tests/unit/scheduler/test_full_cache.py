@@ -1,0 +1,71 @@
+"""A full cache keeps working: no job waits for space that only a waiting job would release."""
+
+import random
+
+import pytest
+
+from costage.model.jobs import JobKind
+from costage.model.records import Replica, ReplicaState
+from costage.testbed.topology import Server, Site, Tape
+
+ONE_CACHE_SITES = (Site("archive", 0, (Server(capacity=10**6),)), Site("east", 20, (Server(count=5, capacity=10**9),)))
+TWO_CACHE_SITES = (*ONE_CACHE_SITES, Site("west", 10, (Server(count=5, capacity=5 * 10**8),)))
+
+
+def run_jobs(model, job_ids, max_idle_time):
+    """Complete the jobs, and return the time in which no drive, link or worker was busy."""
+    idle_time, active_at = 0.0, model.now
+    while not all(model.state.job_statuses[job_id].state.is_final for job_id in job_ids):
+        model.advance(0.5)
+        has_workers = any(run.running for site in model.sites.values() for run in site.runs.values())
+        if has_workers or model.state.recalls or any(model.network.fills.values()):
+            active_at = model.now
+        idle_time += 0.5 * (active_at < model.now)
+        assert model.now - active_at < max_idle_time, [model.get_job(job_id).reason for job_id in job_ids]
+    assert {(view.state, view.attempt) for view in map(model.get_job, job_ids)} == {("completed", 0)}
+    assert not model.summarize_tape().repeated_paths
+    return idle_time
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_overlapping_datasets_that_span_all_cartridges_never_deadlock(create_model, seed):
+    generator, names = random.Random(seed), "abcd"
+    model = create_model(dict.fromkeys(names, 60), sites=TWO_CACHE_SITES, recall_window=20, tape=Tape(drives=2))
+    paths, job_ids = [f"/data/{name}/{index:04d}" for name in names for index in range(60)], []
+    for index in range(8):
+        dataset = tuple(sorted(generator.sample(paths, generator.randint(25, 85))))
+        fields = generator.choice(({"files_per_task": 1, "runtime": 1, "time_limit": 60}, {"runtime": 5}))
+        job_ids.append(model.submit(dataset, site=generator.choice(("east", "west")), user=f"user{index}", **fields))
+        model.advance(generator.uniform(0, 5))
+    run_jobs(model, job_ids, max_idle_time=30)
+
+
+@pytest.mark.parametrize("is_other_site_busy", [False, True])
+def test_job_does_not_wait_for_the_space_of_a_task_job_that_cannot_run(create_model, is_other_site_busy):
+    file_counts = {"tasks": 8, "cached": 55, "cold": 15, "large": 60, "small": 1}
+    model = create_model(file_counts, sites=TWO_CACHE_SITES, recall_window=20)
+    model.run_job(("/data/tasks", "/data/cached"))
+    if is_other_site_busy:
+        model.wait_for_state(model.submit("/data/small", site="west", runtime=1000), "running")
+    task_job_id = model.submit("/data/tasks", files_per_task=1, worker_count=1, runtime=1, time_limit=20)
+    model.wait_for_state(task_job_id, "running")
+    model.sites["east"].usable_cpu_count = 0
+    job_id = model.submit("/data/large", kind=JobKind.STAGE, user="first")
+    model.submit(("/data/cached", "/data/cold"))
+    model.wait_for_state(job_id, "completed", timeout=150 if is_other_site_busy else 40)
+
+
+def test_admitted_job_whose_space_an_output_takes_returns_to_the_queue(create_model):
+    model = create_model({"a": 70, "b": 70}, sites=ONE_CACHE_SITES, recall_window=1)
+    model.run_job("/data/a")
+    model.network.latency = 2
+    job_id = model.submit("/data/b")
+    model.wait_for_state(job_id, "admitted")
+    context = model.core.context
+    layout_id, generation = context.servers.list_active_layouts("east")[0].layout_id, model.state.next_generation
+    output = Replica(1000, "east", ReplicaState.FILLING, generation, layout_id, 10**9, 1, is_durable=True)
+    context.apply(output)
+    view = model.wait_for_state(job_id, "queued", timeout=60)
+    assert [notice.reason_code for notice in view.notices] == ["cache"] and not model.state.job_plans
+    context.set_replica_state(output, ReplicaState.DELETING)
+    model.wait_for_state(job_id, "completed", timeout=60)
