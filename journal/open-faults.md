@@ -3,9 +3,7 @@
 ## Wrong results and failed reads
 
 - Detection of workers that overwrite a file of the submit directory is an inference; see [worker results](worker-results.md).
-- A mount that is short of CPU time under-counts waiting, so its notice can be late or missing.
 - A job with tasks stays `running` long after its site is destroyed.
-- A SIGKILL during a push into the page cache can hang a mount.
 
 ## Checks
 
@@ -14,8 +12,8 @@ workload now accepts, and 4572. None of three histories of 200 s was clean, thou
 Their violations were a fault of the testbed's erasure (fixed), a restore that waits for a server that was removed without a
 drain (fixed), and an HTTPS read that failed while its gateway was killed.
 
-These tests became weaker in the rewrites, and need their strictness back: hot-file spreading,
-extra bytes of random page reads around a failed server, backfill during planning, the deletion of eviction candidates, and the
+These tests became weaker in the rewrites, and need their strictness back:
+backfill during planning, the deletion of eviction candidates, and the
 sizing test's job count and hit fraction.
 
 ## Speed
