@@ -3,7 +3,6 @@
 ## Wrong results and failed reads
 
 - Detection of workers that overwrite a file of the submit directory is an inference; see [worker results](worker-results.md).
-- A job with tasks stays `running` long after its site is destroyed.
 
 ## Checks
 
