@@ -95,3 +95,32 @@ def test_snapshot_is_removed_once_no_job_can_run_with_it(tmp_path):
     asyncio.run(remove_unused_snapshots(runner))
     assert {path.rpartition("/")[2] for path in state.outputs} == {"queued", "failed", "new"}
     assert sorted(call.args[0] for call in runner.core.context.delete_replicas.call_args_list) == [2, 3]
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "echo 9 > a; echo 9 >> d/b; mkdir -p new/d; touch new/d/c d/c",
+        "rm -r a d link",
+        "mv a c; mv d/b a; mv c d/b",
+        "chmod +x a; chmod 700 d; touch d/b",
+        "rm -r d a; ln -s ../source/d d; mkdir a; ln -sf kept link",
+        "mv d e; ln a d",
+    ],
+)
+def test_next_task_gets_the_snapshot_again_without_a_copy_of_unchanged_files(tmp_path, script):
+    def describe_tree(path):
+        command = "find . -printf '%p %M %l\\n' -type f -printf '%p %T@ %n\\n' -exec md5sum {} + | sort"
+        return subprocess.check_output(["sh", "-c", command], cwd=path)
+
+    (source := tmp_path / "source").mkdir()
+    setup_script = "mkdir d; echo 1 > a; echo 2 > d/b; echo 3 > kept; ln -s a link; touch -d yesterday a d/b"
+    subprocess.run(["sh", "-ec", setup_script], cwd=source, check=True)
+    snapshot = snapshots.SnapshotBuilder(str(source), [], ["out"]).build_snapshot()
+    directory = PrivateDirectory(tmp_path / "work", snapshot, str(source))
+    expected_tree, kept_status = describe_tree(source), (directory.path / "kept").stat()
+    subprocess.run(["sh", "-ec", script], cwd=directory.path, check=True)
+    directory.restore_snapshot()
+    assert describe_tree(directory.path) == describe_tree(source) == expected_tree
+    assert (directory.path / "kept").stat().st_ctime_ns == kept_status.st_ctime_ns
+    assert find_outputs(directory.path, ["*"], directory.is_unchanged, may_be_empty=True) == []

@@ -6,7 +6,6 @@ the client library only to save outputs, so a launch costs one interpreter start
 
 import contextlib
 import os
-import shutil
 import signal
 import sys
 import threading
@@ -92,6 +91,7 @@ class Supervisor:
         with self._results_path.open("xb") as results, contextlib.ExitStack() as stack:
             self._meter.start()
             stack.callback(self._meter.close)
+            stack.callback(self._private_directories.close)
             stack.callback(kill_descendants)
             try:
                 if needs_mount(self._launch.command):
@@ -259,7 +259,7 @@ class Supervisor:
             self._append_result(ShareResult(task.index, replaced_files=self._list_replaced_files(task)))
             self._recorder.record_success(task.index)
             if directory:
-                shutil.rmtree(directory.path, ignore_errors=True)
+                self._private_directories.release_directory(directory)
 
     def _list_replaced_files(self, task: Share) -> tuple[str, ...]:
         if not self._collision_watcher:
