@@ -31,7 +31,7 @@ class Ledger:
     def __init__(self, path: Path) -> None:
         self._lock = threading.Lock()
         self._log_path = f"{path}-wal"
-        self.is_dirty = False
+        self.is_dirty = True  # A killed predecessor may have left unsynced entries.
         try:
             self._database = sqlite3.connect(path, isolation_level=None, check_same_thread=False)
             (version,) = self._database.execute("PRAGMA user_version").fetchone()
