@@ -14,6 +14,8 @@ from collections import defaultdict
 import numpy as np
 
 BLOCK_SIZE = 2**20
+_CHUNK_SIZE = 2**16
+"""Fits in the processor's cache."""
 MAGIC = b"\xc5HISTO"
 LABEL = struct.Struct("<6sHQQ")
 """Magic, block index, key, file size."""
@@ -70,14 +72,22 @@ def compute_digest(data):
     return f"{len(data)}:{zlib.crc32(data):08x}"
 
 
+def _compute_checksum(update_checksum, name, start, end):
+    checksum = update_checksum(b"")
+    for offset in range(start, end, _CHUNK_SIZE):
+        checksum = update_checksum(generate_content(name, offset, min(_CHUNK_SIZE, end - offset)), checksum)
+    return checksum
+
+
 @functools.cache
 def compute_expected_digest(name, offset=0, length=sys.maxsize):
-    return compute_digest(generate_content(name, offset, length))
+    size = max(0, min(length, get_size(name) - offset))
+    return f"{size}:{_compute_checksum(zlib.crc32, name, offset, offset + size):08x}"
 
 
 @functools.cache
 def compute_expected_metadata(name):
-    return f"{get_size(name)}:{zlib.adler32(generate_content(name)):08x}"
+    return f"{get_size(name)}:{_compute_checksum(zlib.adler32, name, 0, get_size(name)):08x}"
 
 
 def _get_block_length(size, block_index):
