@@ -25,7 +25,7 @@ from costage.model.jobs import (
     find_stop_notice,
 )
 from costage.model.state import Change
-from costage.model.tasks import count_tasks, list_unfinished_tasks
+from costage.model.tasks import count_tasks, list_unfinished_tasks, reopen_coupled_tasks
 from costage.protocol.service_api import JobReport
 
 MAX_ATTEMPT_COUNT = 10
@@ -110,6 +110,8 @@ class JobLifecycle:
     def requeue_job(self, job_id: int, reason: Reason, **fields: object) -> None:
         """Begin the next attempt, which runs only the unfinished tasks."""
         job, status = self._context.state.jobs[job_id], self._statuses[job_id]
+        if (reopened := reopen_coupled_tasks(job, status)) is not status:
+            self._context.apply(status := reopened)
         indexes = tuple(list_unfinished_tasks(job, status))
         fields |= {
             "attempt": status.attempt + 1,
