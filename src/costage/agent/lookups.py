@@ -194,6 +194,7 @@ class LookupService:
             self._authority.issue_capability(self._reservations.build_read_claims(identity)),
             self._get_observed_rates(),
             layout_digests=digests,
+            link_shares=self._reservations.list_link_shares(identity) if identity.job_id else {},
         )
 
     def _get_layout_digest(self, layout_id: int) -> int:

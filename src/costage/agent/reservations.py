@@ -19,6 +19,9 @@ CAPABILITY_LIFETIME = 3600.0
 # Capabilities issued within one step are equal, so a client need not authenticate again after each lookup.
 _EXPIRY_STEP = 600.0
 _VERSIONS_PER_SEQUENCE = 256
+_LINK_PAYLOAD_FRACTION = 0.94
+_MIN_START_RATE_FACTOR = 1.25
+"""A job needs more than its reserved rate to build up its read-ahead."""
 
 _OUTSIDE_DATASET_CODE = "outside_dataset"
 
@@ -85,6 +88,24 @@ class Reservations:
             round_trip = max((link.round_trip for link in links if link), default=0.0)
         version = max(sequences) * _VERSIONS_PER_SEQUENCE + len(notices)
         return Reservation(version, rate, job.worker_count, round_trip, job.spec.on_revoke, notices)
+
+    def list_link_shares(self, identity: Identity) -> dict[str, tuple[float, float]]:
+        """Return `Locations.link_shares` for the job of `identity`."""
+        job, state, shares = self.find_job(identity), self._state, {}
+        if job is None or (plan := state.job_plans.get(job.job_id)) is None:
+            return {}
+        for source, rate in plan.source_rates.items():
+            if rate and source != plan.site and (link := self._config.get_link(plan.site, source)):
+                other_rate = sum(
+                    other.source_rates.get(source, 0.0)
+                    for other in state.job_plans.values()
+                    if other.site == plan.site
+                    and other is not plan
+                    and state.job_statuses[other.job_id].state is JobState.RUNNING
+                )
+                free_rate = max(_LINK_PAYLOAD_FRACTION * link.rate - other_rate, _MIN_START_RATE_FACTOR * rate)
+                shares[source] = free_rate, min(rate / plan.rate, job.worker_count)
+        return shares
 
     def build_read_claims(self, identity: Identity) -> Claims:
         expires_at = time.time() // _EXPIRY_STEP * _EXPIRY_STEP + CAPABILITY_LIFETIME

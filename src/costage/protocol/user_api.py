@@ -129,6 +129,8 @@ class Locations(msgspec.Struct, frozen=True):
     """The rates of the slow servers at the agent's site, and 0 for the unreachable ones."""
     layout_digests: dict[int, int] = msgspec.field(default_factory=dict)
     """By the id of each layout in `cluster_map`."""
+    link_shares: dict[str, tuple[float, float]] = msgspec.field(default_factory=dict)
+    """By planned remote source, the link's rate that other jobs leave, and the number of this job's workers on it."""
 
 
 class LocateFiles(Request[Locations], frozen=True):

@@ -121,6 +121,7 @@ class BlockConnection(asyncio.BufferedProtocol):
         self._tls_context = tls_context
         self._transport: asyncio.Transport | None = None
         self._challenge: bytes | None = None
+        self._open_callbacks: list[Callable[[], None]] = []
         self._unsent: list[Buffer] = []
         self._pending: dict[int, PendingRequest] = {}
         self._ids = itertools.count(CONNECTION_REQUEST_ID + 1)
@@ -137,6 +138,13 @@ class BlockConnection(asyncio.BufferedProtocol):
     @property
     def pending_count(self) -> int:
         return len(self._pending)
+
+    def call_when_open(self, callback: Callable[[], None]) -> None:
+        """Call `callback` once requests leave without delay, or the connection has failed."""
+        if self._challenge is None and self.error is None:
+            self._open_callbacks.append(callback)
+        else:
+            callback()
 
     def read_block(
         self,
@@ -391,6 +399,12 @@ class BlockConnection(asyncio.BufferedProtocol):
         self._challenge = challenge
         unsent, self._unsent = self._unsent, []
         self._send_parts(encode_authentication(self._capability, self.server.name, challenge), *unsent)
+        self._schedule_open_callbacks()
+
+    def _schedule_open_callbacks(self) -> None:
+        for callback in self._open_callbacks:
+            self._loop.call_soon(callback)
+        self._open_callbacks.clear()
 
     async def _open_socket(self, skips_direct_link: bool) -> None:
         if skips_direct_link and (forwarder := self._choose_forwarder()):
@@ -463,6 +477,7 @@ class BlockConnection(asyncio.BufferedProtocol):
         self._receiving = None
         self._unsent.clear()
         self._connect_task.cancel()
+        self._schedule_open_callbacks()
         if self._transport is not None:
             self._transport.abort()
         for request in self._pending.values():

@@ -14,6 +14,8 @@ from costage.protocol.block import REPLY_HEADER, STATUS_OK, BlockMissingError, P
 # Only the event loop's thread uses it, within one call. Bytes that the socket refuses are read again later.
 _SEND_BUFFER = memoryview(bytearray(1 << 19))
 _MAX_BUFFER_COUNT = os.sysconf("SC_IOV_MAX")
+_PROBE_COST = 1 << 20
+"""A further probe of the page cache takes as long as making one probe this much longer."""
 
 BlockSegment = tuple[int, int, int]
 """A block number, and an offset and a length in the piece file."""
@@ -24,6 +26,14 @@ class NotInMemoryError(Exception):
 
     def __init__(self, segments: list[BlockSegment]) -> None:
         self.segments = segments
+
+
+def _list_uncached_segments(piece: PieceFile, segments: list[BlockSegment]) -> list[BlockSegment]:
+    if len(segments) > 1:
+        start, end = min([each[1] for each in segments]), max([each[1] + each[2] for each in segments])
+        if end - start <= len(segments) * _PROBE_COST and piece.is_cached(start, end - start):
+            return []
+    return [each for each in segments if not piece.is_cached(*each[1:])]
 
 
 class ReadReply:
@@ -123,8 +133,7 @@ class ReadReply:
         """Return the slot of each block that has unsent bytes, or None if these are in the page cache."""
         slots = {number: disk.find_loaded_block(piece, number) for number in {each[0] for each in self._segments}}
         if not self.is_cached and None in slots.values():
-            missing = [each for each in self._segments if slots[each[0]] is None and not piece.is_cached(*each[1:])]
-            if missing:
+            if missing := _list_uncached_segments(piece, [each for each in self._segments if slots[each[0]] is None]):
                 raise NotInMemoryError(missing)
             self.is_cached = not any(slots.values())
         return slots

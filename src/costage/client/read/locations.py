@@ -240,6 +240,8 @@ class Locator:
     def _update_reader(self, locations: Locations) -> None:
         reader, servers = self._reader, locations.cluster_map.servers
         reader.pool.set_capability(locations.capability)
+        for site, (rate, worker_count) in locations.link_shares.items():
+            reader.set_start_rate(site, rate * min(get_worker_thread_count() / worker_count, 1.0))
         for server in servers.values():
             is_new = server.name not in reader.planner.routes.servers
             health = reader.planner.routes.get_health(server)

@@ -2,6 +2,7 @@
 
 import asyncio
 import bisect
+import functools
 import math
 import time
 from collections.abc import AsyncGenerator, Iterable, Mapping, Sequence
@@ -10,9 +11,10 @@ from costage.model.errors import UnavailableError
 from costage.model.striping.geometry import MAX_DATA_COUNT
 from costage.model.striping.tags import TaggedBlock
 from costage.protocol.block import PieceKey
-from costage.transfer.connection import PendingRequest
+from costage.transfer.connection import BlockConnection, PendingRequest
 from costage.transfer.pool import ConnectionPool
-from costage.transfer.read.parts import WHOLE_BLOCK, Load, Part, PartKey, Ping, Read, Request
+from costage.transfer.read.pacer import FetchPacer
+from costage.transfer.read.parts import WHOLE_BLOCK, Fetch, Load, Part, PartKey, Ping, Read, Request
 from costage.transfer.read.planner import ReadPlanner
 from costage.transfer.read.sources import SourceFile
 
@@ -32,7 +34,9 @@ class BlockReader:
         self.pool = pool
         self.planner = ReadPlanner(round_trips or {})
         self._loop = asyncio.get_running_loop()
-        self._requests: dict[Request, PendingRequest] = {}
+        self._requests: dict[Request, PendingRequest | None] = {}
+        """None for a fetch that is not sent yet."""
+        self._pacers: dict[str, FetchPacer] = {}
         self._timer: asyncio.TimerHandle | None = None
         self._timer_at = math.inf
         self._is_tick_postponed = False
@@ -51,6 +55,10 @@ class BlockReader:
             self.planner.load_blocks(now, read, deadlines)
         self.planner.request_parts(now, read, requests)
         self._execute_commands()
+
+    def set_start_rate(self, site: str, rate: float) -> None:
+        """Limit the first seconds of fetches from `site` to `rate`."""
+        self._pacers.setdefault(site, FetchPacer(rate, self._send_request)).rate = rate
 
     def close_read(self, read: Read) -> None:
         self.planner.close_read(read)
@@ -106,23 +114,39 @@ class BlockReader:
     def _execute_commands(self) -> None:
         commands = self.planner.take_commands()
         for request in commands.requests:
-            self._requests[request] = self._send_request(request)
+            pacer = self._pacers.get(request.server.site)
+            if pacer and isinstance(request, Fetch) and pacer.is_active(request.sent_at):
+                self._requests[request], connection = None, self.pool.get_connection(request.server)
+                connection.call_when_open(functools.partial(self._queue_fetch, connection, request))
+            else:
+                self._send_request(request)
         for request in commands.cancellations:
             if pending := self._requests.pop(request, None):
                 pending.cancel()
+            elif isinstance(request, Fetch) and (pacer := self._pacers.get(request.server.site)):
+                pacer.queued_fetches.pop(request, None)
         for file, server, generation, block_number in commands.corruption_reports:
             key = PieceKey(file.content_id, generation)
             self.pool.get_connection(server).report_corruption(key, file.grant, block_number)
         if self.planner.next_tick_at < self._timer_at:
             self._start_timer(self.planner.next_tick_at)
 
-    def _send_request(self, request: Request) -> PendingRequest:
-        connection, callback = self.pool.get_connection(request.server), self._handle_reply
+    def _queue_fetch(self, connection: BlockConnection, fetch: Fetch) -> None:
+        if fetch in self._requests and connection.error:
+            self._requests[fetch] = self._write_request(connection, fetch)
+        elif fetch in self._requests:
+            self._pacers[fetch.server.site].add_fetch(fetch)
+
+    def _send_request(self, request: Request) -> None:
+        self._requests[request] = self._write_request(self.pool.get_connection(request.server), request)
+
+    def _write_request(self, connection: BlockConnection, request: Request) -> PendingRequest:
+        callback = self._handle_reply
         if isinstance(request, Ping):
             return connection.send_ping(callback, request)
         file = request.read.file
         key = PieceKey(file.content_id, request.generation)
-        slack = request.needed_at - request.sent_at + request.read.deadline_shift
+        slack = request.needed_at - time.monotonic() + request.read.deadline_shift
         if isinstance(request, Load):
             numbers = [source.block_number for source in request.sources]
             duration = max(request.last_needed_at - request.needed_at, 0.0)
