@@ -1,8 +1,15 @@
 """Splits test content into the tagged blocks of a replica."""
 
+from msgspec.structs import replace
+
 from costage.model.striping.codes import compute_parities
 from costage.model.striping.geometry import get_block_size
 from costage.model.striping.tags import tag_block
+
+
+def remove_parity(layout):
+    """Return a layout without parity, as release 0.1 stored them."""
+    return replace(layout, rows=tuple(row[: layout.data_count] for row in layout.rows), parity_count=0)
 
 
 def stripe_content(layout, content_id, content):

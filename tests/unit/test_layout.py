@@ -7,6 +7,7 @@ from hypothesis import given, strategies
 
 from costage.model.striping.domains import assess_protection, build_layout, choose_shape, divide_servers, replace_server
 from costage.model.striping.geometry import BLOCK_SIZE, Layout, count_blocks, get_stored_size
+from tests.striping import remove_parity
 
 
 def make_capacities(server_count, spread=4):
@@ -14,7 +15,8 @@ def make_capacities(server_count, spread=4):
     return {f"server{index}": int(generator.uniform(1, spread) * 10**9) for index in range(server_count)}
 
 
-LAYOUTS = [build_layout(1, "east", make_capacities(count), parity=p) for count in (1, 2, 4, 13) for p in (True, False)]
+LAYOUTS = [build_layout(1, "east", make_capacities(count)) for count in (1, 2, 4, 13)]
+LAYOUTS += list(map(remove_parity, LAYOUTS))
 
 
 @given(strategies.sampled_from(LAYOUTS), strategies.integers(0, 2**64), strategies.integers(0, 1500 * BLOCK_SIZE))
@@ -34,13 +36,13 @@ def test_prefix_sums_match_enumerated_blocks(layout, content_id, size):
 @pytest.mark.parametrize("spread", [1, 4, 10])
 def test_one_dataset_can_fill_90_percent_of_unequal_servers(server_count, spread):
     capacities = make_capacities(server_count, spread)
-    layout = build_layout(7, "east", capacities, parity=False)
+    layout = msgspec.structs.replace(build_layout(7, "east", capacities), stripes_per_row=1)
     generator = random.Random(1)
-    used_bytes, total_size = Counter(), 0
-    while total_size < 0.9 * sum(capacities.values()):
+    used_bytes = Counter()
+    usable_size = choose_shape(capacities, {}).data_capacity * len(layout.rows[0]) / layout.data_count
+    while used_bytes.total() < 0.9 * usable_size:
         size = int(generator.lognormvariate(16, 1))
         used_bytes.update(layout.compute_stored_bytes(generator.getrandbits(64), size))
-        total_size += size
     assert all(used_bytes[server] <= capacity for server, capacity in capacities.items())
 
 

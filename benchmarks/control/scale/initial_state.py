@@ -71,10 +71,8 @@ def add_servers(state: ClusterState, scale: Scale, hosts: list[str], output_coun
         for index, name in enumerate(names):
             state.apply(Server(name, site, f"{host}:{_FIRST_PORT + index}", capacity, rate, name, inventory_id=name))
         group_count = -(-len(names) // MAX_SERVER_COUNT)
-        for parity in (True, False):
-            for index in range(group_count):
-                capacities = dict.fromkeys(names[index::group_count], capacity)
-                state.apply(build_layout(state.next_layout_id, site, capacities, parity=parity))
+        for index in range(group_count):
+            state.apply(build_layout(state.next_layout_id, site, dict.fromkeys(names[index::group_count], capacity)))
 
 
 class ReplicaSeeder:

@@ -35,7 +35,7 @@ class ServerIndex:
 
     def __init__(self, state: ClusterState) -> None:
         self._state = state
-        self._active_layouts: dict[tuple[str, bool], list[Layout]] = {}
+        self._active_layouts: dict[str, list[Layout]] = {}
         self.hosts: dict[str, str] = {}
         """The failure domain of each server."""
         self.lost: set[str] = set()
@@ -62,20 +62,18 @@ class ServerIndex:
             is_retired = new.state in (ServerState.LOST, ServerState.FAILED)
             (self.retired.add if is_retired else self.retired.discard)(new.name)
 
-    def list_active_layouts(self, site: str, *, parity: bool = True) -> list[Layout]:
+    def list_active_layouts(self, site: str) -> list[Layout]:
         """Return the layouts for new replicas at `site`. They share no server; a single server never has parity."""
-        if (site, parity) not in self._active_layouts:
+        if site not in self._active_layouts:
             uncovered = {
                 name for name, server in self._state.servers.items() if server.site == site and accepts_replicas(server)
             }
-            layouts = self._active_layouts[site, parity] = []
+            layouts = self._active_layouts[site] = []
             for _, layout in sorted(self._state.layouts.items(), reverse=True):
-                if uncovered.issuperset(layout.servers) and (
-                    bool(layout.parity_count) == parity or len(layout.servers) == 1
-                ):
+                if uncovered.issuperset(layout.servers) and (layout.parity_count or len(layout.servers) == 1):
                     uncovered.difference_update(layout.servers)
                     layouts.append(layout)
-        return self._active_layouts[site, parity]
+        return self._active_layouts[site]
 
     def is_layout_writable(self, layout: Layout) -> bool:
         """Return whether any file can be sealed in `layout` now."""

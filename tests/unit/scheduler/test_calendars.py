@@ -7,6 +7,7 @@ from hypothesis import strategies as st
 from costage.broker.admission.calendars import CalendarSet, Resource
 from costage.broker.admission.capacity import compute_steered_rate
 from costage.model.striping.domains import build_layout
+from tests.striping import remove_parity
 
 SLOTS, LINK = Resource("slots", "east"), Resource("link", "west", "east")
 DEMANDS = st.fixed_dictionaries({SLOTS: st.integers(0, 11), LINK: st.integers(0, 11)})
@@ -32,5 +33,5 @@ def test_one_slow_server_costs_little_bandwidth_only_with_parity():
     capacities = {f"server-{index}": 100 for index in range(40)}
     rates = dict.fromkeys(capacities, 100.0) | {"server-0": 20.0}
     assert compute_steered_rate(build_layout(1, "east", capacities), rates) > 0.95 * 4000
-    plain_rate = compute_steered_rate(build_layout(1, "east", capacities, parity=False), rates)
+    plain_rate = compute_steered_rate(remove_parity(build_layout(1, "east", capacities)), rates)
     assert plain_rate == pytest.approx(800, rel=0.03)

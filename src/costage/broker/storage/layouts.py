@@ -70,7 +70,7 @@ class LayoutManager:
                 self._current_inputs.pop(layout.layout_id, None)
 
     def _is_needed(self, layout: Layout) -> bool:
-        active_layouts = self._context.servers.list_active_layouts(layout.site, parity=bool(layout.parity_count))
+        active_layouts = self._context.servers.list_active_layouts(layout.site)
         return layout.site in self._changed_sites or any(active is layout for active in active_layouts)
 
     def _list_servers(self, site: str) -> list[Server]:
@@ -95,11 +95,6 @@ class LayoutManager:
                 context.apply(
                     build_layout(context.state.next_layout_id, site, group, hosts=hosts, data_count=data_count)
                 )
-        plain_groups = [layout.servers for layout in context.servers.list_active_layouts(site, parity=False)]
-        for layout in context.servers.list_active_layouts(site):
-            if layout.servers not in plain_groups:
-                group = {name: capacities[name] for name in layout.servers}
-                context.apply(build_layout(context.state.next_layout_id, site, group, parity=False))
 
     def _is_current(self, layout: Layout) -> bool:
         """Return whether a new layout of the same servers would be no better, as it is for one of format 1."""

@@ -58,9 +58,7 @@ class LayoutMigrator:
         context, servers = self._context, self._context.servers
         previous_times, due_times = self._cache_due_times.get(site, {}), {}
         targets = [assess_protection(layout, servers.hosts) for layout in servers.list_active_layouts(site)]
-        active_ids = {
-            layout.layout_id for parity in (True, False) for layout in servers.list_active_layouts(site, parity=parity)
-        }
+        active_ids = {layout.layout_id for layout in servers.list_active_layouts(site)}
         for layout_id, layout in context.state.layouts.items() if targets else ():
             if layout.site != site or layout_id in active_ids:
                 continue

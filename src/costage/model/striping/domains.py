@@ -127,19 +127,12 @@ def build_layout(
     capacities: Mapping[str, int],
     *,
     hosts: Mapping[str, str] = _NO_HOSTS,
-    parity: bool = True,
     data_count: int | None = None,
 ) -> Layout:
     """Build a layout that fills the servers in proportion to `capacities`. The result depends only on the arguments."""
     if not 1 <= len(capacities) <= MAX_SERVER_COUNT or min(capacities.values()) <= 0:
         raise ValueError(f"a layout needs 1 to {MAX_SERVER_COUNT} servers with positive capacities, got {capacities}")
-    if parity:
-        data_count, parity_count, host_limit, _ = choose_shape(capacities, hosts, data_count)
-    else:
-        data_count = host_limit = min(
-            MAX_DATA_COUNT + 1, int(1.01 * sum(capacities.values()) / max(capacities.values()))
-        )
-        parity_count = 0
+    data_count, parity_count, host_limit, _ = choose_shape(capacities, hosts, data_count)
     width = data_count + parity_count
     weights = dict(sorted(_compute_weights(capacities, hosts, width, host_limit).items()))
     cells_per_weight = width / sum(weights.values())
@@ -162,7 +155,7 @@ def build_layout(
                 members.insert(0, server)
         cell_counts.update(members)
         rows.append(_assign_columns(members, column_counts))
-    stripes_per_row = choose_stripes_per_row(capacities) if parity else 1
+    stripes_per_row = choose_stripes_per_row(capacities)
     return Layout(layout_id, site, data_count, parity_count, tuple(rows), stripes_per_row)
 
 
