@@ -95,6 +95,15 @@ def test_growing_file_is_fsynced(tmp_path, files, drive, monkeypatch):
     assert str(tmp_path / "spool") in synced_paths
 
 
+def test_restarted_mover_fsyncs_what_its_predecessor_wrote(tmp_path, files, drive, monkeypatch):
+    Spool(tmp_path / "spool", CAPACITY).recall_file(files[0], drive, lambda: None)
+    spool, synced_paths = Spool(tmp_path / "spool", CAPACITY), []
+    monkeypatch.setattr(os, "fsync", lambda number: synced_paths.append(os.readlink(f"/proc/self/fd/{number}")))
+    assert spool.has_changed_files()
+    spool.sync_changed_files()
+    assert sorted(synced_paths) == sorted(map(str, [tmp_path / "spool", *tmp_path.glob("spool/*")]))
+
+
 async def test_file_with_a_reader_is_not_reused_and_damage_is_detected(tmp_path, files, drive):
     spool = Spool(tmp_path / "spool", CAPACITY)
     spool.recall_file(files[0], drive, lambda: None)

@@ -164,8 +164,8 @@ class Spool:
         self._readers: weakref.WeakKeyDictionary[SpoolReader, int] = weakref.WeakKeyDictionary()
         """With the content id of each."""
         self._shortage_size, self._shortage_end = 0, 0.0
-        self._unsynced_ids: set[int] = set()
-        self._is_directory_synced = True
+        self._unsynced_ids = set(self.list_sizes())  # A killed predecessor may not have synced them.
+        self._is_directory_synced = False
 
     def _get_paths(self, content_id: int) -> tuple[Path, Path]:
         return self._directory / f"{content_id:016x}.data", self._directory / f"{content_id:016x}.tags"
