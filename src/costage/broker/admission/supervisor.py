@@ -185,7 +185,9 @@ class Supervisor:
                     f"the inputs of {len(holders)} waiting jobs fill {' and '.join(save.full_sites)}"
                 )
                 job_id = max(holders, key=lambda key: holders[key].plan.admission_order)
-                self._lifecycle.revoke_job(now, job_id, Reason("output_space", text))
+                self._lifecycle.revoke_job(now, job_id, reason := Reason("output_space", text))
+                if holders[job_id].job.spec.on_revoke is RevokePolicy.CONTINUE:
+                    self._lifecycle.end_job(now, job_id, JobState.REVOKED, reason)
                 return saves.clear()
         return None
 
