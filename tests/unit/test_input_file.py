@@ -167,7 +167,7 @@ def test_vector_read_that_starts_before_the_scan_and_ends_after_it(session):
         for number in range(20, 23):
             file.pread(number * BLOCK_SIZE, BLOCK_SIZE)
         with file._stream._read_ahead.lock:
-            file._stream.shrink_window(0)  # As the budget does for another file.
+            file._stream.window.shrink_window(0)  # As the budget does for another file.
         offsets = 9 * BLOCK_SIZE, 39 * BLOCK_SIZE
         assert file.read_ranges((each, 10) for each in offsets) == [CONTENT[each : each + 10] for each in offsets]
 

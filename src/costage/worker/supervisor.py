@@ -26,6 +26,7 @@ from costage.protocol.worker_api import Reservation, TaskStart
 from costage.worker.collisions import CollisionWatcher
 from costage.worker.command import expand_commands
 from costage.worker.errors import ShareError
+from costage.worker.first_reads import load_first_blocks
 from costage.worker.job_directory import STREAMS, JobDirectory, Launch, Share, ShareResult
 from costage.worker.meter import SupervisorMeter
 from costage.worker.mount import MAX_MOUNT_RATE, Mount
@@ -283,6 +284,8 @@ class Supervisor:
             self._mounts[worker_index].announce_task(
                 TaskStart(worker_index, task.index, output_directory, task.paths, next_paths)
             )
+        if not self._mounts:
+            load_first_blocks(task.paths, self._rate)
         if not launch.output_globs:
             self._run_commands(
                 worker_index, task, self._expand_commands(worker_index, task, launch.command), directory, {}

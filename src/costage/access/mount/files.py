@@ -65,6 +65,7 @@ class OpenFiles:
         is_writable = bool(flags & (os.O_ACCMODE | os.O_TRUNC | os.O_CREAT))
         worker_id = get_worker_id()
         is_direct = self.cache_policy.should_bypass_cache(request.thread_id, is_reserved=bool(self._monitor.rate))
+        is_direct |= bool(flags & os.O_DIRECT) and self.cache_policy.can_map_direct_files
         with node.lock:
             node.handle_count += 1
         handle = self._handles[request.id] = _Handle(node, None, is_writable, is_direct, worker_id)
@@ -79,7 +80,7 @@ class OpenFiles:
                     )
                     # A writer may change the pages of an output.
                     if source.content_id is not None and not is_direct and not is_output_path(node.path):
-                        source.attach_sink(PageCacheSink(self._page_cache, node.path, source.content_id))
+                        source.attach_sink(PageCacheSink(self._page_cache, node.path, source.content_id, source.size))
                 self._incomplete_sources.pop(request.thread_id, None)
                 if not node.is_complete:
                     self._incomplete_sources[request.thread_id] = request.id

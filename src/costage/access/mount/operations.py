@@ -23,6 +23,7 @@ from costage.access.mount.tasks import follow_task_starts
 from costage.access.mount.tree import Tree
 from costage.client.client import Client
 from costage.client.queries import run_query
+from costage.client.read.file import announce_files
 from costage.client.reservation_monitor import get_monitor
 from costage.model.errors import ConflictError
 from costage.model.linux import get_cached_file_identity
@@ -63,7 +64,9 @@ def serve_mount(
     for path in (f"{OUTPUT_ROOT}/{identity.user}", *output_directories):
         tree.keep_directory(normalize_path(path))
     if identity.job_id and (list_path := os.environ.get("COSTAGE_FILE_LIST")):
-        tree.load_inputs(Path(list_path).read_text(encoding="utf-8").split("\n")[:-1])
+        paths = Path(list_path).read_text(encoding="utf-8").split("\n")[:-1]
+        announce_files(client.session, paths, [], fetches_blocks=True)
+        tree.load_inputs(paths)
     if has_tasks:
         follow_task_starts(client.session, tree)
     files = OpenFiles(client.session, nodes, tree, CachePolicy(direct_io), page_cache := PageCache(directory))

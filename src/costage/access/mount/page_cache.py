@@ -10,25 +10,26 @@ import queue
 import subprocess
 import sys
 import threading
+from collections.abc import Callable
 from typing import NamedTuple
 
 import msgspec
 
 from costage.access.mount import page_requester
 from costage.client.read.scan import Scan
-from costage.model.striping.geometry import BLOCK_SIZE, PAGE_SIZE
+from costage.model.striping.geometry import PAGE_SIZE
 from costage.model.striping.tags import Buffer, count_pages
 
 _MIN_HOLES_PER_WINDOW = 3
 _MAX_BATCH_LENGTH = 8
-_MAX_QUEUE_LENGTH = 128
+_MAX_QUEUE_LENGTH = 256
 
 
 class _Pages(NamedTuple):
-    path: str
-    content_id: int
+    sink: "PageCacheSink"
     offset: int
     data: memoryview
+    on_store: Callable[[], None]
 
 
 class PageCache:
@@ -39,7 +40,7 @@ class PageCache:
 
     def __init__(self, directory: str) -> None:
         self._directory = os.path.abspath(directory)
-        self._queue: queue.Queue[_Pages] = queue.Queue(_MAX_QUEUE_LENGTH)
+        self._queue: queue.SimpleQueue[_Pages] = queue.SimpleQueue()
         self._batch: list[_Pages] = []
         self._requester = subprocess.Popen(
             [sys.executable, "-I", "-S", page_requester.__file__],
@@ -51,55 +52,66 @@ class PageCache:
         self.requester_id = self._requester.pid
         threading.Thread(target=self._request_batches, name="costage-pages", daemon=True).start()
 
-    def store_pages(self, path: str, content_id: int, offset: int, data: memoryview) -> None:
-        """Raises queue.Full."""
-        self._queue.put_nowait(_Pages(self._directory + path, content_id, offset, data))
+    def store_pages(self, pages: _Pages) -> bool:
+        """Return False if the requester is so far behind that the queue would outgrow the read-ahead budget."""
+        if has_room := self._queue.qsize() < _MAX_QUEUE_LENGTH:
+            self._queue.put(pages)
+        return has_room
 
     def read_pages(self, content_id: int | None, offset: int, length: int) -> memoryview:
-        for pages in self._batch:
-            if pages.content_id == content_id and 0 <= (start := offset - pages.offset) <= len(pages.data) - length:
+        for pages in list(self._batch):
+            if (
+                pages.sink.content_id == content_id
+                and 0 <= (start := offset - pages.offset) <= len(pages.data) - length
+            ):
                 return pages.data[start : start + length]
         # A reader that needs these pages then requests them itself.
         raise OSError(errno.ENODATA, f"no stored range has {offset=} and {length=}")
 
     def _request_batches(self) -> None:
         assert self._requester.stdin and self._requester.stdout
-        with contextlib.suppress(BrokenPipeError):
-            while True:
-                self._batch = [self._queue.get() for _ in range(min(self._queue.qsize(), _MAX_BATCH_LENGTH) or 1)]
-                ranges = [(pages.path, pages.offset, len(pages.data)) for pages in self._batch]
+        while True:
+            self._batch = [self._queue.get() for _ in range(min(self._queue.qsize(), _MAX_BATCH_LENGTH) or 1)]
+            ranges = [(self._directory + pages.sink.path, pages.offset, len(pages.data)) for pages in self._batch]
+            for pages in self._batch:
+                pages.sink.record_range(pages.offset, pages.offset + len(pages.data))
+            with contextlib.suppress(BrokenPipeError):
                 self._requester.stdin.write(msgspec.json.encode(ranges) + b"\n")
                 self._requester.stdout.read(1)
-                self._batch = []
+            while self._batch:
+                self._batch.pop(0).on_store()
 
 
 class PageCacheSink:
     """For one version of an archive file."""
 
-    def __init__(self, cache: PageCache, path: str, content_id: int) -> None:
-        self._cache, self._path, self._content_id = cache, path, content_id
+    def __init__(self, cache: PageCache, path: str, content_id: int, size: int) -> None:
+        self._cache, self.path, self.content_id, self._size = cache, path, content_id, size
         self._lock = threading.Lock()
         self._stored_ranges: list[tuple[int, int]] = []
 
-    def create_sink(self, path: str, content_id: int) -> "PageCacheSink":
-        return PageCacheSink(self._cache, path, content_id)
+    def create_sink(self, path: str, content_id: int, size: int) -> "PageCacheSink":
+        return PageCacheSink(self._cache, path, content_id, size)
 
-    def store_block(self, scan: Scan, offset: int, data: Buffer, window_size: int, is_last: bool) -> None:
-        interval = 1 << max(window_size // _MIN_HOLES_PER_WINDOW, 4 * PAGE_SIZE).bit_length() - 1
+    def store_block(self, scan: Scan, offset: int, data: Buffer, lead: int, on_store: Callable[[], None]) -> bool:
+        lead = max(lead, offset - scan.position)
+        interval = 1 << max(lead // _MIN_HOLES_PER_WINDOW, 4 * PAGE_SIZE).bit_length() - 1
         # A sparse reader rarely skips twice its mean gap.
         hole_size = PAGE_SIZE * count_pages(min(int(2 * scan.mean_gap) + 1, interval // 4))
-        end = PAGE_SIZE * count_pages(len(data)) - hole_size * is_last
-        if (start := max(hole_size - offset % interval, 0)) < end:
-            with contextlib.suppress(queue.Full):
-                self._store_range(scan, offset + start, memoryview(data)[start:end])
+        start = max(hole_size - offset % interval, 0)
+        end = PAGE_SIZE * count_pages(len(data)) - hole_size * (offset + len(data) == self._size)
+        if start >= end or offset < scan.position:
+            return False
+        pages = _Pages(self, offset + start, memoryview(data)[start:end], on_store)
+        return self._cache.store_pages(pages) and end - start == len(data)
+
+    def record_range(self, start: int, end: int) -> None:
+        with self._lock:
+            if self._stored_ranges and self._stored_ranges[-1][1] == start:
+                start = self._stored_ranges.pop()[0]
+            self._stored_ranges.append((start, end))
 
     def take_stored_size(self, start: int, end: int) -> int:
         with self._lock:
             ranges, self._stored_ranges = self._stored_ranges, [each for each in self._stored_ranges if each[1] > end]
         return sum([min(last, end) - max(first, start) for first, last in ranges if first < end > start < last])
-
-    def _store_range(self, scan: Scan, offset: int, data: memoryview) -> None:
-        if offset >= scan.position + BLOCK_SIZE // 2 or not scan.position:
-            self._cache.store_pages(self._path, self._content_id, offset, data)
-            with self._lock:
-                self._stored_ranges.append((offset, offset + len(data)))

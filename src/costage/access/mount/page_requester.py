@@ -23,11 +23,15 @@ def _request_ranges(path: str, ranges: Iterable[tuple[str, int, int]]) -> None:
         # The first doubles the limit of a request, and the second turns the kernel's own read-ahead off.
         for advice in (os.POSIX_FADV_SEQUENTIAL, os.POSIX_FADV_RANDOM):
             os.posix_fadvise(descriptor, 0, 0, advice)
+        last_offsets = []
         for _, offset, length in ranges:
             for start in range(offset, end := offset + length, _REQUEST_SIZE):
                 os.posix_fadvise(descriptor, start, min(end - start, _REQUEST_SIZE), os.POSIX_FADV_WILLNEED)
-            # Waiting for each range keeps the mount's queue short for the requests of its readers.
-            os.pread(descriptor, 1, end - 1)
+            last_offsets.append(end - 1)
+            # Waiting for the previous range keeps the mount busy, and its queue short for the requests of its readers.
+            if len(last_offsets) > 1:
+                os.pread(descriptor, 1, last_offsets[-2])
+        os.pread(descriptor, 1, last_offsets[-1])
 
 
 if __name__ == "__main__":

@@ -24,7 +24,7 @@ def follow_task_starts(session: Session, tree: Tree) -> None:
                 tree.keep_directory(start.output_directory)
                 # Otherwise the lookup of an output would need an etcd quorum.
                 tree.load_inputs(list(filter(is_output_path, start.paths)))
-                announce_files(session, start.paths + start.next_paths)
+                announce_files(session, start.paths, start.next_paths, fetches_blocks=True)
                 replies.write(b"\n")
 
     threading.Thread(target=prepare_tasks, name="costage-tasks", daemon=True).start()

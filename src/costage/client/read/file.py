@@ -1,6 +1,7 @@
 """The seekable input file."""
 
 import io
+import itertools
 import math
 import operator
 import os
@@ -13,8 +14,9 @@ from typing import Any
 from costage.client.read.context import ReadCall, ReadContext
 from costage.client.read.locations import LOOKUP_BATCH_SIZE, RemoteFile
 from costage.client.read.ranges import MAX_BATCH_SIZE, Fragment, Range, fetch_fragments, iterate_batches
-from costage.client.read.read_ahead import BlockSink, ReadAhead, Stream
+from costage.client.read.read_ahead import ReadAhead, Stream
 from costage.client.read.scan import Access
+from costage.client.read.window import BlockSink
 from costage.client.session import Session
 from costage.model.errors import ConflictError, UsageError
 from costage.model.paths import is_output_path, normalize_path
@@ -23,6 +25,7 @@ from costage.model.striping.tags import Buffer
 from costage.protocol.user_api import build_incomplete_error
 
 _MAX_CONTEXT_COUNT = 64
+_FIRST_LOOKUP_TIMEOUT = 5.0
 _LINE_CHUNK_SIZE = 1 << 14
 
 
@@ -253,17 +256,27 @@ class InputFile(io.BufferedIOBase):
                 index, size = index + 1, size - len(chunk)
                 yield chunk
         if index < len(fragments):
-            yield from fetch_fragments(call, self._stream.read.plan, fragments[index:], size)
+            yield from fetch_fragments(call, self._stream.window.read.plan, fragments[index:], size)
 
 
-def announce_files(session: Session, paths: list[str]) -> None:
-    """Start locating files that one worker will read in this order, and let read-ahead continue into each."""
+def announce_files(session: Session, paths: list[str], next_paths: list[str], *, fetches_blocks: bool) -> None:
+    """Locate the files of a task that is about to start and of the worker's next one, and read ahead in the first.
+
+    Without `fetches_blocks` the servers only load them, for another process.
+    """
+
+    def prepare_first_file() -> None:
+        if file.has_answer.wait(_FIRST_LOOKUP_TIMEOUT) and file.is_located:
+            read_ahead.prepare_first_file(context, file, fetches_blocks=fetches_blocks)
+
     context, read_ahead = _process_state.get_context(session)
     # An output is located at each open, since it may change until then.
-    if paths := [path for path in paths if not is_output_path(path)]:
+    paths, next_paths = (list(itertools.filterfalse(is_output_path, each)) for each in (paths, next_paths))
+    if paths:
         with read_ahead.lock:
-            read_ahead.file_order.add_sequence(paths)
-        context.locator.start_lookup(paths[:LOOKUP_BATCH_SIZE], -math.inf)
+            read_ahead.file_order.add_sequence(paths, next_paths)
+        file = context.locator.start_lookup((paths + next_paths)[:LOOKUP_BATCH_SIZE], -math.inf)
+        threading.Thread(target=prepare_first_file, name="costage-first-file", daemon=True).start()
 
 
 def open_input(session: Session, path: str, *, timeout: float | None = None) -> InputFile:

@@ -5,6 +5,7 @@ import os
 from collections.abc import Iterator
 from pathlib import Path
 
+from costage.client.worker_share import get_worker_thread_count
 from costage.model.errors import UsageError
 from costage.model.paths import is_output_path
 
@@ -23,18 +24,44 @@ class FileOrder:
     def __init__(self) -> None:
         self.unclaimed_paths: set[str] = set()
         """The paths that no stream has started."""
+        self.has_several_passes: bool | None = None
+        """Whether the program scans its files repeatedly; None until it has done so, or has finished a task."""
         self._paths = _read_file_list()
         self._next_paths: dict[str, str | None] = {}
-        self.add_sequence(self._paths)
+        self._first_paths: dict[str, str] = {}
+        """By the last path of the same share or task."""
+        self._scanned_paths: set[str] = set()
+        self.add_sequence(self._paths, [])
 
-    def add_sequence(self, paths: list[str]) -> None:
-        """Record that one worker will read `paths` in this order. A known path gets no second predecessor."""
-        for previous_path, path in zip([None, *paths], paths, strict=False):
+    def add_sequence(self, paths: list[str], next_paths: list[str]) -> None:
+        """Record the files of a worker's task, and of its next one. A known path gets no second predecessor."""
+        if self._scanned_paths and self.has_several_passes is None:
+            self.has_several_passes = False
+        if paths and get_worker_thread_count() == 1:
+            self._first_paths[paths[-1]] = paths[0]
+        for previous_path, path in itertools.pairwise(["", *paths, *next_paths]):
             if path not in self._next_paths:
                 self._next_paths[path] = None
                 self.unclaimed_paths.add(path)
                 if previous_path:
                     self._next_paths[previous_path] = path
+
+    def record_scan(self, path: str, offset: int, end: int, file_size: int) -> None:
+        """Record a read of a scan that started at the beginning of its file."""
+        if path in self._scanned_paths and offset < file_size // 8:
+            self.has_several_passes = True
+        elif end > file_size // 2 and path in self._next_paths:
+            self._scanned_paths.add(path)
+
+    def predict_repetition(self, path: str, *, is_likely: bool) -> str | None:
+        """Return the first path of the pass that may follow `path`. `is_likely` decides while nothing is known."""
+        is_expected = is_likely if self.has_several_passes is None else self.has_several_passes
+        return self._first_paths.get(path) if is_expected else None
+
+    def predict_next_path(self, path: str) -> str | None:
+        if self.has_several_passes and self._first_paths:
+            return self._next_paths.get(path)
+        return next(iter(self.list_next_paths(path, 1)), None)
 
     def list_next_paths(self, path: str, count: int) -> list[str]:
         """Return up to `count` unclaimed paths that follow `path`."""

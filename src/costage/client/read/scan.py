@@ -13,6 +13,8 @@ LOAD_AHEAD_TIME = 2.5
 _INITIAL_FETCH_TIME, _INITIAL_LOAD_TIME = 0.3, 0.6
 _MAX_LOAD_DISTANCES = (160 * BLOCK_SIZE, 512 * BLOCK_SIZE)
 """For a dense and for a very sparse scan. They bound the servers' memory."""
+_MAX_FETCH_DISTANCE = 384 * BLOCK_SIZE
+"""Only the page cache holds that much."""
 _UNPACED_WINDOW_SIZE = 48 * BLOCK_SIZE
 """For a reader without a reservation. More would only push blocks out of the CPU's cache."""
 _MAX_MEAN_GAP = 4 * BLOCK_SIZE
@@ -48,8 +50,9 @@ class Scan:
     max_mean_gap: int
     gap_allowance: int
     call_count: int = 0
-    gap_count: float = 0
-    read_size: float = 0
+    gap_count: int = 0
+    gap_size: int = 0
+    read_size: int = 0
     vector_size: int = 0
     """The part of `read_size` that sparse vector reads took."""
     look_behind: int = 0
@@ -64,11 +67,11 @@ class Scan:
     @property
     def coverage(self) -> float:
         """The kernel reorders a mount's requests, so a few apparent gaps do not count."""
-        return coverage if (coverage := self.read_size / self.span) < _DENSE_COVERAGE else 1.0
+        return coverage if (coverage := self.read_size / (self.read_size + self.gap_size)) < _DENSE_COVERAGE else 1.0
 
     @property
     def mean_gap(self) -> float:
-        return max(self.span - self.read_size, 0) / max(self.gap_count, 1)
+        return self.gap_size / max(self.gap_count, 1)
 
     @property
     def needs_span(self) -> bool:
@@ -90,12 +93,12 @@ class Scan:
         """Move past `access`. In `unseen_span` bytes before it, the reader has continued as before, but unobserved."""
         gap = max(access.offset - self.position - unseen_span, 0)
         gap_count = bool(gap) + access.range_count - 1
-        growth = 1 + unseen_span / max(self.span, 1)
-        self.read_size = self.read_size * growth + access.size
-        self.gap_count = self.gap_count * growth + gap_count
+        self.read_size += access.size
+        self.gap_count += gap_count
         if access.size < _DENSE_COVERAGE * (access.end - access.offset):
             self.vector_size += access.size
         skipped_size = gap + access.end - access.offset - access.size
+        self.gap_size += skipped_size
         self.gap_allowance = min(self.gap_allowance + gap_count * self.max_mean_gap - skipped_size, _MAX_GAP)
         if self.call_count:
             decay = math.exp((self.updated_at - now) / _MEASUREMENT_TIME)
@@ -116,7 +119,9 @@ class Scan:
         # A job's workers start together, and a link has little more than their reserved rate.
         limit = _INITIAL_FETCH_TIME * rate * self.is_from_beginning + self.span / 2
         # A sparse reader passes a whole cluster of events at once.
-        return int(min(READ_AHEAD_TIME * rate, limit * (1 if self.coverage >= _DENSE_COVERAGE else 2)))
+        return int(
+            min(READ_AHEAD_TIME * rate, limit * (1 if self.coverage >= _DENSE_COVERAGE else 2), _MAX_FETCH_DISTANCE)
+        )
 
     def compute_load_distance(self, rate: float, is_reserved: bool) -> int:
         """Return how far ahead the servers load."""

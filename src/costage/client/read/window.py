@@ -1,0 +1,243 @@
+"""The blocks of one file that servers load, and that the client buffers, ahead of a reader."""
+
+import functools
+import math
+import threading
+from collections import deque
+from collections.abc import Callable
+from typing import NamedTuple, Protocol
+
+from costage.client.read.budget import BlockBudget
+from costage.client.read.context import ReadCall, ReadContext
+from costage.client.read.locations import RemoteFile
+from costage.client.read.scan import Scan
+from costage.model.striping.geometry import BLOCK_SIZE, MAX_DATA_COUNT, count_blocks
+from costage.model.striping.tags import Buffer
+from costage.transfer.read.parts import WHOLE_BLOCK, Part, PartKey, Read
+
+_IN_FLIGHT_TIME = 0.2
+_MAX_IN_FLIGHT_COUNT = 32
+_FIRST_LOAD_LENGTH = 3
+"""In stripes. All workers of a job start together, and whole runs would make the last of them wait for a second."""
+_HOLE_RETENTION_COUNT = 32
+"""A block that the sink lacks is kept until the reader is this many blocks past it."""
+
+_Requests = list[tuple[PartKey, float]]
+
+
+class BlockSink(Protocol):
+    """A cache from which the reader takes blocks without calling the stream."""
+
+    def store_block(self, scan: Scan, offset: int, data: Buffer, lead: int, on_store: Callable[[], None]) -> bool:
+        """Offer a block of a window that ends `lead` past `scan`, without blocking. Return whether it takes all of it.
+
+        If it takes any of it, another thread calls `on_store` afterwards, in the order of the offers.
+        """
+
+    def create_sink(self, path: str, content_id: int, size: int) -> "BlockSink":
+        """Return the same cache for a file that is not open yet."""
+
+    def take_stored_size(self, start: int, end: int) -> int:
+        """Return how many bytes between the offsets were stored, and forget those before `end`."""
+
+
+class Target(NamedTuple):
+    """A read from `offset` to `position` at `time`, and the read-ahead past it.
+
+    The offsets are negative while the worker reads an earlier file.
+    """
+
+    time: float
+    offset: int
+    position: int
+    rate: float
+    fetch_distance: int
+    load_distance: int
+    needs_span: bool
+    span: int = 0
+    deadline_shift: float = 0.0
+
+    def get_deadline(self, offset: int) -> float:
+        return self.time + (offset - self.position + 1) / self.rate
+
+
+class Window:
+    """The caller holds `lock`, except for `find_block` and `wait_for_block`."""
+
+    def __init__(self, lock: threading.Lock, budget: BlockBudget, context: ReadContext, file: RemoteFile) -> None:
+        self.file = file
+        self.read = Read(file.source, self._handle_part)
+        """Only the I/O thread changes its parts, which are the buffer."""
+        self.scan: Scan | None = None
+        self.sink: BlockSink | None = None
+        self.releases_stored_blocks = False
+        self.successor: Window | None = None
+        self.is_predicted = False
+        """Whether no handle has read from it yet."""
+        self.max_size = file.source.size
+        """Limits the read-ahead of an uncertain prediction."""
+        self.used_at = 0.0
+        self._budget, self._context = budget, context
+        self._block_size, self._block_count = file.source.block_size, count_blocks(file.source.size)
+        self._has_changed = threading.Condition(lock)
+        self._target: Target | None = None
+        self._requested = range(0)
+        self._charged = range(0)
+        """The blocks charged to the budget: `_requested`, and the rest of its last stripe if memory allows."""
+        self._hole_blocks: dict[int, Buffer] = {}
+        """The offered blocks that the sink has not taken whole."""
+        self._loaded_end = self._offered_end = self._stored_end = 0
+        self._awaited_numbers: list[int] = []
+        self._reader_calls: deque[Callable[[], None]] = deque()
+
+    @property
+    def fetched_size(self) -> int:
+        return max(self._requested.stop, self._stored_end) * self._block_size
+
+    def has_block(self, number: int) -> bool:
+        return number in self._requested or number in self._hole_blocks
+
+    def has_released_block(self, number: int) -> bool:
+        return number < self._stored_end and not self.has_block(number)
+
+    def find_block(self, number: int) -> Buffer | None:
+        part = self.read.parts.get((number, WHOLE_BLOCK))
+        return part.data if part is not None and part.data else self._hole_blocks.get(number)
+
+    def wait_for_block(self, call: ReadCall, number: int, unpredicted_size: int) -> Buffer | None:
+        """Return None if the block is not in the window, or leaves it meanwhile."""
+        with self._has_changed:
+            if number not in self._requested:
+                return None
+            self._awaited_numbers.append(number)
+            self._send_requests([((number, WHOLE_BLOCK), 0.0)], [])
+        try:
+            call.wait_until(functools.partial(self._poll_block, number), unpredicted_size)
+        finally:
+            self._awaited_numbers.remove(number)
+        return self.find_block(number)
+
+    def move_window(self, target: Target, delay: float = 0.0) -> None:
+        """Move this window and its predicted successors. The I/O thread starts on that within `delay`."""
+        self._target, self.used_at, self.read.deadline_shift = target, target.time, target.deadline_shift
+        old_charged, requests, loads = self._charged, self._plan_fetches(target), self._plan_loads(target)
+        if requests or loads or self._charged != old_charged or not target.needs_span:
+            self._send_requests(requests, loads, delay)
+        self._offer_blocks()
+        if self.successor and self.successor.is_predicted:
+            size = self.file.source.size
+            distance = target.fetch_distance * (self.fetched_size >= size)
+            self.successor.move_window(
+                target._replace(offset=target.offset - size, position=target.position - size, fetch_distance=distance),
+                delay,
+            )
+
+    def shrink_window(self, size: int) -> None:
+        if (count := size // self._block_size - len(self._hole_blocks)) > 0:
+            self._set_ranges(self._requested, self._charged[:count])
+            return self._send_requests([], [])
+        self._target, self._hole_blocks = None, {}
+        self._loaded_end = self._offered_end = self._stored_end = 0
+        self._set_ranges(range(0), range(0))
+        return self._call_reader(functools.partial(self._context.reader.close_read, self.read))
+
+    def _count_blocks(self, size: int) -> int:
+        return max(math.ceil(min(size, self.max_size) / self._block_size), 0)
+
+    def _plan_fetches(self, target: Target) -> _Requests:
+        block_size, width, old_requested = self._block_size, self.file.source.stripe_width, self._requested
+        first = max(target.offset, 0) // block_size
+        for number in [number for number in self._hole_blocks if number < first - _HOLE_RETENTION_COUNT]:
+            del self._hole_blocks[number]
+        look_behind_count = max(width, self._count_blocks(self.scan.look_behind if self.scan else 0))
+        kept_count = min(look_behind_count, first - old_requested.start)
+        kept_count *= bool(old_requested) and old_requested.start <= first <= old_requested.stop
+        # With whole stripes in the window, a reconstruction takes no extra bytes.
+        if (stripe_start := self._stored_end - self._stored_end % width) > first:
+            first, kept_count = stripe_start, 0
+        end = self._count_blocks(target.position + target.fetch_distance) * target.needs_span
+        stop = max(end, first, old_requested.stop)
+        charged_stop = min(stop + -stop % width, self._block_count) if stop > first else first
+        size = (charged_stop - first + kept_count + len(self._hole_blocks)) * block_size
+        is_speculative = self.is_predicted and self.scan is not None
+        allowed_size = self._budget.obtain_memory(target.time, self, size, is_speculative=is_speculative)
+        allowed_count = max(allowed_size // block_size - len(self._hole_blocks), 0)
+        start = first - (kept_count if allowed_size == size else min(kept_count, allowed_count // 4))
+        self._set_ranges(range(start, stop), range(start, start + allowed_count))
+        self._offered_end = max(self._offered_end, first)
+        self.read.plan.is_dense = target.needs_span
+        self.read.in_flight_limit = min(max(_IN_FLIGHT_TIME * target.rate / block_size, 1), _MAX_IN_FLIGHT_COUNT)
+        return [
+            ((number, WHOLE_BLOCK), target.get_deadline(number * block_size))
+            for number in range(max(first, old_requested.stop), self._requested.stop)
+        ]
+
+    def _plan_loads(self, target: Target) -> list[dict[int, float]]:
+        """Return the deadlines of the blocks of each further load."""
+        source, block_size, width = self.file.source, self._block_size, self.file.source.stripe_width
+        first, loads = max(self._loaded_end, target.offset // block_size), []
+        end, max_end = self._count_blocks(target.position + target.load_distance), self._count_blocks(source.size)
+        while first < end and self._block_count > MAX_DATA_COUNT:
+            # A job's loads grow only as fast as the disks' spare time lets its workers get ahead.
+            stripe_count = max(target.span + first * block_size - target.position, 0) / (width * block_size)
+            length = width * int(_FIRST_LOAD_LENGTH + stripe_count * (0.25 if self._context.monitor.rate else 4))
+            if target.load_distance < MAX_DATA_COUNT * BLOCK_SIZE:
+                length = width
+            stop = first - first % width + length
+            run_end = min(source.get_run_end(first), max_end + -max_end % width, self._block_count)
+            self._loaded_end = run_end if stop + length // 2 > run_end else stop
+            numbers, first = range(first, self._loaded_end), self._loaded_end
+            loads.append({number: target.get_deadline(number * block_size) for number in numbers})
+        return loads
+
+    def _set_ranges(self, requested: range, charged: range) -> None:
+        self._requested, self._charged = range(requested.start, min(requested.stop, charged.stop)) or range(0), charged
+        self._budget.set_holding(self, (len(charged) + len(self._hole_blocks)) * self._block_size)
+        if self._awaited_numbers:
+            self._has_changed.notify_all()
+
+    def _send_requests(self, requests: _Requests, loads: list[dict[int, float]], delay: float = 0.0) -> None:
+        reader = self._context.reader
+        self._call_reader(functools.partial(reader.request_parts, self.read, self._charged, requests, loads), delay)
+
+    def _call_reader(self, function: Callable[[], None], delay: float = 0.0) -> None:
+        """Run `function` in the I/O thread within `delay`, and in the order of these calls."""
+        self._reader_calls.append(function)
+        loop = self._context.loop
+        loop.call_soon_threadsafe(loop.call_later, delay, self._run_reader_calls)
+
+    def _run_reader_calls(self) -> None:
+        while self._reader_calls:
+            self._reader_calls.popleft()()
+
+    def _poll_block(self, number: int, timeout: float) -> bool:
+        with self._has_changed:
+            return self._has_changed.wait_for(
+                lambda: number not in self._requested or self.find_block(number) is not None, timeout
+            )
+
+    def _handle_part(self, part: Part) -> None:
+        with self._has_changed:
+            if part.block_number in self._awaited_numbers:
+                self._has_changed.notify_all()
+            self._offer_blocks()
+
+    def _offer_blocks(self) -> None:
+        if not (self.sink and self.scan and self._target):
+            return
+        lead = self._target.fetch_distance
+        if not self.releases_stored_blocks:
+            lead = min(lead, len(self._charged) * self._block_size + self._budget.free_size)
+        while data := self.find_block(number := self._offered_end):
+            self._offered_end += 1
+            on_store = functools.partial(self._record_store, number)
+            if not self.sink.store_block(self.scan, number * self._block_size, data, lead, on_store):
+                self._hole_blocks[number] = data
+
+    def _record_store(self, number: int) -> None:
+        """Release each stripe that the sink has stored, so that the budget does not limit the read-ahead."""
+        if self.releases_stored_blocks and (number + 1) % self.file.source.stripe_width == 0:
+            with self._has_changed:
+                if self._target and self._stored_end <= number < self._offered_end:
+                    self._stored_end = number + 1
+                    self.move_window(self._target)
