@@ -35,6 +35,7 @@ _RETRY_INTERVAL = 0.1
 _MISSING_RETRY_DELAY = 0.5
 _CORRUPT_RETRY_DELAY = 2.0
 _MAX_LOAD_LENGTH = 64
+_MIN_PIPELINE_DEPTH = 16
 _BLOCK_ERRORS = (BlockMissingError, DiskError, IntegrityError, AuthenticationError, AccessDeniedError)
 """No server's reply fails a read: only an agent can say that the user may not read the file."""
 
@@ -239,8 +240,10 @@ class ReadPlanner:
         return part
 
     def _start_queued_parts(self, now: float, read: Read) -> None:
-        while read.queued_parts and read.in_flight_count < read.in_flight_limit:
-            self._start_part(now, read.queued_parts.popleft())
+        # Requests that leave together wake each server once.
+        if read.in_flight_count <= max(read.in_flight_limit / 2, _MIN_PIPELINE_DEPTH):
+            while read.queued_parts and read.in_flight_count < read.in_flight_limit:
+                self._start_part(now, read.queued_parts.popleft())
         self._stalls.ping_avoided_servers(now)
 
     def _start_part(self, now: float, part: Part) -> None:
@@ -256,13 +259,18 @@ class ReadPlanner:
         read, number = part.read, part.block_number
         current = read.plan.routes.get(number) or (part.route if keeps_route else None)
         route, is_healthy = self.routes.choose_route(now, read, number, current)
+        # The operands of a reconstruction multiply the bytes, unless the reader needs them too.
+        is_detour = route and route.detour_cost and route != current and not read.fetches_whole_stripes
+        if is_detour and (direct_route := self.routes.find_timely_route(now, part)):
+            route, is_healthy = direct_route, False
         if not is_healthy:
             self._retry_at = min(self._retry_at, now + _RETRY_INTERVAL)
             self.next_tick_at = min(self.next_tick_at, self._retry_at)
         if route is not None and route.sources[-1].block_number < 0:
             return self._reconstruct_part(now, part, route)
         part.route = route
-        self._set_operands(part, [])
+        if part.operands:
+            self._set_operands(part, [])
         if route is None:
             read.file.blocked_at = now
             return read.file.request_refresh()
@@ -292,7 +300,7 @@ class ReadPlanner:
         self._finish_reconstruction(now, part)
 
     def _fetch_part(self, now: float, part: Part, source: Source, needed_at: float) -> None:
-        if part.data or any(fetch.server.name == source.server_name for fetch in part.fetches):
+        if part.data or (part.fetches and any(fetch.server.name == source.server_name for fetch in part.fetches)):
             return
         key, can_share = (part.read, *source[:2]), bool(part.runs) and not part.needs_own_fetch
         fetch = self._open_fetches.get(key) if can_share else None
@@ -397,7 +405,8 @@ class ReadPlanner:
             del self._started_parts[part]
             part.read.in_flight_count -= 1
         part.is_requested, part.route = False, None
-        self._set_operands(part, [])
+        if part.operands:
+            self._set_operands(part, [])
         self._release_part(part)
 
     def _set_operands(self, part: Part, operands: list[Part]) -> None:

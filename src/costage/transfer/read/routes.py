@@ -6,7 +6,7 @@ from collections.abc import Iterator, Mapping
 
 from costage.transfer.connection import ServerEndpoint
 from costage.transfer.read.health import ServerHealth, SiteHealth
-from costage.transfer.read.parts import Read, Route, Source
+from costage.transfer.read.parts import Part, Read, Route, Source
 from costage.transfer.read.sources import ReplicaDescription, SourceFile
 
 _PARITY_COST = 0.25
@@ -16,6 +16,7 @@ _UNPLANNED_SITE_COST = 4.0
 _LINK_OPERANDS_COST = 5.0
 """For operands that cross a link although the reader does not need them."""
 _MAX_BACKLOG_COST = 3.0
+_SLOW_SEEK_TIME = 0.06
 
 
 def find_source(file: SourceFile, replica: ReplicaDescription, number: int) -> Source:
@@ -50,12 +51,29 @@ class RouteFinder:
         if not read.file.replicas:
             return None, False
         route = current or self._find_direct_route(read.file, number)
-        cost = max([self._get_cost(now, read, source, balances_disks) for source in route.sources])
+        cost = 0.0
+        for source in route.sources:
+            cost = max(cost, self._get_cost(now, read, source, balances_disks))
         if cost > _PARITY_COST:
             for other_cost, other in self._iterate_routes(now, read, number, balances_disks):
                 if other_cost + other.detour_cost < cost + route.detour_cost:
                     cost, route = other_cost, other
         return route if cost < math.inf else None, cost <= _MAX_BACKLOG_COST
+
+    def find_timely_route(self, now: float, part: Part) -> Route | None:
+        """Return the direct route if its server is at most slow, and can still deliver `part` by its deadline."""
+        file = part.read.file
+        name, _, number, _ = (route := self._find_direct_route(file, part.block_number)).sources[0]
+        if (server := file.servers.get(name)) is None or (name, number) in file.block_failures:
+            return None
+        health = self.get_health(server)
+        service_time = health.site.round_trip + _SLOW_SEEK_TIME + part.length / health.rate
+        arrival_time = now if part.route == route else max(health.idle_at, now) + service_time
+        if health.get_cost(now, is_loaded=True) or arrival_time >= part.needed_at:
+            return None
+        if part.route != route:
+            health.idle_at = max(health.idle_at, now) + part.length / health.rate
+        return route
 
     def describe_sources(self, file: SourceFile, number: int) -> list[str]:
         """Return why sources of the block's stripe cannot be read."""
