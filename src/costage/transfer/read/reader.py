@@ -19,8 +19,6 @@ from costage.transfer.read.planner import ReadPlanner
 from costage.transfer.read.sources import SourceFile
 
 _MAX_TIMER_LAG = 0.01
-_LOAD_SLACK_FRACTION = 0.7
-"""The rest of the time until a block is needed remains for its transfer, or for a failover."""
 _COPY_BLOCK_TIME = 0.01
 
 
@@ -146,12 +144,12 @@ class BlockReader:
             return connection.send_ping(callback, request)
         file = request.read.file
         key = PieceKey(file.content_id, request.generation)
-        slack = request.needed_at - time.monotonic() + request.read.deadline_shift
+        slack = request.needed_at - time.monotonic()
         if isinstance(request, Load):
             numbers = [source.block_number for source in request.sources]
             duration = max(request.last_needed_at - request.needed_at, 0.0)
-            slack = min(slack, _LOAD_SLACK_FRACTION * slack)
             return connection.load_blocks(key, file.grant, numbers, duration, callback, request, slack)
+        slack += request.read.deadline_shift
         if not request.extent_count:
             number = request.parts[0].block_number
             return connection.read_block(key, file.grant, number, request.length, callback, request, slack)
