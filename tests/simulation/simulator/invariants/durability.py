@@ -16,6 +16,8 @@ class DurabilityChecker:
         """By checksum, which is unique, the commit requests that clients have sent."""
         self._committed_outputs = {}
         self._removal_counts = Counter()
+        self.destroyed_outputs = []
+        """Those that their owners removed after both sites had lost them."""
         self._failed_sites = defaultdict(set)
         """By content id, the sites that have lost a copy since the output last had two."""
         cluster.state.observers.append(self._observe_change)
@@ -62,6 +64,8 @@ class DurabilityChecker:
             self._removal_counts[old.path] -= 1
             if self._removal_counts[old.path] < 0:
                 raise InvariantError("lost name", f"{old.path} was removed more often than requested")
+            if self.has_double_failure(old):
+                self.destroyed_outputs.append(old)
         if isinstance(new, Output):
             first = self._committed_outputs.setdefault(new.checksum, new)
             if first.file_id != new.file_id:

@@ -128,6 +128,7 @@ class ReservationChecker:
             checksum: index for group in self.worker_groups.values() for index, checksum in group.task_checksums.items()
         }
         directory = f"/outputs/{job.user}/{job.job_id}/"
-        outputs = [output for path, output in self._state.outputs.items() if path.startswith(directory)]
+        outputs = [*self._state.outputs.values(), *self._cluster.durability.destroyed_outputs]
+        outputs = [output for output in outputs if output.path.startswith(directory)]
         if sorted(indexes.get(output.checksum, -1) for output in outputs) != list(range(count_tasks(job))):
             raise InvariantError("wrong result", f"job {job.job_id} completed with {[each.path for each in outputs]}")
