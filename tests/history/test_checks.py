@@ -561,7 +561,7 @@ def test_read_of_a_replaced_output_fails_only_after_its_lease(history, end, expe
     assert history.find_rules() == expected_rules
 
 
-@pytest.mark.parametrize(("write_time", "expected_rules"), [(1, set()), (12, {"delayed_read"})])
+@pytest.mark.parametrize(("write_time", "expected_rules"), [(1, set()), (16, {"delayed_read"})])
 def test_copy_is_unknown_to_readers_until_the_next_commit(history, write_time, expected_rules):
     history.add_write("version-1000", write_time)
     history.add_copy(PATH, "west", 10)

@@ -84,10 +84,9 @@ def _is_copy_reachable(history, read, time):
     control_processes = {name for role in ("etcd", "broker") for name in history.scenario.list_processes(role)}
     if read.path.startswith(OUTPUT_DIRECTORY) and len(unreachable & control_processes) > 1:
         return False
-    known_time = min([time, *(fault.start for fault in faults)]) - PUBLICATION_TIME
     # A chain of faults can keep etcd without a quorum. A new copy is unknown until something commits again.
     commits = [write.start for write in history.list_events("write") if write.has_succeeded and write.end <= time]
-    known_time = min(known_time, max(commits, default=known_time))
+    known_time = min([max(commits, default=time), *(fault.start for fault in faults)]) - PUBLICATION_TIME
     names = [read.path]
     if read.path.startswith(OUTPUT_DIRECTORY):
         names = [write.version for write in history.list_events("write", "job_output") if write["path"] == read.path]

@@ -17,6 +17,7 @@ import psutil
 
 from benchmarks.hosts.deployment import archive_files, configure_client, open_tape
 from costage.model.linux import become_subreaper
+from costage.store import disk_marker
 from costage.testbed import cleanup, corruption
 from costage.testbed.configuration import DirectoryLayout
 from costage.testbed.readiness import wait_for_cluster
@@ -49,6 +50,12 @@ MIN_SETUP_TIME = 15.0
 def run_admin(deployment, *arguments):
     environment = os.environ | {"BEARER_TOKEN_FILE": str(DirectoryLayout(deployment).tokens / "admin")}
     return subprocess.run([*COSTAGE_COMMAND, "admin", *arguments], env=environment, capture_output=True, text=True)
+
+
+def remove_markers(data_directory):
+    """A reboot clears shared memory, which a power loss of only the disk and the processes does not."""
+    for directory in (data_directory, data_directory / "store"):
+        disk_marker.remove_marker(directory)
 
 
 class HostRun:
@@ -177,6 +184,7 @@ class HostRun:
             raise SystemExit(f"--start must be at least {MIN_SETUP_TIME:g} s away, to create the archive first")
         become_subreaper()  # Jobs outlive their agent, and must still be found when the site is destroyed.
         for name in self._names:
+            remove_markers(self._get_directories(name)[0])
             self._start_service(name)
         schedule = list(filter(self._is_local, build_schedule(scenario, FAULT_INTERVAL, LOCAL_KINDS)))
         if heartbeat_path.exists():

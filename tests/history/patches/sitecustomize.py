@@ -114,7 +114,7 @@ PATCHES = {
     "late-requests": ("costage.broker.request_guard", execute_late_removals),
     "abandoned-writers": ("costage.access.gateway.callers", set_result("_Caller.check_presence", None)),
     "failed-disks": ("costage.broker.storage.servers", ignore_disk_errors),
-    "site-rollback": ("costage.store.disk_marker", set_result("has_marker", True)),
+    "site-rollback": ("costage.store.disk_guard", set_result("DiskGuard.confirm_disk", True)),
     "restores": ("costage.broker.recovery.search", skip_unreachable_servers),
     "cut-links": ("costage.transfer.detour", set_result("choose_forwarder", None)),
     "appends": ("costage.broker.storage.outputs", set_result("OutputNames.check_version", None)),
