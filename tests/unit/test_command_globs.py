@@ -27,7 +27,10 @@ def client(monkeypatch):
     def list_directory(path, recursive=False):
         return [entry for entry in entries.values() if entry.path.rpartition("/")[0] == path]
 
-    client = Mock(stat=stat_path, list_directory=list_directory)
+    client = Mock(
+        stat=stat_path, list_directory=list_directory, fetch_entries=lambda request: list_directory(request.path)
+    )
+    client.remove_outputs = lambda paths: list(map(client.remove_output, paths))
     for module in ("costage.cli.rm", "costage.access.filesystem"):
         monkeypatch.setattr(f"{module}.Client", Mock(return_value=client))
     return client

@@ -15,17 +15,24 @@ from costage.protocol.conditions import REVISION_LIFETIME
 from costage.protocol.mover_api import MoverReport
 from costage.protocol.rpc_base import BrokerRequest, ChangeRequest, GetRevision, list_request_types
 from costage.protocol.service_api import AgentReport
-from costage.protocol.user_api import ListDatasets, RegisterDataset, RemoveOutput, RenameOutput
+from costage.protocol.user_api import ListDatasets, RegisterDataset, RemoveOutput, RemoveOutputs, RenameOutput
 from tests.unit.test_broker_storage import PATH, SERVICE, USER, Cluster
 
 UNGUARDED_REQUESTS = {
     "changes nothing": {
         *("CheckOutputName", "GetPeerStatus", "GetSiteTelemetry", "IssueJobToken", "ListDirectory"),
         *("ReadLogs", "ReadSegment", "ReadSnapshot", "ReadSpoolBlock", "GetCatalogVersion", "StatPath"),
+        *("GetLastFailure", "ListLeases"),
     },
     "changes the state only through a ChangeRequest": {"LocateFiles", "OpenUpload"},
     "stores data that counts only once a ChangeRequest names it": {"WriteSegment", "WriteSmallOutput"},
-    "affects only the attempt that its token names": {"ReportNotice", "ReportReadFailure", "WatchReservation"},
+    "affects only the attempt that its token names": {
+        "ReportGatewayUse",
+        "ReportNotice",
+        "ReportReadFailure",
+        "WatchReservation",
+    },
+    "only delays a deletion": {"RenewLeases"},
     "is verified against the disk": {"ReportCorruption"},
     "sets a rate that the next request replaces": {"AllocateSendRates"},
 }
@@ -84,6 +91,7 @@ def test_request_without_a_condition_cannot_change_the_state(cluster):
     ("early_request", "later_request"),
     [
         (RemoveOutput(f"{PATH}.new"), RenameOutput(PATH, f"{PATH}.new", False)),
+        (RemoveOutputs((f"{PATH}.other", f"{PATH}.new")), RenameOutput(PATH, f"{PATH}.new", False)),
         (RegisterDataset("selection", ()), RegisterDataset("selection", (PATH,))),
         (SetUserPolicy(UserPolicy("ada", 2.0)), SetUserPolicy(UserPolicy("ada", 3.0))),
         (SetDraining(("east-0", "east-1"), True), SetDraining(("east-1",), False)),
@@ -158,3 +166,12 @@ def test_waiting_drain_does_not_undo_a_resumption(cluster):
         cluster.send_request(SetDraining(("east-0",), is_draining), SERVICE)
     with pytest.raises(ConflictError, match="resumed east-0"):
         cluster.send_request(ContinueDrain(("east-0",)), SERVICE)
+
+
+def test_refused_batch_removes_nothing(cluster):
+    cluster.call(cluster.reserve_upload())
+    with pytest.raises(PathNotFoundError):
+        cluster.send_request(RemoveOutputs((PATH, f"{PATH}.missing")))
+    assert PATH in cluster.state.outputs
+    cluster.send_request(RemoveOutputs((PATH, PATH)))
+    assert not cluster.state.outputs

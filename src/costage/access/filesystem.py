@@ -4,13 +4,14 @@ import contextlib
 import glob
 import os
 import posixpath
+import re
 import warnings
 from collections import OrderedDict, defaultdict
 from collections.abc import Callable
 from datetime import UTC, datetime
 from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 from fsspec import AbstractFileSystem
 from fsspec.callbacks import DEFAULT_CALLBACK, Callback
@@ -39,13 +40,27 @@ from costage.model.errors import (
     UsageError,
 )
 from costage.model.paths import URL_PREFIX, is_output_path, is_within, normalize_path
-from costage.protocol.user_api import Entry
+from costage.protocol.user_api import Entry, ListDirectory
 
 MAX_TRACKED_FILE_COUNT = 100_000
 
 _Pairs = list[tuple[str, str]]
 """The sources and targets that fsspec has chosen for an operation, collected so that it runs afterwards."""
 _Bounds = int | list[int | None] | None
+
+
+class _GlobSearch(NamedTuple):
+    pattern: str
+    entries: dict[str, Entry]
+
+    def build_request(self, directory: str) -> ListDirectory:
+        """Return a listing of `directory` that may omit the entries which neither match nor lead to a match."""
+        components, depth = self.pattern.split("/"), directory.rstrip("/").count("/") + 1
+        is_fixed = "**" not in components[:depth] and depth < len(components)
+        name_prefix = re.split(r"[*?\[]", components[depth])[0] if is_fixed else ""
+        return ListDirectory(
+            directory, name_prefix=name_prefix, file_pattern=components[-1] * bool(components[-1].strip("*"))
+        )
 
 
 def _convert_entry(entry: Entry) -> dict[str, Any]:
@@ -162,16 +177,15 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
     def modified(self, path: str) -> datetime:
         return datetime.fromtimestamp(get_modification_time(self._client.stat(self._strip_protocol(path))), UTC)
 
-    def ls(
-        self, path: str, detail: bool = True, partial_entries: dict[str, Entry] | None = None, **options: Any
-    ) -> list[Any]:
-        """Refuse the directory of an unfinished job, or only record one of its entries in `partial_entries`."""
+    def ls(self, path: str, detail: bool = True, search: _GlobSearch | None = None, **options: Any) -> list[Any]:
+        """Refuse the directory of an unfinished job, unless this is a step of a glob's `search`."""
         path = self._strip_protocol(path)
-        entries = list(self._client.list_directory(path))
-        if partial_entries is None:
-            self._client.check_selection(path, entries)
+        if search:
+            entries = list(self._client.fetch_entries(search.build_request(path)))
+            search.entries.update((entry.path, entry) for entry in entries)
         else:
-            partial_entries.update({entry.partial_result.directory: entry for entry in entries if entry.partial_result})
+            entries = list(self._client.list_directory(path))
+            self._client.check_selection(path, entries)
         return [_convert_entry(entry) if detail else entry.path for entry in entries]
 
     # The inherited `exists` and `isfile` report a file as missing after any error, such as an expired token.
@@ -267,15 +281,24 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
         if len(self._content_ids) > MAX_TRACKED_FILE_COUNT:
             self._content_ids.popitem(last=False)
 
-    def glob(self, path: str, maxdepth: int | None = None, **options: Any) -> Any:
-        """Take the longest existing prefix literally. `fsspec.open_files` passes plain names such as `a[1]` here."""
+    def glob(
+        self, path: str, maxdepth: int | None = None, listed_entries: dict[str, Entry] | None = None, **options: Any
+    ) -> Any:
+        """Take the longest existing prefix literally. `fsspec.open_files` passes plain names such as `a[1]` here.
+
+        `listed_entries` receives the entries that the search has fetched.
+        """
         prefix = pattern = self._strip_protocol(path)
         while glob.has_magic(prefix) and not _is_literal_name(self, prefix):
             prefix = posixpath.dirname(prefix)
-        suffix = pattern.removeprefix(prefix) + "/" * path.endswith("/")
+        search = _GlobSearch(
+            glob.escape(prefix) + pattern.removeprefix(prefix), {} if listed_entries is None else listed_entries
+        )
+        matches = super().glob(search.pattern + "/" * path.endswith("/"), maxdepth, search=search, **options)
         # fsspec also searches directories that cannot match, so only those with a match may refuse the glob.
-        partial_entries: dict[str, Entry] = {}
-        matches = super().glob(glob.escape(prefix) + suffix, maxdepth, partial_entries=partial_entries, **options)
+        partial_entries = {
+            each.partial_result.directory: each for each in search.entries.values() if each.partial_result
+        }
         for match in matches if partial_entries else ():
             self._client.check_selection(prefix, filter(None, map(partial_entries.get, map(str, Path(match).parents))))
         return matches
@@ -420,11 +443,15 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
         self._client.remove_output(self._strip_protocol(path))
 
     def rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None) -> None:
-        filesystem = self._copy_allowing_incomplete()
-        entries = map_in_threads(
-            self._client.stat, filesystem.expand_path(path, recursive=recursive, maxdepth=maxdepth)
-        )
-        for entry in entries:
-            if entry.is_directory and not recursive:
-                raise PathIsDirectoryError(f"{entry.path} is a directory: pass recursive=True to remove its files")
-        map_in_threads(self.rm_file, [entry.path for entry in entries if not entry.is_directory], UPLOAD_CANCEL_TIMEOUT)
+        paths = self._copy_allowing_incomplete().expand_path(path, recursive=recursive, maxdepth=maxdepth)
+        if recursive and maxdepth is None:
+            # Only /outputs/USER and its parents can be empty.
+            directories = {
+                *map(posixpath.dirname, paths),
+                *(each for each in paths if each.count("/") < 3 and self.isdir(each)),
+            }
+        else:
+            directories = {entry.path for entry in map_in_threads(self._client.stat, paths) if entry.is_directory}
+        if directories and not recursive:
+            raise PathIsDirectoryError(f"{min(directories)} is a directory: pass recursive=True to remove its files")
+        self._client.remove_outputs(each for each in paths if each not in directories)

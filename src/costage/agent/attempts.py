@@ -11,7 +11,7 @@ from costage.model.attempts import is_attempt_running, require_running_attempt
 from costage.model.errors import ConflictError, UnavailableError
 from costage.model.identity import Identity
 from costage.model.paths import normalize_path
-from costage.protocol.job_api import JobView
+from costage.protocol.job_api import CancelJobs, JobView
 from costage.protocol.rpc_base import BrokerRequest, Request
 from costage.protocol.rpc_server import RequestHandler
 from costage.protocol.upload_api import FinishTask
@@ -34,6 +34,8 @@ class AttemptGate:
         reply = await self._handler(identity, request)
         if isinstance(reply, JobView) and reply.state.is_final:
             await self._wait_for_end(reply)
+        elif isinstance(request, CancelJobs) and not self._state.job_plans.keys().isdisjoint(request.job_ids):
+            await self._synchronize_state()
         return reply
 
     def _require_task_success(self, job_id: int, task_index: int) -> None:
@@ -43,8 +45,11 @@ class AttemptGate:
     async def _wait_for_end(self, view: JobView) -> None:
         """A caller that learns of the end of a job expects this agent to refuse the job's token."""
         if is_attempt_running(self._state, Identity(view.user, job_id=view.id, attempt=view.attempt)):
-            with contextlib.suppress(UnavailableError):
-                await self._follower.synchronize(PEER_TIMEOUT)
+            await self._synchronize_state()
+
+    async def _synchronize_state(self) -> None:
+        with contextlib.suppress(UnavailableError):
+            await self._follower.synchronize(PEER_TIMEOUT)
 
     async def check_attempt(self, identity: Identity) -> None:
         """Raise if `identity` is that of an ended attempt."""

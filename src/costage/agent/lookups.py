@@ -136,14 +136,17 @@ class LookupService:
         identity.require_stat(path)
         if path == f"{OUTPUT_ROOT}/{identity.user}" and not self._namespace.is_directory(path):
             return Listing([], has_more=False)
-        listing = self._namespace.list_directory(request)
-        # The client continues after the last entry of a page, so only the final page may be empty.
-        while (
-            not (entries := [entry for entry in listing.entries if identity.can_stat(entry.path)]) and listing.has_more
-        ):
+        while True:
+            listing = self._namespace.list_directory(request)
+            entries = [entry for entry in listing.entries if identity.can_stat(entry.path)]
+            searched_path = (
+                listing.searched_path if listing.searched_path and identity.can_stat(listing.searched_path) else ""
+            )
+            # The client continues after a path that it may see.
+            if entries or searched_path or not listing.has_more:
+                return Listing(entries, listing.has_more, searched_path)
+            request = replace(request, start_after=listing.searched_path or listing.entries[-1].path)
             await asyncio.sleep(0)
-            listing = self._namespace.list_directory(replace(request, start_after=listing.entries[-1].path))
-        return Listing(entries, listing.has_more)
 
     async def locate_files(self, identity: Identity, request: LocateFiles) -> Locations:
         deadline = compute_poll_deadline(request.wait_seconds)

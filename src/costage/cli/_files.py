@@ -30,19 +30,17 @@ timeout_option = click.option(
 def _match_glob(client: Client, pattern: str) -> list[Entry]:
     from costage.access.filesystem import CostageFileSystem  # Deferred: it imports the data path.
 
+    filesystem = CostageFileSystem(wait_timeout=client.timeout, allow_incomplete=client.session.allow_incomplete)
+    entries: dict[str, Entry] = {}
     try:
-        paths = set(
-            CostageFileSystem(wait_timeout=client.timeout, allow_incomplete=client.session.allow_incomplete).glob(
-                pattern
-            )
-        )
+        paths = filesystem.glob(pattern, listed_entries=entries)
     except ValueError as error:
         raise UsageError(f"{pattern}: {error}") from None
     # In a shell `[^1]` excludes 1, but in fsspec it matches 1.
     if "[^" in pattern and any("[^" not in path for path in paths):
         raise UsageError(f"{pattern}: write [!...] instead of [^...] to exclude characters")
-    directories = sorted({posixpath.dirname(path) for path in paths})
-    return [entry for directory in directories for entry in client.list_directory(directory) if entry.path in paths]
+    matches = [entries.get(path) or client.stat(path) for path in paths]
+    return sorted(matches, key=lambda entry: (posixpath.dirname(entry.path), format_path(entry)))
 
 
 def expand_paths(client: Client, paths: Iterable[str]) -> Iterator[Entry]:

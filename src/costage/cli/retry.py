@@ -6,6 +6,8 @@ import click
 
 from costage.cli._jobs import add_job_selection, select_jobs
 from costage.cli._output import format_count, print_message
+from costage.client.jobs import Job
+from costage.client.transfers import map_in_threads
 from costage.model.errors import PathNotFoundError
 from costage.model.jobs import JobState
 
@@ -28,7 +30,8 @@ def command(references: tuple[str, ...], label: str | None, exclude: tuple[str, 
     jobs = select_jobs(references, label, [JobState.FAILED, JobState.REVOKED])
     if not jobs:
         print_message(f"no job with the label {label!r} has failed or was revoked")
-    for job in jobs:
+
+    def retry_job(job: Job) -> None:
         try:
             status = job.retry(exclude=exclude, **resources).last_status
         except PathNotFoundError as error:
@@ -39,3 +42,9 @@ def command(references: tuple[str, ...], label: str | None, exclude: tuple[str, 
         if status.excluded_file_count:
             print_message(f"the result of job {job.id} will lack {format_count(status.excluded_file_count, 'file')}")
         click.echo(job.id)
+
+    # Concurrent requests share a commit. A job would fail again if it were retried before its dependency.
+    concurrent_jobs = [job for job in jobs if label and not job.last_status.after]
+    map_in_threads(retry_job, concurrent_jobs)
+    for job in (job for job in jobs if not label or job.last_status.after):
+        retry_job(job)

@@ -4,7 +4,6 @@ import click
 
 from costage.cli._files import complete_path, expand_paths
 from costage.client.client import Client
-from costage.client.transfers import map_in_threads
 from costage.model.errors import PathIsDirectoryError
 from costage.model.paths import normalize_path
 
@@ -24,4 +23,4 @@ def command(paths: tuple[str, ...], recursive: bool) -> None:
                 raise PathIsDirectoryError(f"{entry.path} is a directory: use --recursive to remove its files")
             files = client.list_directory(entry.path, recursive=True) if entry.is_directory else [entry]
             file_paths += [file.path for file in files]
-    map_in_threads(client.remove_output, list(dict.fromkeys(file_paths)))
+    client.remove_outputs(file_paths)

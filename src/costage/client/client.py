@@ -7,6 +7,8 @@ from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, Unpack, overload
 
+from msgspec.structs import replace
+
 from costage.client.job_spec import (
     DatasetArgument,
     JobOptions,
@@ -28,6 +30,7 @@ from costage.model.jobs import ANY_SITE, JobKind, JobSpec, JobState
 from costage.model.paths import normalize_path
 from costage.model.records import Dataset
 from costage.protocol import job_api, user_api
+from costage.protocol.batches import split_batches
 from costage.protocol.rpc_base import GetIdentity
 from costage.protocol.unfinished_outputs import unmark_output
 from costage.protocol.user_api import Entry
@@ -108,13 +111,16 @@ class Client:
 
     def list_directory(self, path: PathArgument, *, recursive: bool = False) -> Iterator[Entry]:
         """Yield a directory's entries in path order; `recursive` yields all files below it, and no directories."""
-        path, start_after = _normalize_argument(path), ""
+        return self.fetch_entries(user_api.ListDirectory(_normalize_argument(path), recursive))
+
+    def fetch_entries(self, request: user_api.ListDirectory) -> Iterator[Entry]:
+        """Yield the entries of all pages of a listing."""
         while True:
-            listing = run_query(self.session, user_api.ListDirectory(path, recursive, start_after), path, self.timeout)
+            listing = run_query(self.session, request, request.path, self.timeout)
             yield from listing.entries
             if not listing.has_more:
                 return
-            start_after = listing.entries[-1].path
+            request = replace(request, start_after=listing.searched_path or listing.entries[-1].path)
 
     def list_complete_directory(self, path: PathArgument, *, recursive: bool = False) -> list[Entry]:
         """Like `list_directory`, but raise ConflictError if the entries are only a part of a job's result."""
@@ -133,9 +139,14 @@ class Client:
             raise
 
     def remove_output(self, path: PathArgument) -> None:
-        path, task_index = _normalize_argument(path), self.session.get_task_index()
-        self.session.call(user_api.RemoveOutput(path, task_index=task_index))
-        unmark_output(path, get_task_index(get_worker_id()))
+        self.remove_outputs([path])
+
+    def remove_outputs(self, paths: Iterable[PathArgument]) -> None:
+        """Remove many outputs, in batches. After an error, the earlier batches stay removed."""
+        for batch in split_batches(list(dict.fromkeys(map(_normalize_argument, paths)))):
+            self.session.call(user_api.RemoveOutputs(batch, self.session.get_task_index()))
+            for path in batch:
+                unmark_output(path, get_task_index(get_worker_id()))
 
     def rename_output(self, path: PathArgument, new_path: PathArgument, *, overwrite: bool = False) -> None:
         paths = _normalize_argument(path), _normalize_argument(new_path)
@@ -205,6 +216,12 @@ class Client:
     ) -> list[Job]:
         request = job_api.ListJobs(user, label, tuple(map(JobState, states)), include_finished, limit)
         return [Job(self.session, status) for status in self.session.call(request)]
+
+    def cancel_jobs(self, job_ids: Iterable[int]) -> list[JobState]:
+        """Cancel many jobs, in batches and in the given order. Return each job's state afterwards."""
+        return [
+            state for batch in split_batches(list(job_ids)) for state in self.session.call(job_api.CancelJobs(batch))
+        ]
 
     def _submit_spec(self, spec: JobSpec, dry_run: bool = False) -> job_api.JobView:
         if spec.site is not None and spec.site != ANY_SITE:

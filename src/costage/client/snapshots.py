@@ -17,7 +17,7 @@ from typing import TYPE_CHECKING
 
 import msgspec
 
-from costage.model.errors import PathNotFoundError
+from costage.model.errors import PathNotFoundError, UsageError
 from costage.model.jobs import JobSpec
 from costage.model.paths import SNAPSHOT_ROOT, SNAPSHOT_VARIABLE
 from costage.model.units import format_size
@@ -101,7 +101,9 @@ class SnapshotBuilder:
             return []
         try:
             names = [] if directory in self._globs and directory.parts else sorted(os.listdir(path))
-        except OSError:
+        except OSError as error:
+            if not directory.parts:
+                raise UsageError(f"cannot list the working directory {path}: {error.strerror}") from None
             return self._use_in_place(directory)
         if directory.parts:
             if directory.name.startswith(".") or os.path.ismount(path) or set(names) & set(_ENVIRONMENT_MARKERS):

@@ -1,6 +1,7 @@
 """Job records of the control state."""
 
 import enum
+import functools
 from collections.abc import Iterable
 from typing import Annotated, Literal
 
@@ -84,6 +85,12 @@ class ExcludedFile(msgspec.Struct, frozen=True, array_like=True):
     size: int
 
 
+@functools.lru_cache(16)
+def intern_file_ids(file_ids: tuple[int, ...]) -> tuple[int, ...]:
+    """Let the jobs of a production share one tuple."""
+    return file_ids
+
+
 class Job(Record, frozen=True):
     """The part of a job that changes only at a retry, and when its dependencies have completed."""
 
@@ -118,6 +125,9 @@ class Job(Record, frozen=True):
     """The tasks whose files are all excluded. They count as finished, and have no outputs."""
     submitted_options: dict[str, str | int | float | None] = msgspec.field(default_factory=dict)
     """The original values of the fields of `spec` that a retry has changed."""
+
+    def __post_init__(self) -> None:
+        msgspec.structs.force_setattr(self, "file_ids", intern_file_ids(self.file_ids))
 
     @property
     def primary_count(self) -> int:

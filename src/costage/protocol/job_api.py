@@ -4,6 +4,7 @@ import msgspec
 
 from costage.model.errors import JobNotFoundError
 from costage.model.jobs import JobKind, JobSpec, JobState, Notice, WorkerUsage
+from costage.protocol.batches import check_batch_length
 from costage.protocol.rpc_base import BrokerRequest, ChangeRequest, ReplyT, Request
 
 
@@ -97,6 +98,16 @@ class JobChangeRequest(ChangeRequest[ReplyT], frozen=True):
 
 class CancelJob(JobChangeRequest[JobView], frozen=True):
     pass
+
+
+class CancelJobs(ChangeRequest[list[JobState]], frozen=True):
+    """The reply has each job's state afterwards."""
+
+    job_ids: tuple[int, ...]
+
+    def list_subjects(self) -> list[str]:
+        check_batch_length(self.job_ids)
+        return [subject for job_id in self.job_ids for subject in CancelJob(str(job_id)).list_subjects()]
 
 
 class ReleaseReservation(JobChangeRequest[JobView], frozen=True):

@@ -5,6 +5,7 @@ import msgspec
 from costage.model.errors import ConflictError
 from costage.model.paths import is_within, normalize_path
 from costage.model.records import Capability, ClusterMap, Dataset, FileLocation
+from costage.protocol.batches import check_batch_length
 from costage.protocol.rpc_base import BrokerRequest, ChangeRequest, Request
 
 MAX_LOCATE_PATH_COUNT = 4096
@@ -167,6 +168,17 @@ class RemoveOutput(ChangeRequest[None], frozen=True):
 
     def list_subjects(self) -> list[str]:
         return [get_output_subject(self.path)]
+
+
+class RemoveOutputs(ChangeRequest[None], frozen=True):
+    """Remove all of `paths`, or none."""
+
+    paths: tuple[str, ...]
+    task_index: int | None = None
+
+    def list_subjects(self) -> list[str]:
+        check_batch_length(self.paths)
+        return list(map(get_output_subject, self.paths))
 
 
 class RenameOutput(ChangeRequest[None], frozen=True):

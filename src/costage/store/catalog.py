@@ -2,6 +2,7 @@
 
 import itertools
 import logging
+import re
 import sqlite3
 import threading
 from collections.abc import Iterable, Sequence
@@ -186,6 +187,18 @@ class Catalog:
 
     def scan_files(self, start: str, end: str, limit: int) -> list[FileInfo]:
         return self._select_files("path >= ? AND path < ? ORDER BY path LIMIT ?", start, end, limit)
+
+    def search_files(self, name_offset: int, pattern: str, start: str, end: str, limit: int) -> list[FileInfo]:
+        """Like `scan_files`, but skip most files whose name starts at `name_offset` and does not match `pattern`."""
+        # SQLite's character classes differ from those of a shell.
+        pattern = re.sub(r"\[.*\]", "*", pattern).replace("[", "?")
+        condition = "(substr(path, ?1) GLOB ?2 OR instr(substr(path, ?1), '/')) AND path >= ?3 AND path < ?4"
+        return self._select_files(f"{condition} ORDER BY path LIMIT ?5", name_offset + 1, pattern, start, end, limit)
+
+    def find_path(self, start: str, end: str, index: int) -> str | None:
+        """Return the path with `index` among those from `start` up to `end`."""
+        query = "SELECT path FROM files WHERE path >= ? AND path < ? ORDER BY path LIMIT 1 OFFSET ?"
+        return next((path for (path,) in self._run_query(query, start, end, index)), None)
 
     def list_removed_ids(self, start_index: int, limit: int) -> list[int]:
         """Return a part of the removed files' ids, which are in the order of their removal."""

@@ -2,6 +2,7 @@
 
 import bisect
 import fnmatch
+import functools
 import heapq
 import itertools
 import posixpath
@@ -31,6 +32,9 @@ from costage.store.job_outputs import JobOutputs
 MAX_DATASET_FILE_COUNT = 100_000
 MAX_SCANNED_ENTRY_COUNT = 300_000
 """Bounds the time for which one dataset's resolution blocks the broker to about a second."""
+MAX_SEARCHED_FILE_COUNT = 100_000
+"""Bounds the time for which one page of a listing with a `file_pattern` blocks an agent to about 50 ms."""
+_MAX_FILE_PATTERN_LENGTH = 256
 
 _WILDCARD = re.compile(r"[*?\[]")
 _MAX_CHARACTER = "\U0010ffff"
@@ -38,6 +42,7 @@ _get_path = attrgetter("path")
 
 File = FileInfo | Output
 Row = TypeVar("Row", FileInfo, Output)
+_FileScan = Callable[[str, str, int], list[FileInfo]]
 
 
 def _get_range(directory: str) -> tuple[str, str]:
@@ -189,13 +194,13 @@ class Namespace:
         columns = SegmentKind.FILES not in self.get_stale_kinds() and self.catalog.find_columns(file_ids)
         return columns or build_columns(self.get_files(file_ids).values())
 
-    def _scan_range(self, start: str, end: str) -> Iterator[File]:
+    def _scan_range(self, start: str, end: str, scan_files: _FileScan | None = None) -> Iterator[File]:
         """Iterate over the files from `start` up to `end`, in path order."""
         outputs_start, outputs_end = _get_range(OUTPUT_ROOT)
         sources: list[Iterator[File]] = []
         if start < outputs_start or end > outputs_end:
             self.require_segments(SegmentKind.FILES)
-            sources.append(_scan_in_batches(self.catalog.scan_files, start, end))
+            sources.append(_scan_in_batches(scan_files or self.catalog.scan_files, start, end))
         if start < outputs_end and end > outputs_start:
             self.require_segments(SegmentKind.OUTPUTS)
             archived = _scan_in_batches(self.catalog.scan_outputs, start, end)
@@ -216,11 +221,13 @@ class Namespace:
         if not self.is_directory(path):
             raise PathNotFoundError(f"{path}: no such file or directory")
 
-    def _scan_children(self, directory: str, start: str, end: str) -> Iterator[File | str]:
+    def _scan_children(
+        self, directory: str, start: str, end: str, scan_files: _FileScan | None = None
+    ) -> Iterator[File | str]:
         """Yield the files in `directory` and the paths of its subdirectories, from `start` up to `end`."""
         name_offset = len(_get_range(directory)[0])
         while start < end:
-            for file in self._scan_range(start, end):
+            for file in self._scan_range(start, end, scan_files):
                 if (name_end := file.path.find("/", name_offset)) >= 0:
                     yield file.path[:name_end]
                     start = _get_range(file.path[:name_end])[1]
@@ -270,14 +277,29 @@ class Namespace:
             return Listing([entry], has_more=False)
         start, end = _get_range(path)
         if request.start_after:
-            cursor = normalize_path(request.start_after)
-            start = max(start, _get_range(cursor)[1] if self.is_directory(cursor) else _get_successor(cursor))
-        children = self._scan_range(start, end) if request.is_recursive else self._scan_children(path, start, end)
+            start = max(start, self._get_position_after(normalize_path(request.start_after)))
+        if request.name_prefix and path != "/":
+            prefix = f"{path}/{request.name_prefix}"
+            start, end = max(start, prefix), prefix + _MAX_CHARACTER
+        searched_path, scan_files = "", None
+        if 0 < len(request.file_pattern) <= _MAX_FILE_PATTERN_LENGTH and not request.is_recursive and path != "/":
+            scan_files = functools.partial(self.catalog.search_files, len(path) + 1, request.file_pattern)
+            if last_path := self.catalog.find_path(start, end, MAX_SEARCHED_FILE_COUNT):
+                searched_path = f"{path}/{last_path[len(path) + 1 :].partition('/')[0]}"
+                end = self._get_position_after(searched_path)
+        children = (
+            self._scan_range(start, end) if request.is_recursive else self._scan_children(path, start, end, scan_files)
+        )
         entries = [self._build_entry(child) for child in itertools.islice(children, request.limit + 1)]
         output_root = self._build_entry(OUTPUT_ROOT)
         if path == "/" and not request.is_recursive and start <= OUTPUT_ROOT + "/" and output_root not in entries:
             bisect.insort(entries, output_root, key=lambda entry: entry.path + "/" * entry.is_directory)
-        return Listing(entries[: request.limit], has_more=len(entries) > request.limit)
+        if len(entries) > request.limit:
+            return Listing(entries[: request.limit], has_more=True)
+        return Listing(entries, bool(searched_path), searched_path)
+
+    def _get_position_after(self, path: str) -> str:
+        return _get_range(path)[1] if self.is_directory(path) else _get_successor(path)
 
     def resolve_dataset(
         self, specifications: Iterable[str], identity: Identity | None = None, *, allow_incomplete: bool = False

@@ -6,9 +6,9 @@ import html
 import posixpath
 import secrets
 import time
-from collections.abc import Callable, Generator, Sequence
+from collections.abc import Callable, Generator
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial
+from functools import lru_cache, partial
 from urllib.parse import quote
 
 from aiohttp import web
@@ -16,6 +16,7 @@ from aiohttp import web
 from costage.access.entries import get_modification_time
 from costage.access.gateway.context import CLIENT, IDENTITY, get_path, run_query
 from costage.access.gateway.digests import format_digest_headers
+from costage.access.gateway.listings import send_listing
 from costage.access.gateway.preconditions import check_preconditions, format_etag
 from costage.access.gateway.ranges import format_content_range, parse_ranges
 from costage.access.gateway.tls_transport import TlsTransport
@@ -28,7 +29,10 @@ from costage.protocol.tape_api import ARCHIVE_LOOKUP_LIFETIME
 from costage.protocol.user_api import Entry, LocateFiles
 
 CONTENT_TYPE = "application/octet-stream"
-_BATCH_SIZE = 4 * BLOCK_SIZE
+_TOTAL_BATCH_SIZE = 128 * BLOCK_SIZE
+"""Divided among the downloads, each of which holds one batch while its client is slow."""
+_MIN_BATCH_SIZE = 1 << 16
+_VECTOR_BATCH_SIZE = 4 * BLOCK_SIZE
 _SCAN_BATCH_SIZE = 2 * BLOCK_SIZE
 _MAX_INLINE_SIZE = 1 << 16
 """A body up to this size is copied behind the headers, so that one system call sends both."""
@@ -36,24 +40,37 @@ _RECALL_POLL_TIME = 5.0
 
 _Part = tuple[bytes, Range]
 """A range of the file, and the bytes that precede it in the body."""
-_Batch = Sequence[Buffer]
+_Batch = list[Buffer]
 _Batches = Generator[_Batch, None, None]
 
-_active_bodies: set[_Batches] = set()
+_format_date = lru_cache(1)(email.utils.formatdate)
+_active_request_ids: set[int] = set()
 _archive_entries: dict[str, tuple[Entry, float]] = {}
 """By path, with the expiry time."""
 
 
 def format_modification_time(entry: Entry) -> str:
-    return email.utils.formatdate(get_modification_time(entry), usegmt=True)
+    return _format_date(get_modification_time(entry), usegmt=True)
+
+
+def _get_batch_size(max_size: int) -> int:
+    return min(max(_TOTAL_BATCH_SIZE >> (len(_active_request_ids) - 1).bit_length(), _MIN_BATCH_SIZE), max_size)
 
 
 async def handle_get(request: web.Request) -> web.StreamResponse:
+    _active_request_ids.add(id(request))
+    try:
+        return await _send_path(request)
+    finally:
+        _active_request_ids.remove(id(request))
+
+
+async def _send_path(request: web.Request) -> web.StreamResponse:
     client, path = request[CLIENT], get_path(request)
     while True:
         entry = await _stat_path(request, path)
         if entry.is_directory:
-            return await _build_index(client, path)
+            return await _send_index(request, path)
         response = web.StreamResponse(headers=_describe_file(entry))
         parts, trailer = _plan_body(response, _select_ranges(request, entry), entry.size)
         if request.method == "HEAD":
@@ -97,17 +114,16 @@ def _open_body(client: Client, entry: Entry, parts: list[_Part]) -> tuple[_Batch
 
 def _iterate_chunks(batch: _Batch | None, later_batches: _Batches) -> Generator[Buffer, None, None]:
     """For a sole download, a second thread reads the next batch. Several downloads are faster without theirs."""
-    _active_bodies.add(later_batches)
     try:
         with ThreadPoolExecutor(1) as executor:
             while batch is not None:
                 read_batch: Callable[[], _Batch | None] = partial(next, later_batches, None)
-                if len(_active_bodies) == 1:
+                if len(_active_request_ids) == 1:
                     read_batch = executor.submit(read_batch).result
-                yield from batch
+                while batch:
+                    yield batch.pop(0)  # The handler keeps a reference to the first batch.
                 batch = read_batch()
     finally:
-        _active_bodies.discard(later_batches)
         later_batches.close()
 
 
@@ -172,15 +188,20 @@ def _iterate_batches(file: InputFile, parts: list[_Part]) -> _Batches:
     index = 0
     while index < len(parts):
         batch, batch_size = [parts[index]], parts[index][1][1]
-        while (index := index + 1) < len(parts) and (batch_size := batch_size + parts[index][1][1]) <= _BATCH_SIZE:
+        max_size = _get_batch_size(_VECTOR_BATCH_SIZE)
+        while (index := index + 1) < len(parts) and (batch_size := batch_size + parts[index][1][1]) <= max_size:
             batch.append(parts[index])
         headers, ranges = zip(*batch, strict=True)
-        if len(batch) > 1 or ranges[0][1] < BLOCK_SIZE:
+        if len(batch) > 1 or ranges[0][1] < min(BLOCK_SIZE, max_size):
             yield [b"".join(chunk for pair in zip(headers, file.read_ranges(ranges), strict=True) for chunk in pair)]
             continue
-        start, end = ranges[0][0], sum(ranges[0])
-        for offset in range(start, end, _SCAN_BATCH_SIZE):
-            yield [*headers[: offset == start], *file.pread_chunks(offset, min(_SCAN_BATCH_SIZE, end - offset))]
+        offset, end = ranges[0][0], sum(ranges[0])
+        while offset < end:
+            length = min(_get_batch_size(_SCAN_BATCH_SIZE), end - offset)
+            # A view of a part of a block would keep the whole block in memory.
+            is_copy = length < BLOCK_SIZE
+            yield [*headers, *([file.pread(offset, length)] if is_copy else file.pread_chunks(offset, length))]
+            offset, headers = offset + length, ()
 
 
 async def _wait_for_recall(client: Client, path: str) -> None:
@@ -190,11 +211,12 @@ async def _wait_for_recall(client: Client, path: str) -> None:
         pass
 
 
-async def _build_index(client: Client, path: str) -> web.Response:
-    links = [
-        f'<li><a href="{quote(entry.path)}{suffix}">{html.escape(posixpath.basename(entry.path))}{suffix}</a></li>\n'
-        for entry in await run_query(lambda: client.list_complete_directory(path))
-        for suffix in ["/" * entry.is_directory]
-    ]
-    page = f"<!DOCTYPE html>\n<title>{html.escape(path)}</title>\n<ul>\n{''.join(links)}</ul>\n"
-    return web.Response(text=page, content_type="text/html")
+def _format_link(entry: Entry) -> str:
+    suffix = "/" * entry.is_directory
+    return f'<li><a href="{quote(entry.path)}{suffix}">{html.escape(posixpath.basename(entry.path))}{suffix}</a></li>\n'
+
+
+async def _send_index(request: web.Request, path: str) -> web.StreamResponse:
+    response = web.StreamResponse(headers={"Content-Type": "text/html; charset=utf-8"})
+    header = f"<!DOCTYPE html>\n<title>{html.escape(path)}</title>\n<ul>\n"
+    return await send_listing(request, response, header, _format_link, "</ul>\n")

@@ -3,13 +3,14 @@
 import asyncio
 import posixpath
 from urllib.parse import quote
-from xml.etree import ElementTree
+from xml.sax.saxutils import escape
 
 from aiohttp import web
 from yarl import URL
 
 from costage.access.gateway.context import CLIENT, IDENTITY, decode_path, get_path, reject_fragment, run_query
 from costage.access.gateway.downloads import CONTENT_TYPE, format_modification_time
+from costage.access.gateway.listings import send_listing
 from costage.access.gateway.preconditions import fetch_expected_content_id, format_etag
 from costage.client.copying import copy_file
 from costage.model.errors import PathExistsError, PathIsDirectoryError, PathNotFoundError, UsageError
@@ -18,49 +19,41 @@ from costage.protocol.upload_api import CheckOutputName
 from costage.protocol.user_api import Entry, RemoveOutput, RenameOutput
 
 METHODS = ("OPTIONS", "GET", "HEAD", "PUT", "DELETE", "PROPFIND", "MKCOL", "MOVE", "COPY")
+_MULTISTATUS_HEADER = '<?xml version="1.0" encoding="utf-8"?>\n<D:multistatus xmlns:D="DAV:">'
+_MULTISTATUS_TRAILER = "</D:multistatus>"
 
 
 async def handle_options(request: web.Request) -> web.Response:
     return web.Response(headers={"DAV": "1", "Allow": ", ".join(METHODS)})
 
 
-async def handle_propfind(request: web.Request) -> web.Response:
+async def handle_propfind(request: web.Request) -> web.StreamResponse:
     """Send all properties, whichever the body names. No XML is parsed."""
     client, path, depth = request[CLIENT], get_path(request), request.headers.get("Depth", "1")
     if depth not in ("0", "1"):
         raise web.HTTPForbidden(text=f"unsupported Depth {depth!r}: expected 0 or 1\n")
-
-    def build_body() -> bytes:
-        entry = client.stat(path)
-        root = ElementTree.Element("D:multistatus", {"xmlns:D": "DAV:"})
-        for item in [entry, *(client.list_complete_directory(path) if entry.is_directory and depth == "1" else ())]:
-            _append_response(root, item)
-        body: bytes = ElementTree.tostring(root, "utf-8", xml_declaration=True)
-        return body
-
-    return web.Response(status=207, body=await run_query(build_body), content_type="application/xml", charset="utf-8")
+    entry = await run_query(lambda: client.stat(path))
+    header, headers = _MULTISTATUS_HEADER + _format_response(entry), {"Content-Type": "application/xml; charset=utf-8"}
+    if not entry.is_directory or depth == "0":
+        return web.Response(status=207, headers=headers, body=(header + _MULTISTATUS_TRAILER).encode())
+    response = web.StreamResponse(status=207, headers=headers)
+    return await send_listing(request, response, header, _format_response, _MULTISTATUS_TRAILER)
 
 
-def _append_element(parent: ElementTree.Element, name: str, text: str | None = None) -> ElementTree.Element:
-    element = ElementTree.SubElement(parent, f"D:{name}")
-    element.text = text
-    return element
-
-
-def _append_response(root: ElementTree.Element, entry: Entry) -> None:
-    response = _append_element(root, "response")
-    _append_element(response, "href", quote(posixpath.join(entry.path, "") if entry.is_directory else entry.path))
-    status = _append_element(response, "propstat")
-    properties = _append_element(status, "prop")
-    _append_element(status, "status", "HTTP/1.1 200 OK")
-    _append_element(properties, "getlastmodified", format_modification_time(entry))
-    resource_type = _append_element(properties, "resourcetype")
-    if entry.is_directory:
-        _append_element(resource_type, "collection")
-    else:
-        _append_element(properties, "getcontentlength", str(entry.size))
-        _append_element(properties, "getcontenttype", CONTENT_TYPE)
-        _append_element(properties, "getetag", format_etag(entry))
+def _format_response(entry: Entry) -> str:
+    """Percent-encoding leaves no character in the path that XML must escape."""
+    href = quote(posixpath.join(entry.path, "") if entry.is_directory else entry.path)
+    properties = "<D:resourcetype><D:collection /></D:resourcetype>"
+    if not entry.is_directory:
+        properties = (
+            f"<D:resourcetype /><D:getcontentlength>{entry.size}</D:getcontentlength>"
+            f"<D:getcontenttype>{CONTENT_TYPE}</D:getcontenttype><D:getetag>{escape(format_etag(entry))}</D:getetag>"
+        )
+    return (
+        f"<D:response><D:href>{href}</D:href><D:propstat><D:prop>"
+        f"<D:getlastmodified>{format_modification_time(entry)}</D:getlastmodified>{properties}"
+        "</D:prop><D:status>HTTP/1.1 200 OK</D:status></D:propstat></D:response>"
+    )
 
 
 async def handle_mkcol(request: web.Request) -> web.Response:
@@ -77,8 +70,12 @@ async def handle_delete(request: web.Request) -> web.Response:
     request[IDENTITY].require_write(path, modify=True)
     content_id, task_index = await fetch_expected_content_id(request), client.session.get_task_index()
     try:
-        for entry in await run_query(lambda: list(client.list_directory(path, recursive=True))):
-            await asyncio.to_thread(client.session.call, RemoveOutput(entry.path, content_id, task_index))
+        paths = await run_query(lambda: [entry.path for entry in client.list_directory(path, recursive=True)])
+        if content_id is None:
+            await asyncio.to_thread(client.remove_outputs, paths)
+        else:
+            for file_path in paths:
+                await asyncio.to_thread(client.session.call, RemoveOutput(file_path, content_id, task_index))
     except PathNotFoundError:
         # Clients delete a collection after its last file, with which it has vanished.
         if not request.path.endswith("/"):

@@ -35,6 +35,7 @@ from costage.model.tasks import count_finished_tasks, count_tasks, list_unfinish
 from costage.protocol.admin_api import SetJobPriority
 from costage.protocol.job_api import (
     CancelJob,
+    CancelJobs,
     GetJob,
     JobView,
     ListJobs,
@@ -81,6 +82,7 @@ class JobRequests:
             GetJob: self._get_job,
             ListJobs: self._list_jobs,
             CancelJob: self._cancel_job,
+            CancelJobs: self._cancel_jobs,
             ReleaseReservation: self._release_reservation,
             RetryJob: self._retry_job,
             SetJobPriority: self._set_priority,
@@ -208,14 +210,19 @@ class JobRequests:
         return [view if identity.is_privileged or view.user == identity.user else _redact_view(view) for view in views]
 
     def _cancel_job(self, now: float, identity: Identity, request: CancelJob) -> JobView:
-        job, status = self._require_job(identity, request.job)
-        if not self._is_own_staging(identity, job):
-            identity.require_jobs("cancel", job.user)
-        if not status.state.is_final:
-            self._lifecycle.end_job(
-                now, job.job_id, JobState.CANCELLED, Reason("cancelled", f"cancelled by {identity.user}")
-            )
+        self._cancel_jobs(now, identity, CancelJobs((self._require_job(identity, request.job)[0].job_id,)))
         return self._build_view(*self._require_job(identity, request.job))
+
+    def _cancel_jobs(self, now: float, identity: Identity, request: CancelJobs) -> list[JobState]:
+        jobs = [self._require_job(identity, str(job_id)) for job_id in dict.fromkeys(request.job_ids)]
+        for job, _ in jobs:
+            if not self._is_own_staging(identity, job):
+                identity.require_jobs("cancel", job.user)
+        reason = Reason("cancelled", f"cancelled by {identity.user}")
+        for job, status in jobs:
+            if not status.state.is_final:
+                self._lifecycle.end_job(now, job.job_id, JobState.CANCELLED, reason)
+        return [self._require_job(identity, str(job_id))[1].state for job_id in request.job_ids]
 
     def _release_reservation(self, now: float, identity: Identity, request: ReleaseReservation) -> JobView:
         job, status = self._require_job(identity, request.job)

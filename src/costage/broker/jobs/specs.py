@@ -1,6 +1,5 @@
 """Validates a job's specification and chooses its defaults."""
 
-import functools
 import math
 from collections.abc import Callable
 
@@ -12,7 +11,7 @@ from costage.broker.storage.quotas import get_free_output_size, get_output_quota
 from costage.model.config import ClusterConfig
 from costage.model.errors import JobRefusedError, UsageError
 from costage.model.identity import Identity
-from costage.model.jobs import ANY_SITE, Job, JobKind, JobSpec
+from costage.model.jobs import ANY_SITE, Job, JobKind, JobSpec, intern_file_ids
 from costage.model.paths import get_job_output_directory
 from costage.model.shares import list_placeholders
 from costage.model.units import format_size
@@ -106,12 +105,6 @@ def build_job(now: float, context: BrokerContext, identity: Identity, request: S
     )
 
 
-@functools.lru_cache(16)
-def _decode_file_ids(data: bytes) -> tuple[int, ...]:
-    """Cached, so that the jobs of a production share one tuple."""
-    return tuple(memoryview(data).cast("q"))
-
-
 def assign_files(config: ClusterConfig, job: Job, files: JobFiles, get_total_rate: Callable[[str, int], float]) -> Job:
     """`get_total_rate` gives a rate that is feasible for a site and a dataset size."""
     spec, rows = job.spec, files.columns.rows
@@ -136,7 +129,7 @@ def assign_files(config: ClusterConfig, job: Job, files: JobFiles, get_total_rat
         worker_count=worker_count,
         rate=rate,
         time_limit=spec.time_limit or max(MIN_DEFAULT_TIME_LIMIT, 4 * total_size / (worker_count * rate)),
-        file_ids=_decode_file_ids(rows["file_id"].tobytes()),
+        file_ids=intern_file_ids(tuple(rows["file_id"].tolist())),
         total_size=total_size,
         secondary_count=files.secondary_count,
     )

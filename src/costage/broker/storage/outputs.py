@@ -23,6 +23,7 @@ from costage.protocol.user_api import (
     ListDatasets,
     RegisterDataset,
     RemoveOutput,
+    RemoveOutputs,
     RenameOutput,
 )
 from costage.store.output_names import check_output_name, select_superseded_outputs
@@ -38,6 +39,7 @@ class OutputNames:
         self._context = context
         self.handlers: Handlers = {
             RemoveOutput: self._remove_output,
+            RemoveOutputs: self._remove_outputs,
             RenameOutput: self._rename_output,
             RegisterDataset: self._register_dataset,
             ListDatasets: self._list_datasets,
@@ -45,7 +47,7 @@ class OutputNames:
 
     def check_name(self, identity: Identity, path: str, overwrite: bool) -> Output | None:
         if existing := check_output_name(self._context.namespace, self._context.state, identity, path, overwrite):
-            self._require_unused(existing)
+            self._require_unused([existing])
         return existing
 
     def check_task_overwrite(self, identity: Identity, task_index: int | None, replaced: Output) -> None:
@@ -94,11 +96,11 @@ class OutputNames:
         else:
             self._context.delete_replicas(output.file_id)
 
-    def _require_unused(self, output: Output) -> None:
-        state = self._context.state
+    def _require_unused(self, outputs: list[Output]) -> None:
+        state, paths = self._context.state, {output.file_id: output.path for output in outputs}
         for job_id, status in state.job_statuses.items():
-            if not status.state.is_final and output.file_id in state.jobs[job_id].file_ids:
-                raise ConflictError(f"{output.path} is an input of job {job_id}, which is {status.state}")
+            for file_id in () if status.state.is_final else paths.keys() & state.jobs[job_id].file_ids:
+                raise ConflictError(f"{paths[file_id]} is an input of job {job_id}, which is {status.state}")
 
     def check_version(self, path: str, expected_content_id: int | None) -> None:
         if expected_content_id is not None:
@@ -114,17 +116,26 @@ class OutputNames:
         self.check_version(path, request.expected_content_id)
         output = self._context.namespace.get_output(path)
         assert output is not None
-        self._require_unused(output)
         return output
 
     def _remove_output(self, now: float, identity: Identity, request: RemoveOutput) -> None:
-        output = self._get_own_output(identity, request)
-        self.check_task_overwrite(identity, request.task_index, output)
-        self._context.remove_record(Output, output.path)
-        self._context.delete_replicas(output.file_id)
+        self._delete_outputs(identity, [self._get_own_output(identity, request)], request.task_index)
+
+    def _remove_outputs(self, now: float, identity: Identity, request: RemoveOutputs) -> None:
+        paths = dict.fromkeys(map(normalize_path, request.paths))
+        outputs = [self._get_own_output(identity, RemoveOutput(path)) for path in paths]
+        self._delete_outputs(identity, outputs, request.task_index)
+
+    def _delete_outputs(self, identity: Identity, outputs: list[Output], task_index: int | None) -> None:
+        self._require_unused(outputs)
+        for output in outputs:
+            self.check_task_overwrite(identity, task_index, output)
+        for output in outputs:
+            self._context.remove_record(Output, output.path)
+            self._context.delete_replicas(output.file_id)
 
     def _rename_output(self, now: float, identity: Identity, request: RenameOutput) -> None:
-        output = self._get_own_output(identity, request)
+        self._require_unused([output := self._get_own_output(identity, request)])
         new_path = normalize_path(request.new_path)
         if new_path == output.path:
             return

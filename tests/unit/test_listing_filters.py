@@ -1,0 +1,55 @@
+"""A glob that lets the agent filter each listing finds what fsspec finds in the whole tree."""
+
+import itertools
+from unittest.mock import Mock
+
+import pytest
+from fsspec.implementations.memory import MemoryFileSystem
+
+from costage.access.filesystem import CostageFileSystem
+from costage.model.records import FileInfo
+from costage.model.state import ClusterState
+from costage.protocol.user_api import StatPath
+from costage.store.catalog import Catalog
+from costage.store.namespace import Namespace
+
+NAMES = ["a1", "a2.root", "b1.root", "å1", "a]", "^1", "A1", "x[y"]
+PATHS = [f"/då/{directory}{name}" for directory in ("", "a/", "a/b/", "a.root/", "b-/") for name in NAMES]
+COMPONENTS = ["*", "**", "a", "a*", "*1", "?1*", "[!a]1", "[^a]1", "a[]]", "[a-b]?.root", "*.root", "*[y"]
+
+
+@pytest.fixture
+def listings():
+    return []
+
+
+@pytest.fixture
+def filesystem(monkeypatch, listings):
+    (catalog := Catalog()).add_files(FileInfo(index, path, 1, index, "adler32:1") for index, path in enumerate(PATHS))
+    namespace = Namespace(catalog, ClusterState())
+
+    def run_query(session, request, path, timeout):
+        if isinstance(request, StatPath):
+            return namespace.stat_path(path)
+        listings.append(namespace.list_directory(request))
+        return listings[-1]
+
+    monkeypatch.setattr("costage.store.namespace.MAX_SEARCHED_FILE_COUNT", 2)
+    monkeypatch.setattr("costage.client.client.Session", Mock())
+    monkeypatch.setattr("costage.client.client.run_query", run_query)
+    return CostageFileSystem()
+
+
+def test_filters_lose_no_match(filesystem):
+    reference = MemoryFileSystem(skip_instance_cache=True)
+    reference.store, reference.pseudo_dirs = {}, [""]
+    reference.pipe(dict.fromkeys(PATHS, b""))
+    for components in itertools.chain(*(itertools.product(COMPONENTS, repeat=count) for count in (1, 2))):
+        for root in ("/då", "/d*", "/då/*"):
+            pattern = "/".join([root, *components])
+            assert filesystem.glob(pattern) == reference.glob(pattern), pattern
+
+
+def test_files_that_do_not_match_are_not_sent(filesystem, listings):
+    assert filesystem.glob("/då/a/b/*2.root") == ["/då/a/b/a2.root"]
+    assert sum(len(listing.entries) for listing in listings) == 1 < len(listings)
