@@ -10,7 +10,14 @@ from costage.blockserver.disk.piece import SLOT_SIZE, PieceFile
 from costage.model.errors import AccessDeniedError, IntegrityError
 from costage.model.striping.geometry import BLOCK_SIZE, PAGE_SIZE, get_parity_number
 from costage.model.striping.tags import TAG_SIZE
-from costage.protocol.block import SLOW_RATE_FRACTION, BlockMissingError, Operation, PieceKey, encode_block_numbers
+from costage.protocol.block import (
+    SLOW_RATE_FRACTION,
+    BlockMissingError,
+    DiskError,
+    Operation,
+    PieceKey,
+    encode_block_numbers,
+)
 from costage.testbed.hard_disk import HardDisk, find_hard_disk_obstacle
 from tests.block_servers import BlockServers, create_block, read_block, read_pages, write_piece
 
@@ -118,6 +125,22 @@ async def test_writeback_of_a_run_starts_before_the_commit(cluster, monkeypatch)
             await asyncio.sleep(0.01)
     assert lengths == [16 * SLOT_SIZE]
     await write.commit()
+
+
+async def test_piece_with_blocks_in_slots_and_in_the_page_cache_is_intact(cluster):
+    key, connection = KEY._replace(generation=2), cluster.get_connection("a")
+    blocks = [create_block(key, number, 100 if number == 6 else BLOCK_SIZE) for number in range(40)]
+    await write_piece(connection, key, blocks)
+    await cluster.get_admin("a").verify_piece(key)
+    assert [await read_block(connection, key, block.number, len(block.data)) for block in blocks] == blocks
+
+
+@pytest.mark.parametrize("block_count", [5, len(BLOCKS)])
+async def test_short_write_of_a_run_fails_the_commit(cluster, monkeypatch, block_count):
+    monkeypatch.setattr(os, "pwritev", lambda *_: SLOT_SIZE)
+    with pytest.raises(DiskError, match="ENOSPC"):
+        await write_piece(cluster.get_connection("a"), key := KEY._replace(generation=2), BLOCKS[:block_count])
+    assert await cluster.get_admin("a").describe_pieces([key]) == []
 
 
 async def test_write_grant_covers_both_parity_blocks_of_its_stripes(cluster):

@@ -59,7 +59,8 @@ class PieceFetcher:
         account = disk.scheduler.get_account(Claims("", 0.0, request.request_class))
         try:
             async for block in blocks:
-                await _await_call(disk.run(disk.store.write_block, write, block))
+                if not disk.writeback.defer_block(write, block):
+                    await _await_call(disk.run(disk.store.write_block, write, block))
                 await disk.writeback.record_block(write, account)
                 numbers.append(block.number)
             if numbers:

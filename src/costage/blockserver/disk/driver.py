@@ -1,7 +1,6 @@
 """Runs the disk scheduler's operations in threads, and owns the buffers of blocks on their way to and from the disk."""
 
 import asyncio
-import contextlib
 import functools
 import math
 import mmap
@@ -11,7 +10,7 @@ from typing import Any, TypeVar, TypeVarTuple
 
 from costage.blockserver.disk.meter import RUN_RATE, SEEK_TIME, Segment, estimate_service_time
 from costage.blockserver.disk.operations import SCRUB_PRIORITY, Callback, DiskAccount, DiskOperation
-from costage.blockserver.disk.piece import SLOT_SIZE, PieceFile
+from costage.blockserver.disk.piece import SLOT_SIZE, PieceFile, divide_slots
 from costage.blockserver.disk.runs import RunTable
 from costage.blockserver.disk.scheduler import MAX_RUNNING_COUNT, DiskScheduler
 from costage.blockserver.disk.store import PieceStore
@@ -36,13 +35,10 @@ class Disk:
         self.store = store
         self.runs = RunTable(max(run_memory // SLOT_SIZE, 1), self._read_run)
         self.scheduler = DiskScheduler(self.runs)
-        self.writeback = Writeback(run_memory // 2, self.submit_operation)
+        self.writeback = Writeback(store, run_memory // 2, self.submit_operation)
         self.background_account = DiskAccount(SCRUB_PRIORITY)
         self._memory = mmap.mmap(-1, self.runs.slot_count * SLOT_SIZE, mmap.MAP_PRIVATE)
-        with contextlib.suppress(OSError):  # The kernel may lack huge pages.
-            self._memory.madvise(mmap.MADV_HUGEPAGE)
-        view = memoryview(self._memory)
-        self._slots = [view[start : start + SLOT_SIZE] for start in range(0, len(view), SLOT_SIZE)]
+        self._slots = divide_slots(self._memory)
         # Scheduled operations have threads of their own, so they never queue behind an fsync.
         self._operation_pool = ThreadPool(MAX_RUNNING_COUNT, "disk-operation")
         self._call_pool = ThreadPool(32, "disk-call")

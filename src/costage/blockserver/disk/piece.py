@@ -8,6 +8,7 @@ import contextlib
 import errno
 import fcntl
 import itertools
+import mmap
 import os
 import struct
 from collections.abc import Sequence
@@ -43,6 +44,16 @@ _serial_numbers = itertools.count()
 
 def _get_data_offset(previous_end: int) -> int:
     return count_pages(previous_end + _BLOCK_PREFIX_SIZE) * PAGE_SIZE
+
+
+def divide_slots(memory: mmap.mmap) -> list[memoryview]:
+    with contextlib.suppress(OSError):  # The kernel may lack huge pages.
+        memory.madvise(mmap.MADV_HUGEPAGE)
+    return [memoryview(memory)[start : start + SLOT_SIZE] for start in range(0, len(memory), SLOT_SIZE)]
+
+
+def _encode_prefix(block: TaggedBlock) -> bytes:
+    return BLOCK_HEADER.pack(_BLOCK_MAGIC, len(block.data), block.number) + block.tags
 
 
 class PieceFile:
@@ -145,11 +156,18 @@ class PieceFile:
     def append_block(self, block: TaggedBlock) -> None:
         """Write `block` over the index. The file needs `write_index` afterwards."""
         offset = _get_data_offset(self.end_offset)
-        prefix = BLOCK_HEADER.pack(_BLOCK_MAGIC, len(block.data), block.number) + block.tags
-        self._write_content(prefix, offset - len(prefix))
+        self._write_content(_encode_prefix(block), offset - _BLOCK_PREFIX_SIZE)
         self._write_content(block.data, offset)
         self.blocks[block.number] = offset, len(block.data)
         self.end_offset = offset + len(block.data)
+
+    def append_slot(self, block: TaggedBlock, slot: memoryview) -> int:
+        """Append a full block after a full one, without I/O. Return the offset at which `slot` must be written."""
+        slot[PAGE_SIZE - _BLOCK_PREFIX_SIZE : PAGE_SIZE] = _encode_prefix(block)
+        slot[PAGE_SIZE:] = block.data
+        self.blocks[block.number] = self.end_offset + PAGE_SIZE, BLOCK_SIZE
+        self.end_offset += SLOT_SIZE
+        return self.end_offset - SLOT_SIZE
 
     def read_block(self, number: int) -> TaggedBlock | None:
         """Return a verified block, or None if it is absent, unreadable or corrupt."""

@@ -54,6 +54,8 @@ class PendingWrite:
         self.block_count = 0
         self.reserved_bytes = 0
         self.error: CostageError | None = None
+        self.run_error: Exception | None = None
+        """Why slots from `defer_block` were not written. The next call fails the write."""
 
 
 def parse_piece_name(name: str) -> PieceKey | None:
@@ -67,7 +69,7 @@ def _convert_error(error: OSError, action: str) -> DiskError:
 
 
 class PieceStore:
-    """Thread-safe. Every method except `get_open_piece` may wait for the disk."""
+    """Thread-safe. Every method except `get_open_piece` and `defer_block` may wait for the disk."""
 
     def __init__(self, directory: Path, capacity: int) -> None:
         self.directory = directory
@@ -135,6 +137,20 @@ class PieceStore:
             self._reserve_space(write, get_stored_size(len(block.data)))
             self._open_incoming(write).append_block(block)
             write.block_count += 1
+
+    def defer_block(self, write: PendingWrite, block: TaggedBlock, slot: memoryview) -> int | None:
+        """Like `write_block`, but without I/O: the caller writes `slot` at the returned offset before the commit.
+
+        Return None for a block that needs `write_block`, also to raise its error.
+        """
+        file, is_valid = write.file, not write.run_error and write.block_count < MAX_BLOCK_COUNT
+        is_aligned = file is not None and not file.end_offset % PAGE_SIZE and len(block.data) == BLOCK_SIZE
+        if file and is_valid and is_aligned and verify_block(write.key.content_id, block):
+            with contextlib.suppress(DiskFullError):
+                self._reserve_space(write, get_stored_size(BLOCK_SIZE))
+                write.block_count += 1
+                return file.append_slot(block, slot)
+        return None
 
     def commit_write(self, write: PendingWrite, block_count: int, record: bytes) -> None:
         """Return once the blocks of `write` and the piece's directory entry are durable."""
@@ -328,6 +344,8 @@ class PieceStore:
         if write.error is not None:
             raise write.error.with_traceback(None)
         try:
+            if write.run_error is not None:
+                raise write.run_error
             yield
             return
         except OSError as error:

@@ -1,17 +1,30 @@
-"""Writes the blocks of arriving pieces from the page cache to the disk in runs, as scheduled operations."""
+"""Writes the blocks of arriving pieces to the disk in runs, as scheduled operations.
+
+Blocks wait in reused slots, which cost less CPU time than new page cache (journal/write-path.md). The page cache takes
+short pieces, and the backlog of a busy disk.
+"""
 
 import asyncio
 import contextlib
+import errno
+import fcntl
 import functools
+import itertools
+import mmap
+import os
 import time
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from costage.blockserver.disk.meter import RUN_BLOCK_COUNT, RUN_SIZE, SEEK_TIME, TRANSFER_RATE
 from costage.blockserver.disk.operations import DiskAccount, DiskOperation
-from costage.blockserver.disk.piece import SLOT_SIZE
-from costage.blockserver.disk.store import PendingWrite
+from costage.blockserver.disk.piece import SLOT_SIZE, divide_slots
+from costage.blockserver.disk.store import PendingWrite, PieceStore
 from costage.model.linux import allocate_range, write_back_range
+from costage.model.striping.tags import TaggedBlock
+
+_MAX_SLOT_COUNT = 4 * RUN_BLOCK_COUNT
+_MAX_FSYNC_SIZE = SEEK_TIME * TRANSFER_RATE
 
 
 @dataclass(slots=True)
@@ -20,6 +33,8 @@ class _Progress:
     received_offset: int = 0
     submitted_offset: int = 0
     operation_count: int = 0
+    slots: dict[int, memoryview] = field(default_factory=dict)
+    """The unsubmitted ones, by file offset."""
 
     @property
     def unsubmitted_size(self) -> int:
@@ -29,12 +44,28 @@ class _Progress:
 class Writeback:
     """It only orders the disk's work: the commit's fsync alone makes a piece durable."""
 
-    def __init__(self, max_dirty_size: int, submit_operation: Callable[[DiskOperation], None]) -> None:
+    def __init__(
+        self, store: PieceStore, max_dirty_size: int, submit_operation: Callable[[DiskOperation], None]
+    ) -> None:
         self._max_dirty_size = max(max_dirty_size, 2 * RUN_SIZE)
+        self._store = store
+        self._memory = mmap.mmap(
+            -1, min(self._max_dirty_size // SLOT_SIZE, _MAX_SLOT_COUNT) * SLOT_SIZE, mmap.MAP_PRIVATE
+        )
+        self._free_slots = divide_slots(self._memory)
         self._submit_operation = submit_operation
         self._writes: dict[PendingWrite, _Progress] = {}
         self._unsubmitted_size = self._submitted_size = 0
         self._has_progressed = asyncio.Event()
+
+    def defer_block(self, write: PendingWrite, block: TaggedBlock) -> bool:
+        """Copy `block` into a slot, or return False if it needs `PieceStore.write_block`. `record_block` follows."""
+        progress = self._writes.get(write)
+        if not (progress and progress.received_offset > _MAX_FSYNC_SIZE and self._free_slots):
+            return False
+        if (offset := self._store.defer_block(write, block, self._free_slots[-1])) is not None:
+            progress.slots[offset] = self._free_slots.pop()
+        return offset is not None
 
     async def record_block(self, write: PendingWrite, account: DiskAccount) -> None:
         """Return when the disk has caught up enough for the next block of `write`."""
@@ -53,7 +84,7 @@ class Writeback:
     async def finish_write(self, write: PendingWrite) -> None:
         """Return when what remains for the commit's fsync takes less than a seek."""
         if progress := self._writes.get(write):
-            if progress.unsubmitted_size > SEEK_TIME * TRANSFER_RATE:
+            if progress.slots or progress.unsubmitted_size > _MAX_FSYNC_SIZE:
                 self._submit_run(write, is_last=True)
             self.discard_write(write)
             while progress.operation_count:
@@ -62,33 +93,47 @@ class Writeback:
     def discard_write(self, write: PendingWrite) -> None:
         if progress := self._writes.pop(write, None):
             self._unsubmitted_size -= progress.unsubmitted_size
+            self._free_slots += progress.slots.values()
 
     def _submit_run(self, write: PendingWrite, *, is_last: bool = False) -> None:
         progress = self._writes[write]
         offset, size = progress.submitted_offset, progress.unsubmitted_size
+        slots, progress.slots = progress.slots, {}
         progress.submitted_offset += size
         progress.operation_count += 1
         self._unsubmitted_size -= size
         self._submitted_size += size
 
-        def finish_run(_: Exception | None) -> None:
+        def finish_run(error: Exception | None) -> None:
+            write.run_error = write.run_error or error
+            self._free_slots += slots.values()
             progress.operation_count -= 1
             self._submitted_size -= size
             self._has_progressed.set()
             self._has_progressed.clear()
 
         padding_size = 0 if is_last else -(offset + size) % (RUN_BLOCK_COUNT * SLOT_SIZE)
-        function = functools.partial(_write_run, write.path, offset, size, padding_size)
+        function = functools.partial(_write_run, write.path, offset, size, padding_size, slots)
         expected_time = SEEK_TIME + size / TRANSFER_RATE
         self._submit_operation(
             DiskOperation(progress.account, time.monotonic(), expected_time, function, [finish_run], is_direct=True)
         )
 
 
-def _write_run(path: str, offset: int, size: int, padding_size: int, _: DiskOperation) -> None:
-    # The kernel reports a writeback error once to each open file. With one of its own here, the commit still gets it.
-    with contextlib.suppress(OSError), open(path, "r+b", buffering=0) as file:
+def _write_run(
+    path: str, offset: int, size: int, padding_size: int, slots: dict[int, memoryview], _: DiskOperation
+) -> None:
+    with open(path, "r+b", buffering=0) as file:
         # One allocation keeps the run contiguous for its readers, also if it is written in parts or beside another.
         with contextlib.suppress(OSError):
             allocate_range(file.fileno(), offset, size + padding_size)
-        write_back_range(file.fileno(), offset, size)
+        # The kernel reports a writeback error once to each open file, so the commit still gets it.
+        with contextlib.suppress(OSError):
+            write_back_range(file.fileno(), offset, size)
+        with contextlib.suppress(OSError):  # Some file systems have only buffered writes.
+            fcntl.fcntl(file, fcntl.F_SETFL, os.O_DIRECT)
+        for _, group in itertools.groupby(enumerate(slots), lambda pair: pair[1] - pair[0] * SLOT_SIZE):
+            offsets = [slot_offset for _, slot_offset in group]
+            length = os.pwritev(file.fileno(), [slots[each] for each in offsets], offsets[0])
+            if length != len(offsets) * SLOT_SIZE:
+                raise OSError(errno.ENOSPC, f"wrote {length} of {len(offsets) * SLOT_SIZE} bytes")

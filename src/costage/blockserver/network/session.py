@@ -261,7 +261,8 @@ class Session:
                 write = self._get_write(request, write_id := WRITE_PREFIX.unpack_from(prefix)[0])
                 block = TaggedBlock(request.block_number, data, prefix[WRITE_PREFIX.size :])
                 if request.operation == Operation.WRITE_BLOCK:
-                    await self._disk.run(self._disk.store.write_block, write, block)
+                    if not self._disk.writeback.defer_block(write, block):
+                        await self._disk.run(self._disk.store.write_block, write, block)
                     stack.close()
                     await self._disk.writeback.record_block(write, self._outbox.loader.account)
                     self._outbox.send_message(request.request_id)
