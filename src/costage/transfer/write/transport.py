@@ -8,26 +8,31 @@ import socket
 import ssl
 import threading
 from collections.abc import Iterable
-from typing import Any
+from typing import TYPE_CHECKING, Any
+
+if TYPE_CHECKING:
+    from costage.transfer.write.tls_socket import TlsSocket
 
 _IDLE_TIMEOUT = 5.0
 """A connection that has sent nothing for this long has no thread."""
 _READ_RETRY_DELAY = 0.001
-_WOULD_BLOCK = BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError
 
 
 async def open_threaded_transport(
     protocol: asyncio.BufferedProtocol, host: str, port: int, tls_context: ssl.SSLContext | None
 ) -> None:
     loop, connection = asyncio.get_running_loop(), await _connect_socket(host, port)
+    tls_socket = None
     try:
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
         if tls_context is not None:
-            connection = tls_context.wrap_socket(connection, do_handshake_on_connect=False)
+            from costage.transfer.write.tls_socket import TlsSocket  # Deferred: small saves do not need it.
+
+            tls_socket = TlsSocket(connection, tls_context)
             is_readable = asyncio.Event()
             loop.add_reader(connection.fileno(), is_readable.set)
             try:
-                while not _continue_handshake(connection):
+                while not _continue_handshake(tls_socket):
                     is_readable.clear()
                     await is_readable.wait()
             finally:
@@ -35,7 +40,7 @@ async def open_threaded_transport(
     except BaseException:
         connection.close()
         raise
-    protocol.connection_made(_ThreadedTransport(connection, protocol))
+    protocol.connection_made(_ThreadedTransport(connection, tls_socket, protocol))
 
 
 async def _connect_socket(host: str, port: int) -> socket.socket:
@@ -53,9 +58,9 @@ async def _connect_socket(host: str, port: int) -> socket.socket:
     raise errors[0]
 
 
-def _continue_handshake(connection: ssl.SSLSocket) -> bool:
+def _continue_handshake(connection: "TlsSocket") -> bool:
     """Return whether it is complete. Its messages always fit in the socket's buffer."""
-    with contextlib.suppress(ssl.SSLWantReadError):
+    with contextlib.suppress(BlockingIOError):
         connection.do_handshake()
         return True
     return False
@@ -64,9 +69,12 @@ def _continue_handshake(connection: ssl.SSLSocket) -> bool:
 class _ThreadedTransport(asyncio.Transport):
     """It copies no buffer, so their content must not change."""
 
-    def __init__(self, connection: socket.socket, protocol: asyncio.BufferedProtocol) -> None:
+    def __init__(
+        self, connection: socket.socket, tls_socket: "TlsSocket | None", protocol: asyncio.BufferedProtocol
+    ) -> None:
         super().__init__({"socket": connection})
         self._socket = connection
+        self._stream = tls_socket or connection
         self._protocol = protocol
         self._loop = asyncio.get_running_loop()
         self._unsent: queue.SimpleQueue[list[Any]] = queue.SimpleQueue()
@@ -102,7 +110,7 @@ class _ThreadedTransport(asyncio.Transport):
             self._is_closed = True
             self._loop.remove_reader(self._socket.fileno())
             if self._has_thread:
-                # The thread closes the descriptor, which must not be reused before. `SSLSocket.shutdown` would end TLS.
+                # The thread closes the descriptor, which must not be reused before.
                 with contextlib.suppress(OSError):
                     socket.socket.shutdown(self._socket, socket.SHUT_RDWR)
                 self._unsent.put([])
@@ -120,10 +128,10 @@ class _ThreadedTransport(asyncio.Transport):
             self._loop.call_later(_READ_RETRY_DELAY, self._add_reader)
             return
         try:
-            while not self._is_closed and (size := self._socket.recv_into(self._protocol.get_buffer(-1))):
+            while not self._is_closed and (size := self._stream.recv_into(self._protocol.get_buffer(-1))):
                 self._protocol.buffer_updated(size)
             self.abort()
-        except _WOULD_BLOCK:
+        except BlockingIOError:
             pass
         except OSError as error:
             self._close_socket(error)
@@ -154,8 +162,8 @@ class _ThreadedTransport(asyncio.Transport):
             while view:
                 try:
                     with self._socket_lock:
-                        view = view[self._socket.send(view) :]
-                except _WOULD_BLOCK:
+                        view = view[self._stream.send(view) :]
+                except BlockingIOError:
                     self._poller.poll()
 
     def _handle_send_error(self, error: OSError) -> None:
