@@ -21,7 +21,7 @@ from costage.mover.drive_runner import DriveRunner
 from costage.mover.ledger import Ledger
 from costage.mover.scheduler import DriveScheduler
 from costage.mover.send_rates import SendRates
-from costage.mover.sender import Sender
+from costage.mover.sender import MIN_STREAMED_SIZE, Sender
 from costage.mover.spool import BlockSource, Spool, SpoolDamagedError
 from costage.mover.spool_sharing import SpoolSharing
 from costage.protocol.capabilities import load_authority
@@ -168,8 +168,10 @@ class Mover:
             commands = self._scheduler.handle_event(self._get_time(), event)
             has_deletion = any(isinstance(each, messages.DeleteSpoolFile) for each in [*self._commands, *commands])
             if commands and isinstance(next_read := commands[-1], messages.ReadFile) and not has_deletion:
-                # The send starts with the loop's next event or tick. Now it would take the GIL from this thread.
                 self._commands += commands[:-1]
+                # A small file's send would take the GIL from this thread now, so it waits for the loop's next event.
+                if event.file.size >= MIN_STREAMED_SIZE:
+                    self._loop.call_soon_threadsafe(self._execute_commands)
                 return next_read
             self._commands += commands
         self._loop.call_soon_threadsafe(self._execute_commands)
