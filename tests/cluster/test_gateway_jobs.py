@@ -1,14 +1,18 @@
 """Jobs that read through a gateway, and skip the files that they cannot read."""
 
 import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import costage
 from costage.testbed import ArchiveFile, LinkConditions, Server, Site, Tape, Topology, wait_until
 from costage.testbed.interfaces import GatewayConnection, get_gateway_address
+from tests.programs import pause_processes
 
 TIMEOUT = 60
+NOTICE_TIMEOUT = 30
 READER = """
 import contextlib, http.client, pathlib, sys, time, costage
 from costage.testbed.interfaces import get_gateway_address
@@ -118,3 +122,47 @@ def test_timeout_fails_the_job_and_a_missing_file_does_not(testbed, tmp_path):
         check_read_error(wait_for_end(testbed, submit_reader(testbed, tmp_path, "east", "/data/cold", 2)), "/data/cold")
     finally:
         testbed.faults.repair_drive("drive-0")
+
+
+def reserve_workers(path, worker_count):
+    return costage.Client().reserve(path, site="east", workers=worker_count, rate="10MB/s", time="10m")
+
+
+def connect_worker(token):
+    connection = GatewayConnection(NOTICE_TIMEOUT)
+    connection.authorization = f"Bearer {token}"
+    return connection
+
+
+def test_workers_that_share_one_workers_rate_through_a_gateway_get_a_notice(testbed):
+    def read_until_refused(token):
+        connection, deadline = connect_worker(token), time.monotonic() + NOTICE_TIMEOUT
+        while (reply := connection.fetch_reply("GET", "/data/large")).status == 200 and time.monotonic() < deadline:
+            pass
+        return reply.body[:1000]
+
+    def run_workers(token):
+        with ThreadPoolExecutor(6) as executor:
+            return list(executor.map(read_until_refused, [token] * 6))
+
+    testbed.archive_files([ArchiveFile("/data/large", 10**6)])
+    token = testbed.run_function("east", lambda: reserve_workers("/data/large", 6).storage_options["token"])
+    for server in (servers := testbed.list_processes("blockserver")):
+        testbed.faults.slow_server(server.name, 0.015)
+    try:
+        assert all(b"is revoked" in body for body in testbed.run_function("east", run_workers, token))
+    finally:
+        for server in servers:
+            testbed.faults.restore_server(server.name)
+
+
+def test_reader_that_never_reaches_an_agent_gets_a_notice(testbed):
+    def read_directly(options):
+        with pytest.raises(costage.ReservationRevokedError, match="agent"):
+            costage.open("/data/a", timeout=NOTICE_TIMEOUT, **options)
+
+    first, second = testbed.run_function("east", lambda: [reserve_workers("/data/a", 1).storage_options for _ in "ab"])
+    with pause_processes(testbed, testbed.list_processes("agent")):
+        call = testbed.start_function("east", lambda: connect_worker(first["token"]).fetch_reply("GET", "/data/a").body)
+        testbed.run_function("east", read_directly, second)
+        assert b"is revoked" in call.wait_for_result(TIMEOUT)

@@ -27,7 +27,7 @@ from costage.client.counters import (
     create_counter_directory,
     remove_counter_directory,
 )
-from costage.client.session import Session
+from costage.client.session import Session, decode_reservation_claim
 from costage.client.starvation import RateMeter
 from costage.client.wait_recorder import Wait, WaitRecorder
 from costage.client.worker_share import WorkerId, get_task_index, get_worker_id, get_worker_thread_count, is_share_path
@@ -96,6 +96,8 @@ class ReservationMonitor:
                 self._directory = CounterDirectory(Path(os.environ[COUNTER_DIRECTORY_VARIABLE]))
                 self._is_supervised = True
         if not self._is_supervised:
+            with contextlib.suppress(msgspec.ValidationError):
+                reservation = reservation or msgspec.convert(decode_reservation_claim(self._session.token), Reservation)
             with contextlib.suppress(OSError):
                 self._directory = create_counter_directory(self._session.token)
                 reservation = self._directory.load_value("reservation", Reservation) or reservation

@@ -40,6 +40,7 @@ Its argument tells a change that users can see from a step that only prepares on
 class _UnverifiedClaims(msgspec.Struct):
     sub: str = ""
     costage: tuple[int | None, bool, bool] = (None, False, False)
+    costage_reservation: dict[str, Any] | None = None
 
 
 class _Cluster:
@@ -196,3 +197,7 @@ def _decode_claims(token: str) -> _UnverifiedClaims:
         return msgspec.json.decode(base64.urlsafe_b64decode(token.split(".")[1] + "=="), type=_UnverifiedClaims)
     except (IndexError, ValueError, RecursionError, msgspec.DecodeError):
         raise AuthenticationError("invalid token: it is not a JSON Web Token") from None
+
+
+def decode_reservation_claim(token: str) -> dict[str, Any] | None:
+    return _decode_claims(token).costage_reservation

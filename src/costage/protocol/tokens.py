@@ -57,7 +57,11 @@ class TokenIssuer:
         self._service_tokens: dict[str, tuple[str, float]] = {}
 
     def issue_token(
-        self, identity: Identity, lifetime: float = DEFAULT_LIFETIME, scopes_expire_at: float | None = None
+        self,
+        identity: Identity,
+        lifetime: float = DEFAULT_LIFETIME,
+        scopes_expire_at: float | None = None,
+        reservation: object = None,
     ) -> str:
         """Return a token that verifies as `identity` for `lifetime` seconds, without scopes from `scopes_expire_at`."""
         now = time.time()
@@ -76,6 +80,8 @@ class TokenIssuer:
             claims["wlcg.groups"] = identity.groups
         if identity.job_id is not None:
             claims |= {"costage_attempt": identity.attempt, "costage_scope_exp": scopes_expire_at}
+        if reservation:
+            claims["costage_reservation"] = msgspec.to_builtins(reservation)
         return jwt.encode(claims, self._key, algorithm="ES256")
 
     def get_service_token(self, name: str) -> str:

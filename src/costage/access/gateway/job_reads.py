@@ -1,15 +1,22 @@
 """Makes a failed read decide the state of its job, whose program may skip the file and exit with 0."""
 
 import asyncio
+import contextlib
+import itertools
 import threading
 import time
+from collections.abc import Iterator
+from typing import Any
 
 import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from costage.access.gateway.context import CLIENT, IDENTITY, run_query
+from costage.client import queries
 from costage.client.reservation_monitor import get_monitor
+from costage.client.session import decode_reservation_claim
+from costage.client.worker_share import UNKNOWN_CALLER_ID, WorkerId, current_worker
 from costage.model import errors
 from costage.protocol import rpc_base
 from costage.protocol.gateway_api import GatewayFailure, GetLastFailure
@@ -27,6 +34,17 @@ class _Attempt(msgspec.Struct):
     message: str
     reported_token: str = ""
     """After a restore of the control state, another job can have the same id."""
+    request_indexes: set[int] = msgspec.field(default_factory=set)
+    """Of the reads in progress."""
+
+
+async def call_agent(request: web.Request, message: rpc_base.Request[Any]) -> None:
+    """Wait out an outage. On the way to a read, that counts as a wait of the job's worker."""
+    session = request[CLIENT].session
+    if request.method in _READ_METHODS:
+        await run_query(lambda: queries.run_query(session, message, request.path))
+    else:
+        await run_query(lambda: session.call(message))
 
 
 class JobReads:
@@ -50,6 +68,20 @@ class JobReads:
                 del self._attempts[next(iter(self._attempts))]
             return self._attempts[key]
 
+    @contextlib.contextmanager
+    def _assign_worker(self, attempt: _Attempt, token: str) -> Iterator[None]:
+        """Each concurrent read counts as one of the job's workers, as long as it has more."""
+        worker_count = (decode_reservation_claim(token) or {}).get("worker_count", 1)
+        with self._lock:
+            index = next(index for index in itertools.count() if index not in attempt.request_indexes)
+            attempt.request_indexes.add(index)
+        previous = current_worker.set(WorkerId(index % worker_count, 1, UNKNOWN_CALLER_ID))
+        try:
+            yield
+        finally:
+            current_worker.reset(previous)
+            attempt.request_indexes.remove(index)
+
     @web.middleware
     async def track_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         if request[IDENTITY].job_id is None:
@@ -61,10 +93,11 @@ class JobReads:
         if request.method not in _READ_METHODS:
             return await handler(request)
         try:
-            if attempt.reported_token != session.token:
-                await run_query(lambda: session.call(ReportGatewayUse(self._gateway_name)))
-                attempt.reported_token = session.token
-            return await handler(request)
+            with self._assign_worker(attempt, session.token):
+                if attempt.reported_token != session.token:
+                    await call_agent(request, ReportGatewayUse(self._gateway_name))
+                    attempt.reported_token = session.token
+                return await handler(request)
         except _NON_FAILURES:
             raise
         except asyncio.CancelledError:

@@ -12,9 +12,9 @@ from aiohttp.typedefs import Handler
 
 from costage.access.gateway import tape_api, webdav
 from costage.access.gateway.callers import require_waiting_client
-from costage.access.gateway.context import CLIENT, IDENTITY, run_query
+from costage.access.gateway.context import CLIENT, IDENTITY
 from costage.access.gateway.downloads import handle_get
-from costage.access.gateway.job_reads import JobReads
+from costage.access.gateway.job_reads import JobReads, call_agent
 from costage.access.gateway.listener import serve_connections
 from costage.access.gateway.stage_requests import StageRequestStore
 from costage.access.gateway.tls_transport import create_tls_context
@@ -23,6 +23,7 @@ from costage.client.client import Client
 from costage.model import errors
 from costage.model.config import load_config
 from costage.model.striping.geometry import BLOCK_SIZE
+from costage.protocol.rpc_base import GetIdentity
 from costage.protocol.rpc_server import IDLE_CONNECTION_TIMEOUT, get_http_status
 from costage.protocol.tokens import TokenVerifier, parse_bearer_header
 
@@ -84,7 +85,7 @@ class _Authenticator:
         try:
             if identity.job_id is not None:
                 # Only an agent knows whether the token's attempt has ended, and some handlers answer from a cache.
-                await run_query(request[CLIENT].get_identity)
+                await call_agent(request, GetIdentity())
             return await handler(request)
         finally:
             slots.release()

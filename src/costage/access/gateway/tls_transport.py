@@ -6,6 +6,7 @@ Together this halves the CPU time of asyncio's own TLS transport; see journal/ga
 
 import asyncio
 import contextlib
+import contextvars
 import itertools
 import socket
 from collections import deque
@@ -104,7 +105,7 @@ class TlsTransport(asyncio.Transport):
         self.pause_reading()
         if self._loop.remove_writer(self._socket.fileno()):
             self._protocol.resume_writing()
-        self._sender = self._loop.run_in_executor(None, send_chunks)
+        self._sender = self._loop.run_in_executor(None, contextvars.copy_context().run, send_chunks)
         try:
             await asyncio.shield(self._sender)
         except BaseException:

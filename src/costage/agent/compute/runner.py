@@ -108,7 +108,9 @@ class JobRunner:
     def issue_job_token(self, job: Job, attempt: int, scopes_expire_at: float | None = None) -> str:
         """The token outlasts the time limit, because an HTTP client reads it only once."""
         identity = Identity(job.user, job.scopes, job.job_id, attempt=attempt)
-        return self._issuer.issue_token(identity, job.time_limit + DEFAULT_LIFETIME, scopes_expire_at)
+        # With it, a process that reaches no agent can still tell that it is starved.
+        reservation = msgspec.structs.replace(self.reservations.build_reservation(job), version=0, notices=())
+        return self._issuer.issue_token(identity, job.time_limit + DEFAULT_LIFETIME, scopes_expire_at, reservation)
 
     def get_directory(self, job: Job | Attempt, attempt: int) -> JobDirectory:
         return get_job_directory(self._root, job.job_id, job.submitted_at, attempt)
