@@ -12,26 +12,30 @@ from costage.blockserver.disk.operations import Callback, DiskAccount, DiskOpera
 from costage.blockserver.disk.piece import PieceFile
 from costage.protocol.capabilities import RequestClass
 
-LEAD_TIME = 1.0
-"""Unless slots are plentiful, a run is loaded only this long before its deadline."""
+MIN_LEAD_TIME = 2.5 * RUN_TIME
+"""A run starts this long before its deadline if it just fits: it may have to wait for one or two others."""
 HOLD_TIMEOUT = 1.0
 """A scan that is this far behind twice its announced duration holds its slots no longer."""
 SCAN_TIMEOUT = 60.0
 _MIN_BLOCK_COUNT = RUN_BLOCK_COUNT // 2
-_LEAD_BLOCK_COUNT = 4
-_SLOT_TIMEOUT = 0.5
-"""A read waits this long for slots, which a reader that itself waits for another server may hold."""
+"""A run of this length has 89% of the rate of a whole one."""
+_BLOCK_TIME = RUN_TIME / RUN_BLOCK_COUNT
 
 
 @dataclass(slots=True, eq=False)
 class Load:
     callback: Callback | None
     """Called once, when the first of its blocks are in memory. Only a lack of slots divides a load."""
+    is_urgent: bool = False
+    """Whether it was due when it arrived, as at the start of a scan."""
 
     def finish(self, error: Exception | None) -> None:
         callback, self.callback = self.callback, None
         if callback:
             callback(error)
+
+
+_RELOAD = Load(None)
 
 
 @dataclass(slots=True, eq=False)
@@ -59,7 +63,8 @@ class Scan:
     waiters: list[Callback] = field(default_factory=list)
     read_deadline: float = math.inf
     """The earliest of the reads in `waiters`."""
-    wait_start_time: float = math.inf
+    read_time: float = 0.0
+    """When the first held block is, or was, expected to be read."""
     block_interval: float = 0.0
     submit_time: float = 0.0
     expiry_time: float = 0.0
@@ -67,6 +72,27 @@ class Scan:
     @property
     def deadline(self) -> float:
         return min(next(iter(self.pending.values()))[0], self.read_deadline)
+
+    def compute_slack(self, now: float) -> float:
+        """The held blocks show the reader's real progress: deadlines pass while it is slower than it announced."""
+        if self.waiters or not (block_count := len(self.list_predecessors(self.held, next(iter(self.pending))))):
+            return self.deadline - now
+        return max(self.deadline - now, self.estimate_delay(now, block_count - 1))
+
+    def estimate_delay(self, now: float, held_index: int) -> float:
+        """Return the time until a held block is read. A reader that is late is expected to take as long again."""
+        return abs(self.read_time - now) + held_index * self.block_interval
+
+    def list_next_blocks(self) -> list[int]:
+        """Return the first pending load's blocks, and unless it is urgent, those of the next loads that fit a run."""
+        numbers: list[int] = []
+        for load, group in itertools.groupby(self.pending, lambda number: self.pending[number][1]):
+            if len(extended := [*numbers, *group]) > RUN_BLOCK_COUNT and numbers:
+                break
+            numbers = extended
+            if load.is_urgent:
+                break
+        return numbers
 
     def get_offset(self, number: int) -> int:
         return self.piece.blocks[number][0]
@@ -103,6 +129,8 @@ class RunTable:
         self._scans.add(scan)
         if not scan.pending:
             scan.submit_time = now
+        if not scan.held:
+            scan.read_time = deadline
         scan.block_interval = duration / len(numbers)
         scan.expiry_time = max(scan.expiry_time, max(now, deadline) + 2 * duration + HOLD_TIMEOUT)
         is_loaded, first_offset = True, scan.get_offset(numbers[0])
@@ -144,13 +172,8 @@ class RunTable:
             return True
         if scan is None or scan.piece is not piece or number not in scan.pending:
             return False
-        if self._count_usable_slots(now, scan) < _MIN_BLOCK_COUNT:
-            self._postpone_blocks(
-                now, scan, [each for each in scan.held if scan.get_offset(each) > scan.get_offset(number)]
-            )
         scan.waiters.append(callback)
         scan.read_deadline = min(scan.read_deadline, deadline)
-        scan.wait_start_time = min(scan.wait_start_time, max(now, deadline))
         return True
 
     def record_read(self, now: float, scan: Scan, number: int, *, is_whole: bool) -> bool:
@@ -165,9 +188,11 @@ class RunTable:
                 if (scan.piece.serial_number, passed_number) in self._blocks and scan in self._scans:
                     self._hold_block(scan, passed_number)
         if number in scan.held:
-            self._release_blocks(scan, scan.list_predecessors(scan.held, number) + [number] * is_whole)
-            scan.expiry_time = now + 2 * scan.block_interval * len(scan.held) + HOLD_TIMEOUT
-        return 2 * self.free_count < self.slot_count or (bool(scan.pending) and _is_near_next_run(scan))
+            # The reader's next pages may lie in the same block, but no later read would release a run's last one.
+            is_passed = is_whole or number == next(reversed(scan.held))
+            self._release_blocks(scan, scan.list_predecessors(scan.held, number) + [number] * is_passed)
+            scan.read_time, scan.expiry_time = now, now + 2 * scan.block_interval * len(scan.held) + HOLD_TIMEOUT
+        return 2 * self.free_count < self.slot_count or bool(scan.pending)
 
     def discard_block(self, piece: PieceFile, number: int) -> None:
         """Make later reads of the block go to the disk."""
@@ -191,29 +216,34 @@ class RunTable:
 
     def list_due_scans(self, now: float) -> Iterator[Scan]:
         """Yield the scans whose next run may start."""
-        is_plentiful = 2 * self.free_count > self.slot_count + RUN_BLOCK_COUNT
-        for scan in self._scans:
-            if not scan.pending:
-                continue
-            (deadline, load), usable_count = next(iter(scan.pending.values())), self._count_usable_slots(now, scan)
-            if scan.waiters:
-                is_due = usable_count >= _MIN_BLOCK_COUNT or now > scan.wait_start_time + _SLOT_TIMEOUT
-            elif load.callback is None and now > scan.expiry_time:
-                is_due = False
-            elif is_plentiful and 2 * (len(scan.held) + RUN_BLOCK_COUNT) * len(self._scans) <= self.slot_count:
-                is_due = True
-            else:
-                is_due = deadline < now + LEAD_TIME and usable_count > self.slot_count // 5 and _is_near_next_run(scan)
-            if is_due:
-                yield scan
+        return (scan for scan in self._scans if scan.pending and self._compute_start_delay(now, scan) <= 0)
+
+    def find_next_start_delay(self, now: float) -> float:
+        """Return when time alone next makes a run due."""
+        delays = (self._compute_start_delay(now, scan) for scan in self._scans if scan.pending)
+        return min((delay for delay in delays if delay > 0), default=math.inf)
+
+    def _compute_start_delay(self, now: float, scan: Scan) -> float:
+        """A run is early by at most the time in which the disk could fill the slots that it leaves free."""
+        usable_count = self._count_usable_slots(now, scan)
+        spare_count = usable_count - min(len(scan.pending), RUN_BLOCK_COUNT)
+        if scan.waiters:
+            return 0.0 if spare_count >= RUN_BLOCK_COUNT else scan.compute_slack(now) - MIN_LEAD_TIME
+        is_abandoned = next(iter(scan.pending.values()))[1].callback is None and now > scan.expiry_time
+        if is_abandoned or usable_count < min(len(scan.pending), _MIN_BLOCK_COUNT):
+            return math.inf
+        return scan.compute_slack(now) - MIN_LEAD_TIME - spare_count * _BLOCK_TIME
 
     def start_run(self, now: float, scan: Scan) -> DiskOperation:
         """Assign slots to the next blocks of a due scan. Without slots, its reads go through the page cache."""
-        deadline, (_, load) = scan.deadline, next(iter(scan.pending.values()))
-        numbers = list(itertools.takewhile(lambda number: scan.pending[number][1] is load, scan.pending))
-        max_count = self._choose_run_length(now, scan)
+        if scan.waiters:
+            self._reclaim_slots(now, scan)
+        deadline, numbers = scan.deadline, scan.list_next_blocks()
+        max_count = min(max(self._count_usable_slots(now, scan), _MIN_BLOCK_COUNT), RUN_BLOCK_COUNT)
+        if scan.waiters or not scan.held:
+            scan.read_time = now + RUN_TIME if scan.waiters else max(deadline, now + RUN_TIME)
         del numbers[math.ceil(len(numbers) / math.ceil(len(numbers) / max_count)) :]
-        new_blocks = []
+        new_blocks, loads = [], list(dict.fromkeys(scan.pending[number][1] for number in numbers))
         for number in numbers:
             del scan.pending[number]
             if (key := (scan.piece.serial_number, number)) not in self._blocks and self._count_usable_slots(now, scan):
@@ -226,30 +256,40 @@ class RunTable:
         scan.expiry_time = max(now, deadline) + 2 * scan.block_interval * len(scan.held) + HOLD_TIMEOUT
         segments = [scan.piece.blocks[block.key[1]] for block in new_blocks]
         function = functools.partial(self._read_run, [block.slot_index for block in new_blocks])
-        callback = functools.partial(self._finish_run, new_blocks, load)
+        callback = functools.partial(self._finish_run, new_blocks, loads)
         self._wake_readers(scan)
         expected_time = estimate_service_time(segments)
         return DiskOperation(
             scan.account, deadline, expected_time, function, [callback], scan.piece, segments, bool(segments)
         )
 
-    def _postpone_blocks(self, now: float, scan: Scan, numbers: list[int]) -> None:
-        if numbers:
-            self._release_blocks(scan, numbers)
-            pending = scan.pending | dict.fromkeys(numbers, (now + LEAD_TIME, Load(None)))
-            scan.pending = {number: pending[number] for number in sorted(pending, key=scan.get_offset)}
+    def _reclaim_slots(self, now: float, scan: Scan) -> None:
+        """Make room for a short run of `scan` by releasing the blocks that are needed last. They are loaded again."""
+        priority, offset = scan.account.get_priority(now), scan.get_offset(next(iter(scan.pending)))
 
-    def _choose_run_length(self, now: float, scan: Scan) -> int:
-        """A scan that reads far more slowly than the disk holds half of its run on average."""
-        slow_count = sum(each.block_interval > RUN_TIME for each in self._scans if each.waiters or len(each.held) > 1)
-        fits = slow_count * RUN_BLOCK_COUNT <= 2 * self.slot_count
-        return RUN_BLOCK_COUNT if fits and self._count_usable_slots(now, scan) >= RUN_BLOCK_COUNT else _MIN_BLOCK_COUNT
+        def estimate_last_use(other: Scan) -> float:
+            number, block = next(reversed(other.held.items()))
+            other_priority = other.account.get_priority(now)
+            if block.waiters is not None or other_priority < priority:
+                return 0.0
+            if other_priority > priority or (other is scan and scan.get_offset(number) > offset):
+                return SCAN_TIMEOUT
+            return other.estimate_delay(now, len(other.held) - 1)
+
+        while self._count_usable_slots(now, scan) < min(len(scan.pending), _MIN_BLOCK_COUNT):
+            other = max((each for each in self._scans if each.held), key=estimate_last_use, default=None)
+            if other is None or estimate_last_use(other) < MIN_LEAD_TIME:
+                return
+            self._release_blocks(other, [number := next(reversed(other.held))])
+            deadline = now + other.estimate_delay(now, len(other.held))
+            pending = other.pending | {number: (deadline, _RELOAD)}
+            other.pending = {each: pending[each] for each in sorted(pending, key=other.get_offset)}
 
     def _count_usable_slots(self, now: float, scan: Scan) -> int:
         is_reserved = scan.account.get_priority(now) == RequestClass.RESERVED_READ
         return max(self.free_count - (0 if is_reserved else self.slot_count // 8), 0)
 
-    def _finish_run(self, blocks: list[_Block], load: Load, error: Exception | None) -> None:
+    def _finish_run(self, blocks: list[_Block], loads: list[Load], error: Exception | None) -> None:
         waiters: list[Callback] = []
         for block in blocks:
             waiters += block.waiters or ()
@@ -257,13 +297,14 @@ class RunTable:
             if error:
                 self._forget_block(block)
             self._drop_hold(block)
-        load.finish(error)
+        for load in loads:
+            load.finish(error)
         for waiter in waiters:
             waiter(None)  # After an error, each read finds out whether its own block is affected.
 
     def _wake_readers(self, scan: Scan) -> None:
         waiters, scan.waiters = scan.waiters, []
-        scan.read_deadline = scan.wait_start_time = math.inf
+        scan.read_deadline = math.inf
         for waiter in waiters:
             waiter(None)
 
@@ -289,9 +330,3 @@ class RunTable:
     def _forget_block(self, block: _Block) -> None:
         if self._blocks.get(block.key) is block:
             del self._blocks[block.key]
-
-
-def _is_near_next_run(scan: Scan) -> bool:
-    """The held blocks show the reader's real progress: deadlines pass while it is slower than it announced."""
-    block_count = len(scan.list_predecessors(scan.held, next(iter(scan.pending))))
-    return block_count <= _LEAD_BLOCK_COUNT and 2 * (block_count - 1) * scan.block_interval < LEAD_TIME

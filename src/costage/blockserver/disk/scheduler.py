@@ -10,7 +10,7 @@ from weakref import WeakValueDictionary
 from costage.blockserver.disk.meter import RUN_TIME, SEEK_TIME, TRANSFER_RATE, DiskMeter, estimate_service_time
 from costage.blockserver.disk.operations import SCRUB_PRIORITY, DiskAccount, DiskOperation
 from costage.blockserver.disk.runs import RunTable, Scan
-from costage.blockserver.network.scheduler import SHORTAGE_DELAY
+from costage.blockserver.network.scheduler import ACTIVITY_TIMEOUT, SHORTAGE_DELAY
 from costage.protocol.capabilities import Claims, RequestClass
 from costage.transfer.token_bucket import TokenBucket
 
@@ -41,7 +41,7 @@ class DiskScheduler:
         self._running: list[DiskOperation] = []
         self._sequence_numbers = itertools.count()
         self._turn = 0
-        self._progress_time = -math.inf
+        self._progress_time = self._reserved_time = -math.inf
         self._last_serial_number = -1
 
     def get_account(self, claims: Claims) -> DiskAccount:
@@ -87,13 +87,15 @@ class DiskScheduler:
         if not self._has_room(RequestClass.RESERVED_READ) or (work := self._choose_work(now)) is None:
             return None
         priority = work.account.get_priority(now)
-        if not self._has_room(priority) or (priority == SCRUB_PRIORITY and self._running and not _is_aged(now, work)):
+        if not self._has_room(priority) or (self._running and self._may_await_idle_disk(now, work)):
             return None
         operation = self._runs.start_run(now, work) if isinstance(work, Scan) else self._take_operation(work)
         operation.account.last_turn = self._turn = self._turn + 1
         operation.start_time, operation.priority = now, priority
         if operation.account.allowance and priority == RequestClass.RESERVED_READ:
             operation.account.allowance.consume(now, operation.expected_time / self.meter.speed)
+        if priority == RequestClass.RESERVED_READ:
+            self._reserved_time = now
         self._running.append(operation)
         self.meter.record_start(now)
         return operation
@@ -146,6 +148,12 @@ class DiskScheduler:
         longer = [each for each in self._running if not each.piece or each.expected_time > 2 * operation.expected_time]
         has_calls = self.meter.running_count > len(self._running) + 1
         return sum(each.expected_time for each in longer) + _COMMIT_TIME * has_calls
+
+    def _may_await_idle_disk(self, now: float, work: DiskOperation | Scan) -> bool:
+        """An operation that is queued at the disk saves a millisecond, but delays the next urgent read by a run."""
+        if (priority := work.account.get_priority(now)) == RequestClass.RESERVED_READ:
+            return isinstance(work, Scan) and work.deadline > now
+        return (priority == SCRUB_PRIORITY or now < self._reserved_time + ACTIVITY_TIMEOUT) and not _is_aged(now, work)
 
     def _has_room(self, priority: int) -> bool:
         running_time = sum(each.expected_time for each in self._running if each.priority <= priority)
