@@ -46,7 +46,7 @@ class Disk:
         self._free_buffers: list[memoryview] = []
         self._loop = asyncio.get_running_loop()
         self._is_dispatch_scheduled = self._is_closed = False
-        self._run_time = math.inf
+        self._run_time = self._timer_time = math.inf
         self._open_callbacks: dict[tuple[DiskAccount, PieceKey], list[Callback]] = {}
         self._backlogs: dict[int, tuple[float, float]] = {}
 
@@ -142,6 +142,14 @@ class Disk:
         while not self._is_closed and (operation := self.scheduler.start_operation(time.monotonic())):
             handler = functools.partial(self._finish_operation, operation)
             self._operation_pool.submit_call(functools.partial(operation.function, operation), handler)
+        if (start_time := (now := time.monotonic()) + self.runs.find_next_start_delay(now)) < self._timer_time:
+            self._timer_time = start_time
+            self._loop.call_later(start_time - now + SEEK_TIME, self._handle_timer, start_time)
+
+    def _handle_timer(self, start_time: float) -> None:
+        if start_time == self._timer_time:
+            self._timer_time = math.inf
+            self._dispatch_operations()
 
     def _finish_operation(self, operation: DiskOperation, outcome: Outcome) -> None:
         self.scheduler.finish_operation(

@@ -128,7 +128,7 @@ class RunTable:
         """`scan` will read the blocks `numbers` within `duration`, from `deadline` on."""
         self._scans.add(scan)
         if not scan.pending:
-            scan.submit_time = now
+            scan.submit_time, load.is_urgent = now, deadline < now + RUN_TIME
         if not scan.held:
             scan.read_time = deadline
         scan.block_interval = duration / len(numbers)
