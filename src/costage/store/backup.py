@@ -1,6 +1,7 @@
 """Backups of the control state and the catalog: ZIP files with `state`, `environments`, `segments/ID`."""
 
 import asyncio
+import contextlib
 import functools
 import time
 import zipfile
@@ -22,7 +23,7 @@ from costage.protocol.store_api import WriteSegment
 from costage.store import log
 from costage.store.codec import decode_value, encode_value
 from costage.store.environments import may_run_again, parse_job_id, scan_environments
-from costage.store.etcd import DEFAULT_TIMEOUT, EtcdClient, build_put, connect_etcd
+from costage.store.etcd import DEFAULT_TIMEOUT, CompactedError, EtcdClient, build_put, connect_etcd
 from costage.store.log_writer import LEASE_DURATION, LogWriter
 from costage.store.peers import TRANSFER_TIMEOUT, PeerClient, connect_peers
 from costage.store.registration import ProgressCallback, wait_for_catalogs
@@ -50,14 +51,17 @@ def _summarize_state(state: ClusterState) -> BackupSummary:
 async def create_backup(config: ClusterConfig, path: Path, report_progress: ProgressCallback) -> BackupSummary:
     """Save everything that was committed before the call. `path` is replaced only by a complete backup."""
     async with connect_etcd(config, "") as etcd, connect_peers(config) as peers:
-        status = await log.read_log_status(etcd, DEFAULT_TIMEOUT)
-        image = await log.read_image(etcd, status, functools.partial(fetch_segment, peers))
+        while True:
+            with contextlib.suppress(CompactedError):  # Each checkpoint compacts etcd.
+                status = await log.read_log_status(etcd, DEFAULT_TIMEOUT)
+                entries = await scan_environments(etcd, status.revision)
+                image = await log.read_image(etcd, status, functools.partial(fetch_segment, peers))
+                break
         state = log.load_image(image).state
         if not state.sequence:
             raise UnavailableError("etcd holds no control state: no broker has run yet")
         # The broker deletes an environment only after it has committed the job's completion.
         ended_ids = {job_id for job_id, each in state.job_statuses.items() if not may_run_again(state.time, each)}
-        entries = await scan_environments(etcd, status.revision)
         environments = {key: value for key, value in entries.items() if parse_job_id(key) not in ended_ids}
         with open_atomically(path) as file, zipfile.ZipFile(file, "w") as archive:
             archive.writestr(_STATE_MEMBER, encode_value(image))
@@ -175,7 +179,9 @@ async def _replace_state(
 
 
 async def _read_state(etcd: EtcdClient) -> ClusterState:
-    return log.load_image(await log.read_image(etcd, await log.read_log_status(etcd, DEFAULT_TIMEOUT))).state
+    while True:
+        with contextlib.suppress(CompactedError):
+            return log.load_image(await log.read_image(etcd, await log.read_log_status(etcd, DEFAULT_TIMEOUT))).state
 
 
 async def restore_backup(
