@@ -111,6 +111,7 @@ def test_retry_excludes_a_corrupt_file(testbed, tmp_path, run_costage, files_per
     assert status.state == "failed" and paths[2] in status.reason and "--exclude" in status.reason
     run_costage("retry", status.id, "--exclude", f"{root}/2*", "--time", "2h", "--rate", "2MB/s", "--memory", "1GB")
     assert testbed.run_function("east", read_lists, status.id) == paths[:2] + paths[3:]
+    assert run_costage("logs", status.id) == ""
     repeated = testbed.run_function("east", submit_job)
     assert (repeated.id, repeated.time_limit, repeated.rate, repeated.excluded_file_count) == (status.id, 7200, 2e6, 1)
 

@@ -117,6 +117,7 @@ class Job:
         # Shares that an earlier attempt finished may have run at other sites.
         other_sites = [site.name for site in self._session.config.sites if site.slots and status.attempt]
         indexes: frozenset[int] = frozenset()
+        task_count = status.task_count - status.excluded_task_count
         cause = "their job directory was removed"
         for site in dict.fromkeys([status.site, *other_sites]):
             try:
@@ -124,11 +125,9 @@ class Job:
                 indexes |= logs.completed_indexes
             except UnavailableError as error:
                 cause = str(error)
-            if len(indexes) >= status.task_count:
+            if len(indexes) >= task_count:
                 return
-        raise UnavailableError(
-            f"the logs of {status.task_count - len(indexes)} of {status.task_count} tasks are missing: {cause}"
-        )
+        raise UnavailableError(f"the logs of {task_count - len(indexes)} of {task_count} tasks are missing: {cause}")
 
     def _read_final_logs(self, site: str, request: ReadLogs) -> Generator[LogChunk, None, Logs]:
         # The workers of a cancelled or revoked job may write until their grace period ends.

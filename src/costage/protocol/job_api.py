@@ -30,6 +30,8 @@ class JobView(msgspec.Struct, frozen=True, kw_only=True):
     file_count: int
     """Without secondary and excluded files; 0 until the jobs in `after` have completed."""
     secondary_file_count: int = 0
+    excluded_task_count: int = 0
+    """The tasks that have no file left. They count as completed, and have no logs."""
     excluded_file_count: int = 0
     after: tuple[int, ...] = ()
     total_size: int

@@ -324,6 +324,7 @@ class JobRequests:
             file_count=job.primary_count,
             secondary_file_count=job.secondary_count,
             excluded_file_count=len(job.excluded_files),
+            excluded_task_count=len(job.excluded_tasks),
             after=job.after_ids,
             total_size=job.total_size,
             staged_size=assessment.staged_size,
