@@ -120,7 +120,7 @@ class InputFile(io.BufferedIOBase):
         view = memoryview(buffer).cast("B")
         offset, length = self._clip_range(self._position, len(view))
         position = 0
-        for chunk in self._iterate_chunks(self.start_call(), offset, length):
+        for chunk in self._read_range(offset, length):
             view[position : position + len(chunk)] = chunk
             position += len(chunk)
         self._position += length
@@ -145,7 +145,7 @@ class InputFile(io.BufferedIOBase):
     def pread(self, offset: int, length: int) -> bytes:
         """Return up to `length` bytes from `offset`, without using or changing the position."""
         offset, length = self._clip_range(offset, length)
-        chunks = self._iterate_chunks(self.start_call(), offset, length)
+        chunks = self._read_range(offset, length)
         if length <= MAX_BATCH_SIZE:
             return b"".join(chunks)
         # `join` would hold all chunks and the result at once.
@@ -155,7 +155,7 @@ class InputFile(io.BufferedIOBase):
 
     def pread_chunks(self, offset: int, length: int) -> list[Buffer]:
         """Like `pread`, but without the copy that joins the chunks."""
-        return list(self._iterate_chunks(self.start_call(), *self._clip_range(offset, length)))
+        return list(self._read_range(*self._clip_range(offset, length)))
 
     def read_ranges(self, ranges: Iterable[Range]) -> list[bytes]:
         """Return the bytes of each `(offset, length)`, in order. Ranges may be unsorted, overlapping or empty."""
@@ -222,6 +222,14 @@ class InputFile(io.BufferedIOBase):
         if offset < 0 or length < 0:
             raise UsageError(f"{self.name}: invalid range with {offset=} and {length=}: neither may be negative")
         return offset, length if offset + length <= self.size else max(0, self.size - offset)
+
+    def _read_range(self, offset: int, length: int) -> Iterable[Buffer]:
+        call, end = self.start_call(), offset + length
+        is_next = PAGE_SIZE <= length <= BLOCK_SIZE and self._stream.continue_scan(offset, end)
+        if is_next and (chunk := self._stream.get_chunk(call, offset, end)):
+            self._context.monitor.record_bytes(length)
+            return (chunk,)
+        return self._iterate_chunks(call, offset, length)
 
     def _iterate_chunks(self, call: ReadCall, offset: int, length: int) -> Iterator[Buffer]:
         """Yield a range in order. A small read keeps its pages, since parsers often read a few bytes at a time."""

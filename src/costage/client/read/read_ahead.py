@@ -109,8 +109,7 @@ class ReadAhead:
                     self.claim_window(file).shrink_window(0)
 
         self.file_order.unclaimed_paths.discard(file.path)
-        window = self.predicted_windows[file] = Window(self.lock, self.budget, context, file)
-        window.is_predicted = True
+        window = self.predicted_windows[file] = Window(self.lock, self.budget, context, file, is_predicted=True)
         context.loop.call_soon_threadsafe(context.loop.call_later, timeout, release_if_idle)
         return window
 
@@ -127,10 +126,11 @@ class Stream:
         self.open_count = 0
         self.window = Window(read_ahead.lock, read_ahead.budget, context, file)
         self._read_ahead, self._context, self._file = read_ahead, context, file
-        self._block_size = file.source.block_size
         self._detector = ScanDetector(file.source.size)
         self._advance_offset = 0
         """The window moves again when a read passes this offset."""
+        self._sequential_end = -1
+        """The scan's position, including the reads that only `continue_scan` has seen."""
         self._unpredicted_end = 0
         """The blocks before this offset that are missing were requested only by the read that needs them."""
 
@@ -138,13 +138,22 @@ class Stream:
         """Offer the blocks of read-ahead to `sink`, unless an earlier handle has left its own."""
         self.window.sink = self.window.sink or sink
 
+    def continue_scan(self, offset: int, end: int) -> bool:
+        """Return True instead of `record_access` for a read that follows the previous one, and moves no window."""
+        with self._read_ahead.lock:
+            if is_next := offset == self._sequential_end and end <= self._advance_offset:
+                self._sequential_end, self.window.used_at = end, time.monotonic()
+            return is_next
+
     def record_access(self, access: Access) -> bool:
         """Move the read-ahead, and return whether `access` starts in the buffer."""
         with self._read_ahead.lock:
-            now, detector, number = time.monotonic(), self._detector, access.offset // self._block_size
+            now, detector = time.monotonic(), self._detector
+            if (scan := detector.scan) and (size := self._sequential_end - scan.position) > 0:
+                scan.advance(now, Access(scan.position, self._sequential_end, size))
             if self._file in self._read_ahead.predicted_windows:
                 self._claim_prediction(access)
-            window, old_scan = self.window, detector.scan
+            window, old_scan, number = self.window, detector.scan, access.offset // self.window.block_size
             window.used_at, is_buffered, unseen_span = now, window.has_block(number), 0
             if old_scan and window.sink and access.offset >= old_scan.position:
                 unseen_span = window.sink.take_stored_size(old_scan.position, access.offset)
@@ -161,17 +170,24 @@ class Stream:
             window.scan = detector.scan
             if has_advanced and window.scan and access.end > self._advance_offset:
                 self._advance_windows(now, window.scan, access.offset, _SINK_DELAY * bool(unseen_span))
+            self._sequential_end = window.scan.position if window.scan and has_advanced and not window.sink else -1
             is_buffered = window.has_block(number)
         if unseen_size:
             self._context.monitor.record_bytes(unseen_size)
         return is_buffered
 
     def get_chunk(self, call: ReadCall, offset: int, end_offset: int) -> Buffer | None:
-        """Return the first bytes from `offset` to `end_offset`, or None if they are not in the buffer."""
-        (number, start), length = divmod(offset, self._block_size), end_offset - offset
-        if (data := self.window.find_block(number)) is None:
-            data = self.window.wait_for_block(call, number, length * (offset - start < self._unpredicted_end))
-        return data if data is None or (not start and len(data) <= length) else memoryview(data)[start : start + length]
+        """Return the bytes from `offset` to `end_offset`, or None if they are not in the buffer."""
+        window, chunks = self.window, []
+        while offset < end_offset:
+            (number, start), length = divmod(offset, window.block_size), end_offset - offset
+            if (data := window.find_block(number)) is None:
+                data = window.wait_for_block(call, number, length * (offset - start < self._unpredicted_end))
+            if data is None:
+                return None
+            chunks.append(data if not start and len(data) <= length else memoryview(data)[start : start + length])
+            offset += len(chunks[-1])
+        return chunks[0] if len(chunks) == 1 else b"".join(chunks)
 
     def close(self) -> None:
         """It takes no lock, because the garbage collector can call it in a thread that holds one."""
@@ -218,4 +234,5 @@ class Stream:
         self._read_ahead.extend_predictions(self._context, self.window, scan, target)
         self.window.move_window(target, delay)
         lead = self.window.fetched_size - scan.position
-        self._advance_offset = scan.position + min(int(rate * _BATCH_TIME), lead // 4)
+        step = min(int(rate * _BATCH_TIME), lead // 4)
+        self._advance_offset = min(scan.position + step, self._file.source.size - 1)

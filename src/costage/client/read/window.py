@@ -15,6 +15,9 @@ from costage.model.striping.geometry import BLOCK_SIZE, MAX_DATA_COUNT, count_bl
 from costage.model.striping.tags import Buffer
 from costage.transfer.read.parts import WHOLE_BLOCK, Part, PartKey, Read
 
+_MAX_BLOCK_TIME = 0.4
+_MIN_BLOCK_SIZE = 1 << 16
+"""A job's workers start together, so each waits for one block of all others. A slow one gets smaller blocks."""
 _IN_FLIGHT_TIME = 0.2
 _MAX_IN_FLIGHT_COUNT = 32
 _FIRST_LOAD_LENGTH = 3
@@ -62,9 +65,27 @@ class Target(NamedTuple):
 
 
 class Window:
-    """The caller holds `lock`, except for `find_block` and `wait_for_block`."""
+    """The caller holds `lock`, except for `find_block` and `wait_for_block`.
 
-    def __init__(self, lock: threading.Lock, budget: BlockBudget, context: ReadContext, file: RemoteFile) -> None:
+    The buffer's blocks have `block_size` bytes, which divides the size of the stored ones that servers load.
+    """
+
+    def __init__(
+        self,
+        lock: threading.Lock,
+        budget: BlockBudget,
+        context: ReadContext,
+        file: RemoteFile,
+        *,
+        is_predicted: bool = False,
+    ) -> None:
+        source, rate = file.source, context.monitor.rate * file.is_reserved
+        self.block_size = source.block_size
+        if rate and not (
+            is_predicted and source.replicas and source.replicas[0].layout.site == context.reader.pool.site
+        ):
+            while self.block_size > max(_MAX_BLOCK_TIME * rate, _MIN_BLOCK_SIZE):
+                self.block_size //= 2
         self.file = file
         self.read = Read(file.source, self._handle_part)
         """Only the I/O thread changes its parts, which are the buffer."""
@@ -72,13 +93,16 @@ class Window:
         self.sink: BlockSink | None = None
         self.releases_stored_blocks = False
         self.successor: Window | None = None
-        self.is_predicted = False
+        self.is_predicted = is_predicted
         """Whether no handle has read from it yet."""
         self.max_size = file.source.size
         """Limits the read-ahead of an uncertain prediction."""
         self.used_at = 0.0
         self._budget, self._context = budget, context
-        self._block_size, self._block_count = file.source.block_size, count_blocks(file.source.size)
+        self._block_count, self._division_count = (
+            -(-source.size // self.block_size),
+            source.block_size // self.block_size,
+        )
         self._has_changed = threading.Condition(lock)
         self._target: Target | None = None
         self._requested = range(0)
@@ -92,7 +116,7 @@ class Window:
 
     @property
     def fetched_size(self) -> int:
-        return max(self._requested.stop, self._stored_end) * self._block_size
+        return max(self._requested.stop, self._stored_end) * self.block_size
 
     def has_block(self, number: int) -> bool:
         return number in self._requested or number in self._hole_blocks
@@ -101,7 +125,7 @@ class Window:
         return number < self._stored_end and not self.has_block(number)
 
     def find_block(self, number: int) -> Buffer | None:
-        part = self.read.parts.get((number, WHOLE_BLOCK))
+        part = self.read.parts.get(self._get_key(number))
         return part.data if part is not None and part.data else self._hole_blocks.get(number)
 
     def wait_for_block(self, call: ReadCall, number: int, unpredicted_size: int) -> Buffer | None:
@@ -110,7 +134,7 @@ class Window:
             if number not in self._requested:
                 return None
             self._awaited_numbers.append(number)
-            self._send_requests([((number, WHOLE_BLOCK), 0.0)], [])
+            self._send_requests([(self._get_key(number), 0.0)], [])
         try:
             call.wait_until(functools.partial(self._poll_block, number), unpredicted_size)
         finally:
@@ -133,7 +157,7 @@ class Window:
             )
 
     def shrink_window(self, size: int) -> None:
-        if (count := size // self._block_size - len(self._hole_blocks)) > 0:
+        if (count := size // self.block_size - len(self._hole_blocks)) > 0:
             self._set_ranges(self._requested, self._charged[:count])
             return self._send_requests([], [])
         self._target, self._hole_blocks = None, {}
@@ -141,11 +165,22 @@ class Window:
         self._set_ranges(range(0), range(0))
         return self._call_reader(functools.partial(self._context.reader.close_read, self.read))
 
-    def _count_blocks(self, size: int) -> int:
-        return max(math.ceil(min(size, self.max_size) / self._block_size), 0)
+    @property
+    def _stripe_width(self) -> int:
+        return self.file.source.stripe_width if self._division_count == 1 else self._division_count
+
+    def _get_key(self, number: int) -> PartKey:
+        if self._division_count == 1:
+            return number, WHOLE_BLOCK
+        stored_number, index = divmod(number, self._division_count)
+        length = min(self.block_size, self.file.source.size - number * self.block_size)
+        return stored_number, ((index * self.block_size, length),)
+
+    def _count_blocks(self, size: int, block_size: int = 0) -> int:
+        return max(math.ceil(min(size, self.max_size) / (block_size or self.block_size)), 0)
 
     def _plan_fetches(self, target: Target) -> _Requests:
-        block_size, width, old_requested = self._block_size, self.file.source.stripe_width, self._requested
+        block_size, width, old_requested = self.block_size, self._stripe_width, self._requested
         first = max(target.offset, 0) // block_size
         for number in [number for number in self._hole_blocks if number < first - _HOLE_RETENTION_COUNT]:
             del self._hole_blocks[number]
@@ -168,23 +203,24 @@ class Window:
         self.read.plan.is_dense = target.needs_span
         self.read.in_flight_limit = min(max(_IN_FLIGHT_TIME * target.rate / block_size, 1), _MAX_IN_FLIGHT_COUNT)
         return [
-            ((number, WHOLE_BLOCK), target.get_deadline(number * block_size))
+            (self._get_key(number), target.get_deadline(number * block_size))
             for number in range(max(first, old_requested.stop), self._requested.stop)
         ]
 
     def _plan_loads(self, target: Target) -> list[dict[int, float]]:
         """Return the deadlines of the blocks of each further load."""
-        source, block_size, width = self.file.source, self._block_size, self.file.source.stripe_width
+        source, block_size, width = self.file.source, self.file.source.block_size, self.file.source.stripe_width
         first, loads = max(self._loaded_end, target.offset // block_size), []
-        end, max_end = self._count_blocks(target.position + target.load_distance), self._count_blocks(source.size)
-        while first < end and self._block_count > MAX_DATA_COUNT:
+        end = self._count_blocks(target.position + target.load_distance, block_size)
+        max_end, block_count = self._count_blocks(source.size, block_size), count_blocks(source.size)
+        while first < end and block_count > MAX_DATA_COUNT:
             # A job's loads grow only as fast as the disks' spare time lets its workers get ahead.
             stripe_count = max(target.span + first * block_size - target.position, 0) / (width * block_size)
             length = width * int(_FIRST_LOAD_LENGTH + stripe_count * (0.25 if self._context.monitor.rate else 4))
             if target.load_distance < MAX_DATA_COUNT * BLOCK_SIZE:
                 length = width
             stop = first - first % width + length
-            run_end = min(source.get_run_end(first), max_end + -max_end % width, self._block_count)
+            run_end = min(source.get_run_end(first), max_end + -max_end % width, block_count)
             self._loaded_end = run_end if stop + length // 2 > run_end else stop
             numbers, first = range(first, self._loaded_end), self._loaded_end
             loads.append({number: target.get_deadline(number * block_size) for number in numbers})
@@ -192,13 +228,14 @@ class Window:
 
     def _set_ranges(self, requested: range, charged: range) -> None:
         self._requested, self._charged = range(requested.start, min(requested.stop, charged.stop)) or range(0), charged
-        self._budget.set_holding(self, (len(charged) + len(self._hole_blocks)) * self._block_size)
+        self._budget.set_holding(self, (len(charged) + len(self._hole_blocks)) * self.block_size)
         if self._awaited_numbers:
             self._has_changed.notify_all()
 
     def _send_requests(self, requests: _Requests, loads: list[dict[int, float]], delay: float = 0.0) -> None:
-        reader = self._context.reader
-        self._call_reader(functools.partial(reader.request_parts, self.read, self._charged, requests, loads), delay)
+        reader, count = self._context.reader, self._division_count
+        stored_numbers = range(self._charged.start // count, -(-self._charged.stop // count))
+        self._call_reader(functools.partial(reader.request_parts, self.read, stored_numbers, requests, loads), delay)
 
     def _call_reader(self, function: Callable[[], None], delay: float = 0.0) -> None:
         """Run `function` in the I/O thread within `delay`, and in the order of these calls."""
@@ -218,7 +255,7 @@ class Window:
 
     def _handle_part(self, part: Part) -> None:
         with self._has_changed:
-            if part.block_number in self._awaited_numbers:
+            if any(map(self.find_block, self._awaited_numbers.copy())):
                 self._has_changed.notify_all()
             self._offer_blocks()
 
@@ -227,16 +264,16 @@ class Window:
             return
         lead = self._target.fetch_distance
         if not self.releases_stored_blocks:
-            lead = min(lead, len(self._charged) * self._block_size + self._budget.free_size)
+            lead = min(lead, len(self._charged) * self.block_size + self._budget.free_size)
         while data := self.find_block(number := self._offered_end):
             self._offered_end += 1
             on_store = functools.partial(self._record_store, number)
-            if not self.sink.store_block(self.scan, number * self._block_size, data, lead, on_store):
+            if not self.sink.store_block(self.scan, number * self.block_size, data, lead, on_store):
                 self._hole_blocks[number] = data
 
     def _record_store(self, number: int) -> None:
         """Release each stripe that the sink has stored, so that the budget does not limit the read-ahead."""
-        if self.releases_stored_blocks and (number + 1) % self.file.source.stripe_width == 0:
+        if self.releases_stored_blocks and (number + 1) % self._stripe_width == 0:
             with self._has_changed:
                 if self._target and self._stored_end <= number < self._offered_end:
                     self._stored_end = number + 1
