@@ -567,3 +567,14 @@ def test_copy_is_unknown_to_readers_until_the_next_commit(history, write_time, e
     history.add_copy(PATH, "west", 10)
     history.add_event("read", 9, 70, path=PATH, digests=[compute_expected_digest(PATH)])
     assert history.find_rules() == expected_rules
+
+
+@pytest.mark.parametrize(("audit_time", "expected_rules"), [(100, set()), (400, {"not_collected"})])
+def test_version_that_was_open_during_a_fault_stays_for_its_lease(history, audit_time, expected_rules):
+    history.add_write("old-1000", 1)
+    history.add_event("read", 3, 9, path=OUTPUT, digests=[compute_expected_digest("old-1000")])
+    history.add_fault("pause", 6, 8, "agent-east")
+    history.add_event("remove", 10, 11, path=OUTPUT)
+    history.add_event("list", 50, 51, path=OUTPUT_DIRECTORY, entries={})
+    history.add_event("disk_audit", audit_time, audit_time)
+    assert history.find_rules() == expected_rules

@@ -18,6 +18,7 @@ from tests.history.scenario import APPEND_DIRECTORY, DIGESTS_PREFIX, OUTPUT_DIRE
 WRITEBACK_TIME = 60.0
 """A power loss can drop unsynced writes of at most this age."""
 OBSERVER_START_TIME = 0.5
+LEASE_RENEWAL_INTERVAL, LEASE_LIFETIME = 2.0, 300.0
 
 
 def _list_moves_aside(history):
@@ -198,6 +199,17 @@ def check_isolated_sites(history):
                         yield Violation("isolated_acknowledgement", f"{site} was cut off from all other sites", write)
 
 
+def _may_be_leased(history, write, time):
+    """A reader that is killed, or turns to another agent, does not release the lease that it has renewed."""
+    for read in history.list_events("read"):
+        if read.path == write.path and read.digests in (None, [compute_expected_digest(write.version)]):
+            end = min(read.end, history.find_kill_time(read))
+            is_renewed = end > read.start + LEASE_RENEWAL_INTERVAL or end < read.end
+            if is_renewed and time < end + LEASE_LIFETIME + 10 and history.list_faults(read.start, end):
+                return True
+    return False
+
+
 def check_final_disks(history):
     """After recovery, the listed outputs are at two sites again, and all other versions have been collected."""
     audits = {frozenset(audit.failed_servers or ()): audit for audit in history.list_events("disk_audit")}
@@ -216,6 +228,6 @@ def check_final_disks(history):
                 if write.version in listed_versions:
                     if len(sites := list_complete_sites(write.version, blocks)) < 2:
                         yield Violation("not_rebuilt", f"after recovery, only {sites} have an intact copy", write)
-                elif blocks:
+                elif blocks and not _may_be_leased(history, write, audit.start):
                     servers = sorted({block.server for block in blocks})
                     yield Violation("not_collected", f"{servers} still store a version without a name", write)

@@ -15,6 +15,10 @@ def _is_error_expected(history, event):
         return event.is_exclusive
     if event.error == "FileNotFoundError":
         return event.kind in ("stat", "remove", "job_result") or event.is_missing
+    if event.kind == "job_stdout" and "was removed" in event.message:
+        submitted_at = min(each.start for each in history.list_events("submit") if each.job == event.job)
+        faults = history.list_faults(submitted_at, event.end, ("erase", "rollback", "destroy"))
+        return any(name.startswith("agent-") for fault in faults for name in fault.targets)
     if event.error == "AbandonedWriteError":
         return True
     is_partial = event.kind == "read_incomplete" or (event.kind == "job_result" and event.state != "completed")
