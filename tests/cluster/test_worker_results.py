@@ -90,6 +90,14 @@ def test_large_standard_output_is_relayed_whole(run_script):
     assert (result.returncode, result.stdout.count("\n"), len(result.stdout)) == (0, 10_000_000, 78_888_897)
 
 
+def test_logs_survive_the_loss_of_unsynced_results(run_script, run_costage):
+    job_id = run_script("dirname $COSTAGE_FILE_LIST", "--wait", verb="submit").stdout.strip()
+    expected = run_costage("logs", job_id).stdout
+    Path(expected.strip(), "0.results").write_bytes(b"")
+    result = run_costage("logs", job_id)
+    assert (result.returncode, result.stdout) == (0, expected)
+
+
 def test_missing_logs_of_a_completed_job_are_an_error(run_script, run_costage):
     job_id = run_script("dirname $COSTAGE_LOCATION_FILE", "--wait", verb="submit").stdout.strip()
     shutil.rmtree(run_costage("logs", job_id).stdout.strip())

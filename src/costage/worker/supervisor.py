@@ -17,6 +17,7 @@ from pathlib import Path
 import msgspec
 
 from costage.client.counters import COUNTER_DIRECTORY_VARIABLE
+from costage.model.durable import sync_directory
 from costage.model.jobs import NOTICE_PERIOD, STARVATION_CODE, Notice, format_notice
 from costage.model.linux import become_subreaper
 from costage.model.shares import list_placeholders, needs_mount
@@ -247,10 +248,12 @@ class Supervisor:
         with self._record_failure(task):
             if path := find_unfinished_output(self._directory.run_path, task.index):
                 raise ShareError("output_failed", f"{path} was not saved whole: its writer failed or did not close it")
-            # The task's result vouches for its standard output.
             stdout_path = self._directory.get_log_path(task.index, "stdout")
             with contextlib.suppress(FileNotFoundError), open(stdout_path, "rb") as stdout:
                 os.fsync(stdout.fileno())
+            # The broker may record the task as finished before its result is on this disk.
+            self._directory.get_task_path(task.index, "succeeded").touch()
+            sync_directory(self._directory.run_path)
             if directory:
                 names = find_outputs(
                     directory.path, launch.output_globs, directory.is_unchanged, may_be_empty=not task.paths

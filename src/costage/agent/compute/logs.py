@@ -10,6 +10,7 @@ from costage.worker.job_directory import STREAMS, JobDirectory
 MAX_REPLY_SIZE = 4 << 20
 
 _SHARE_FILE_NAME = re.compile(r"(\d{1,9})\.files", re.ASCII)
+_SUCCESS_FILE_NAME = re.compile(r"(\d{1,9})\.succeeded", re.ASCII)
 
 
 def _find_shares(directories: list[JobDirectory], is_completed: bool) -> dict[int, tuple[JobDirectory, set[str]]]:
@@ -23,6 +24,7 @@ def _find_shares(directories: list[JobDirectory], is_completed: bool) -> dict[in
         if is_completed:
             # A share that failed here has succeeded at another site.
             indexes = [result.index for result in read_outcome(directory)[0] if not result.reason_code]
+            indexes += [int(match[1]) for match in map(_SUCCESS_FILE_NAME.fullmatch, names) if match]
         else:
             indexes = [int(match[1]) for match in map(_SHARE_FILE_NAME.fullmatch, names) if match]
         shares |= dict.fromkeys(indexes, (directory, names))
