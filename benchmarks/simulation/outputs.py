@@ -47,8 +47,7 @@ class OutputModel:
             try:
                 first_site, second_site = self._reserve_sites(plan, size)
             except (QuotaExceededError, UnavailableError, UploadExpiredError):
-                if plan.job_id in self._state.job_plans:
-                    self.save_output(plan, size, on_completion)
+                self.save_output(plan, size, on_completion)
                 continue
             self._network.writes[plan.site, first_site].append(Transfer(size, lambda: None))
             self._network.writes[plan.site, second_site].append(Transfer(size, on_completion))

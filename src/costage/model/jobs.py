@@ -11,6 +11,9 @@ from costage.model.records import Record
 
 ANY_SITE = "any"
 OVERRUN_CODE = "time_limit"
+CACHE_CODE = "cache"
+STOP_CODES = (OVERRUN_CODE, CACHE_CODE)
+"""Others need the resources of a job with such a revocation, so it stops under every policy."""
 STARVATION_CODE = "starved"
 TASKS_LOST_CODE = "tasks_lost"
 """A job with `files_per_task` has lost running tasks with their supervisor or machine, and is queued again for them."""
@@ -233,10 +236,10 @@ def format_notice(job_id: object, notice: Notice) -> str:
 
 
 def find_stop_notice(notices: Iterable[Notice], policy: RevokePolicy) -> Notice | None:
-    """Return the revocation that stops the workers. An overrun stops even those that continue after other ones."""
+    """Return the revocation that stops the workers."""
     revocations = (notice for notice in notices if notice.kind is NoticeKind.REVOKED)
     continues = policy is RevokePolicy.CONTINUE
-    return next((notice for notice in revocations if not continues or notice.reason_code == OVERRUN_CODE), None)
+    return next((notice for notice in revocations if not continues or notice.reason_code in STOP_CODES), None)
 
 
 class JobStatus(Record, frozen=True):

@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from costage.model.jobs import JobKind
+from costage.model.jobs import JobKind, RevokePolicy
 from costage.model.records import Replica, ReplicaState
 from costage.testbed.topology import Server, Site, Tape
 
@@ -69,3 +69,26 @@ def test_admitted_job_whose_space_an_output_takes_returns_to_the_queue(create_mo
     assert [notice.reason_code for notice in view.notices] == ["cache"] and not model.state.job_plans
     context.set_replica_state(output, ReplicaState.DELETING)
     model.wait_for_state(job_id, "completed", timeout=60)
+
+
+@pytest.fixture
+def pinning_model(create_model):
+    """/data/a leaves about 200 MB free at east, which every output needs as one of its two sites."""
+    return create_model({"a": 74}, sites=TWO_CACHE_SITES, recall_window=86400)
+
+
+def test_job_does_not_pin_the_space_that_its_own_outputs_need(pinning_model):
+    job_id = pinning_model.submit("/data/a")
+    pinning_model.profiles[job_id] = pinning_model.profiles[job_id]._replace(output_fraction=0.13)
+    assert not pinning_model.wait_for_state(job_id, "completed", timeout=100).notices
+
+
+@pytest.mark.parametrize("fields", [{"kind": JobKind.RESERVE}, {"on_revoke": RevokePolicy.CONTINUE}])
+def test_output_waits_for_pinned_space_only_for_the_lost_timeout(pinning_model, fields):
+    model, saved_times = pinning_model, []
+    job_id = model.submit("/data/a", runtime=10**6, **fields)
+    started_at = model.wait_for_state(job_id, "running").started_at
+    model.outputs.save_output(model.state.job_plans[job_id], 5 * 10**8, lambda: saved_times.append(model.now))
+    model.advance_until(lambda: saved_times, timeout=model.config.server_lost_timeout + 10)
+    assert saved_times[0] > started_at + model.config.server_lost_timeout
+    assert model.wait_for_state(job_id, "revoked").reason_code == "cache"

@@ -39,7 +39,8 @@ class OverrunRevoker:
                     full_width = min(
                         job.worker_count, count_task_set(subtract_task_set(unfinished, booking.exited_tasks or b""))
                     )
-                    fraction = max(1 - booking.held_worker_count / max(full_width, 1), 0)
+                    if booking.held_worker_count < max(full_width, 1):
+                        fraction = 1 - booking.held_worker_count / job.worker_count
                 runtime = min(elapsed_time, now - booking.started_at)
                 booking.excused_time += runtime * max(is_waiting, fraction)
                 self._lifecycle.fair_share.record_usage(

@@ -53,6 +53,8 @@ class SpacePlanner:
         """What exact checks have shown in this round, which spares later jobs the same failures."""
         self._output_sites: dict[str, list[str]] = {}
         self._output_sizes: Counter[str] = Counter()
+        self.closed_until: dict[str, float] = {}
+        """By site. No job pins further space there while it is being cleared for an output."""
         self.is_active = True
         """Whether a worker, a recall or a fill is under way, so that space may still be released."""
         self.active_at = context.started_at
@@ -129,6 +131,8 @@ class SpacePlanner:
             and proposal.uses[site].size > self.get_spare_size(site, job.job_id)
         ):
             return False
+        if now < self.closed_until.get(site, 0):
+            return False
         if not is_new.any():
             return True
         output_size = self._output_sizes[site]
@@ -180,6 +184,25 @@ class SpacePlanner:
         index, file_ids = self._index, proposal.job_input.file_ids
         filling = index.get_filling(file_ids) * ~index.find_cold_files(file_ids)
         return (proposal.sources & ~(index.sealed[file_ids] | index.pending[file_ids] | filling)).astype(np.bool_)
+
+    def list_output_blockers(self, now: float, site: str) -> list[Booking]:
+        """Return the latest bookings whose pins an overdue output needs; none if all pins would not suffice."""
+        demand, blockers, file_ids = self._stager.get_overdue_demand(now, site), list[Booking](), set[int]()
+        state, bit = self._context.state, self._index.site_bits[site]
+        bookings = [each for each in self._bookings.values() if demand and site in each.proposal.uses]
+        while demand and self.cache.select_victims(now, site, demand, UNPINNED, is_urgent=True) is None:
+            if not bookings:
+                return []
+            proposal = (booking := bookings.pop()).proposal
+            pinned_ids = set(proposal.job_input.file_ids[proposal.sources == bit].tolist())
+            for replica in (state.files.get_replica(file_id, site) for file_id in pinned_ids - file_ids):
+                if replica and not replica.is_durable:
+                    demand = demand - Counter(
+                        self._context.space.compute_demand(state.layouts[replica.layout_id], [replica])
+                    )
+            blockers.append(booking)
+            file_ids |= pinned_ids
+        return blockers
 
     def sum_pinned_size(self, site: str) -> int:
         return sum(each.proposal.uses[site].size for each in self._bookings.values() if site in each.proposal.uses)

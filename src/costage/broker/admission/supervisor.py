@@ -3,6 +3,7 @@
 import math
 from collections import defaultdict
 from collections.abc import Callable
+from dataclasses import replace
 from functools import partial
 
 import numpy as np
@@ -12,6 +13,7 @@ from costage.broker.admission.calendars import Resource, describe_resource
 from costage.broker.admission.decisions import Action, Decision
 from costage.broker.admission.overruns import OverrunRevoker
 from costage.broker.admission.proposer import Proposer, Staging
+from costage.broker.admission.space import SpacePlanner
 from costage.broker.admission.timeline import Timeline
 from costage.broker.cache.eviction import UNNEEDED, UNPINNED
 from costage.broker.cache.replica_index import Booleans, ReplicaIndex, SiteMasks
@@ -20,7 +22,17 @@ from costage.broker.jobs.bookings import Booking
 from costage.broker.jobs.lifecycle import JobLifecycle
 from costage.broker.jobs.reasons import Reason, Wait, describe_silence
 from costage.broker.tape.dispatch import RecallDispatcher
-from costage.model.jobs import OVERRUN_CODE, TASKS_LOST_CODE, JobKind, JobState, Notice, NoticeKind, RevokePolicy
+from costage.model.jobs import (
+    CACHE_CODE,
+    OVERRUN_CODE,
+    TASKS_LOST_CODE,
+    JobKind,
+    JobState,
+    Notice,
+    NoticeKind,
+    RevokePolicy,
+)
+from costage.model.tasks import get_unfinished_tasks, subtract_task_set
 from costage.model.units import format_duration, format_rate, format_size
 
 STARVATION_FRACTION = 0.5
@@ -60,8 +72,19 @@ class Supervisor:
         is_late = booking.started_at is None and now > booking.plan.start_deadline
         if pending.any() and (is_late or now > booker.space.active_at + _EVICTION_TIMEOUT):
             self._give_up_space(booker, booking, pending)
+        elif self._have_shares_exited(booking):
+            # All workers have exited, and their outputs may need the space of the inputs.
+            booker.update_booking(
+                booking, Staging(replace(booking.proposal, sources=booking.proposal.sources * 0, uses={}))
+            )
         elif not booking.job.spec.files_per_task:
             self._repair_sources(booker, booking, is_missing)
+
+    def _have_shares_exited(self, booking: Booking) -> bool:
+        if booking.job.spec.files_per_task or not booking.exited_tasks:
+            return False
+        unfinished = get_unfinished_tasks(booking.job, self._context.state.job_statuses[booking.job.job_id])
+        return not subtract_task_set(unfinished, booking.exited_tasks)
 
     def _give_up_space(self, booker: Booker, booking: Booking, pending: SiteMasks) -> None:
         """Outputs or a lost disk have taken the booking's space. In the queue, its job blocks no other's space."""
@@ -70,7 +93,7 @@ class Supervisor:
         if booking.started_at is None:
             size, sites = job_input.sizes[pending > 0].sum(), ", ".join(self._index.list_sites(pending))
             text = f"outputs or lost disks have taken {format_size(size)} of its cache space at {sites}"
-            self._lifecycle.revoke_job(now, booking.job.job_id, Reason(str(Wait.CACHE), text))
+            self._lifecycle.revoke_job(now, booking.job.job_id, Reason(CACHE_CODE, text))
 
     def _enforce_launch(self, now: float, booking: Booking) -> None:
         """Revoke a job whose site fell silent before it confirmed the launch, once the start deadline has passed."""
@@ -138,6 +161,17 @@ class Supervisor:
             if is_infeasible or is_blocked.any() or not booker.space.has_space(now, proposal, UNNEEDED):
                 staging = self._proposer.propose_staging(now, job_input, proposal.site, get_capacity) or staging
         return booker.update_booking(booking, staging)
+
+    def relieve_outputs(self, now: float, space: SpacePlanner) -> None:
+        for site in self._index.site_bits:
+            for booking in space.list_output_blockers(now, site):
+                space.closed_until[site] = now + SILENCE_TIMEOUT
+                size, timeout = booking.proposal.uses[site].size, self._context.config.server_lost_timeout
+                text = (
+                    f"it pins {format_size(size)} at {site}, where an output has waited for {format_duration(timeout)}"
+                )
+                if not self._lifecycle.is_stopping(booking):
+                    self._lifecycle.revoke_job(now, booking.job.job_id, Reason(CACHE_CODE, text))
 
     def relieve_links(self, timeline: Timeline) -> None:
         """Servers serve in admission order, so there only the last jobs starve. TCP shares a link among all."""

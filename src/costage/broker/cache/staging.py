@@ -21,7 +21,8 @@ from costage.model.striping.geometry import Layout
 _REBUILD_CHECK_INTERVAL = 2.0
 _URGENT_EVICTION_INTERVAL = 1.0
 """Each such eviction sorts all replicas of its site."""
-
+_SHORTAGE_LIFETIME = 10.0
+"""A waiting save or repair repeats its request within this time."""
 _MAX_REPLICAS_PER_TICK = 256
 _MAX_EVICTIONS_PER_TICK = 400
 
@@ -29,6 +30,15 @@ _MAX_EVICTIONS_PER_TICK = 400
 class PendingReplica(NamedTuple):
     file: FileInfo
     requested_at: float
+
+
+class OutputShortage(NamedTuple):
+    """Outputs have found no space at a site, at each of their requests between the two times."""
+
+    start_time: float
+    end_time: float
+    demand: Counter[str]
+    """That of the smallest, by server."""
 
 
 def list_contents(files: list[FileInfo]) -> Contents:
@@ -45,6 +55,7 @@ class Stager:
         self._space = space
         self.full_sites: set[str] = set()
         """Where an output or a promised replica has found no space, even by eviction."""
+        self._shortages: dict[str, OutputShortage] = {}
         self._pending_sizes: Counter[str] = Counter()
         self._demands: dict[str, tuple[list[Layout], Counter[str]]] = {}
         self._remaining_count = _MAX_REPLICAS_PER_TICK
@@ -245,33 +256,48 @@ class Stager:
             victims = select_victims(self.compute_pending_demand(site), allows_shortfall=True)
         self._evict_batch(now, site, victims or [])
 
+    def get_overdue_demand(self, now: float, site: str) -> Counter[str]:
+        """Return the space for which an output has waited for `server_lost_timeout`. It outranks all cached data."""
+        start_time, end_time, demand = self._shortages.get(site, (now, now, Counter[str]()))
+        is_overdue = start_time + self._context.config.server_lost_timeout < end_time > now - _SHORTAGE_LIFETIME
+        return demand if is_overdue else Counter()
+
     def _evict_for_outputs(self, now: float) -> None:
         """Make space for each request in one of its layouts. Retained files go only where no layout has other data."""
         context, served_ids = self._context, set[int]()
         all_requests, context.space_requests = context.space_requests, {}
-        for is_urgent in (False, True) if now >= self._next_urgent_eviction_time else (False,):
+        steps = [(Allowance(math.inf, self._space.order.short_deferral), False), (UNPINNED, False)]
+        for allowance, is_urgent in steps + [(UNPINNED, True)] * (now >= self._next_urgent_eviction_time):
             for layout_id, requests in all_requests.items():
+                layout = context.state.layouts.get(layout_id)
                 requests = [each for each in requests if each.file.content_id not in served_ids]
-                requests = [each for each in requests if each.is_urgent or not is_urgent]
-                if requests and (layout := context.state.layouts.get(layout_id)):
-                    served_ids.update(self._evict_for_requests(now, layout, requests, is_urgent))
+                if is_urgent and not (layout and self.get_overdue_demand(now, layout.site)):
+                    requests = [each for each in requests if each.is_urgent]
+                if requests and layout:
+                    served_ids.update(self._evict_for_requests(now, layout, requests, allowance, is_urgent))
                     if is_urgent:
                         self._next_urgent_eviction_time = now + _URGENT_EVICTION_INTERVAL
+        for layout_id, requests in all_requests.items():
+            if layout_id in context.state.layouts and served_ids.issuperset(each.file.content_id for each in requests):
+                self._shortages.pop(context.state.layouts[layout_id].site, None)
 
     def _evict_for_requests(
-        self, now: float, layout: Layout, requests: list[SpaceRequest], is_urgent: bool
+        self, now: float, layout: Layout, requests: list[SpaceRequest], allowance: Allowance, is_urgent: bool
     ) -> list[int]:
         """Return the content ids that have space now. If not all fit, the smallest go first."""
         files = sorted((request.file for request in requests), key=lambda file: file.size)
+        shortage = self._shortages.pop(layout.site, None)
         while files:
             demand = self._context.space.compute_demand(layout, files)
-            allowance = Allowance(math.inf, self._space.order.short_deferral)
             victims = self._space.select_victims(now, layout.site, demand, allowance, is_urgent=is_urgent)
             if victims is not None:
                 self._space.evict_replicas(now, layout.site, victims)
                 break
             self.full_sites.add(layout.site)
             del files[len(files) // 2 :]
+        if not files:
+            start_time = shortage.start_time if shortage and now < shortage.end_time + _SHORTAGE_LIFETIME else now
+            self._shortages[layout.site] = OutputShortage(start_time, now, Counter(demand))
         return [file.content_id for file in files]
 
     def _end_deferrals(self, now: float) -> None:

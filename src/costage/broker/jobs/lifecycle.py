@@ -13,7 +13,9 @@ from costage.broker.jobs.reasons import Assessment, Reason, Wait
 from costage.broker.jobs.runtimes import RuntimePredictor
 from costage.broker.tasks import merge_task_results
 from costage.model.jobs import (
+    CACHE_CODE,
     OVERRUN_CODE,
+    STOP_CODES,
     TASKS_LOST_CODE,
     Job,
     JobKind,
@@ -135,7 +137,7 @@ class JobLifecycle:
             # Each worker may report its own revocation, and the first one counts.
             is_revoked = status.state is JobState.RUNNING and self.get_revocation(job_id) is not None
             has_room = len(status.notices) < MAX_NOTICE_COUNT or notice.kind is NoticeKind.REVOKED
-            if notice not in status.notices and has_room and (not is_revoked or notice.reason_code == OVERRUN_CODE):
+            if notice not in status.notices and has_room and (not is_revoked or notice.reason_code in STOP_CODES):
                 reason = Reason(notice.reason_code, notice.reason)
                 self._set_state(job_id, status.state, reason, notices=(*status.notices, notice))
                 for observe_notice in self.notice_observers:
@@ -168,7 +170,8 @@ class JobLifecycle:
         self.release_booking(now, job.job_id)
         should_requeue = (
             (
-                reason.code in (TASKS_LOST_CODE, Wait.CACHE)
+                reason.code == TASKS_LOST_CODE
+                or (reason.code == CACHE_CODE and booking.started_at is None)
                 or (state is JobState.REVOKED and job.spec.on_revoke is RevokePolicy.REQUEUE)
             )
             and reason.code != OVERRUN_CODE
