@@ -1,4 +1,5 @@
 import pytest
+from msgspec.structs import replace
 
 from costage.broker.jobs.requests import LONG_QUEUE_JOB_COUNT
 from costage.model.errors import AccessDeniedError, ConflictError, JobRefusedError, PathNotFoundError, UsageError
@@ -128,3 +129,15 @@ def test_backfill_after_a_failover_waits_only_for_the_jobs_of_its_site(create_mo
         model.run_tick()
     unplanned_count = sum(model.get_job(other_id).estimated_start is None for other_id in model.state.jobs)
     assert unplanned_count > LONG_QUEUE_JOB_COUNT / 2 and model.get_job(job_id).state == "running"
+
+
+def test_queued_job_waits_while_its_site_has_no_slots(create_model):
+    model = create_model({"a": 10})
+    job_id, config = model.submit("/data/a"), model.config
+    model.config = replace(config, sites=tuple(replace(site, slots=0) for site in config.sites))
+    model.restart_broker()
+    model.advance(20)
+    assert (model.get_job(job_id).state, model.get_job(job_id).reason_code) == ("queued", "slots")
+    model.config = config
+    model.restart_broker()
+    model.wait_for_state(job_id, "completed")

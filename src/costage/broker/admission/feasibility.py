@@ -62,6 +62,14 @@ class FeasibilityCheck:
         reason = self.explain_misfit(job_input)
         return reason if reason.code is Wait.SLOTS or not self.find_outage() else None
 
+    def find_closure(self, job_input: JobInput) -> WaitReason | None:
+        """Return why an accepted job waits if an operator has since set the `slots` of its sites to 0."""
+        job = job_input.job
+        sites = (site for site in self._context.config.sites if job.site in (ANY_SITE, site.name))
+        if job.spec.kind is JobKind.COMPUTE and max((site.slots for site in sites), default=1) == 0:
+            return WaitReason(Wait.SLOTS, f"needs slots, but the site {job.site} is closed: it has 0 slots")
+        return None
+
     def list_idle_plans(self, job_input: JobInput) -> list[Proposal]:
         """Return the job's plan in an idle cluster, for each site that could run it."""
         return [build_proposal(self._index, job_input, *item) for item in self._find_sources(job_input).items()]

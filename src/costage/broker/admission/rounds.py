@@ -177,6 +177,8 @@ class PlanningRound:
             self._apply_decision(self.decider.decide_tasks(booking.proposal, urgency, promised_size))
         elif booking:
             self._apply_decision(self.decider.decide_booking(booking))
+        elif closure := self._feasibility.find_closure(job_input):
+            lifecycle.assessments[job.job_id] = Assessment(closure)
         elif refusal := self._feasibility.find_refusal(job_input) or self.decider.gate.find_refusal(
             job_input, self._table.find_needed_files(job_input)
         ):
