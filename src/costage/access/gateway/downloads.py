@@ -211,12 +211,15 @@ async def _wait_for_recall(client: Client, path: str) -> None:
         pass
 
 
-def _format_link(entry: Entry) -> str:
+def _format_link(query: str, entry: Entry) -> str:
     suffix = "/" * entry.is_directory
-    return f'<li><a href="{quote(entry.path)}{suffix}">{html.escape(posixpath.basename(entry.path))}{suffix}</a></li>\n'
+    target = html.escape(f"{quote(entry.path)}{suffix}?{query}".removesuffix("?"))
+    return f'<li><a href="{target}">{html.escape(posixpath.basename(entry.path))}{suffix}</a></li>\n'
 
 
 async def _send_index(request: web.Request, path: str) -> web.StreamResponse:
-    response = web.StreamResponse(headers={"Content-Type": "text/html; charset=utf-8"})
+    """The links keep the query, in which a browser sends its token."""
+    format_link = partial(_format_link, request.rel_url.raw_query_string)
+    response = web.StreamResponse(headers={"Content-Type": "text/html; charset=utf-8", "Cache-Control": "no-store"})
     header = f"<!DOCTYPE html>\n<title>{html.escape(path)}</title>\n<ul>\n"
-    return await send_listing(request, response, header, _format_link, "</ul>\n")
+    return await send_listing(request, response, header, format_link, "</ul>\n")
