@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 import secrets
 import time
 
@@ -26,6 +27,7 @@ from costage.protocol.block_admin import (
 from costage.protocol.conditions import ChangeTracker, Condition, Revision
 
 _MAX_TOMBSTONE_COUNT = 20_000
+_logger = logging.getLogger(__name__)
 _decoder: msgspec.msgpack.Decoder[block_admin.ManagementRequest] = msgspec.msgpack.Decoder(
     block_admin.ManagementRequest
 )
@@ -68,6 +70,7 @@ class Manager:
             case block_admin.DeletePieces(keys):
                 await self._disk.run(self._store.delete_pieces, keys)
                 await self._disk.run(self._labels.delete_labels, keys)
+                _logger.info("deleted pieces", extra={"action": "delete_pieces", "pieces": list(map(str, keys))})
             case block_admin.ListTombstones(after_key):
                 return await self._disk.run(self._store.list_tombstones, after_key, _MAX_TOMBSTONE_COUNT)
             case block_admin.WriteLabels(labels):
@@ -125,6 +128,7 @@ class Manager:
             throttled_sites=scheduler.list_throttled_sites(asyncio.get_running_loop().time()),
             backlog_seconds=self._dispatcher.measure_blocked_times(),
             received_bytes=self._store.received_bytes,
+            received_site_bytes=dict(self._dispatcher.received_bytes),
             service_rate=self._dispatcher.get_service_rate(),
             disk_rate=meter.run_rate,
             busy_time=meter.busy_time,

@@ -61,6 +61,7 @@ class Scheduler:
         self._quotas = RecallQuotas(context)
         self._dispatcher = RecallDispatcher(context, index, tape, self.stager)
         self._table = BookingTable(context, index, indexes.inputs)
+        self.find_needed_files = self._table.find_needed_files
         self._lifecycle = JobLifecycle(context, index, self._table)
         self._forecast = CapacityForecast(context)
         self._costs = CostModel(context, self._forecast)

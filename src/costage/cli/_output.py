@@ -8,6 +8,8 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 import click
 import msgspec
 
+from costage.model.units import format_count as format_count
+
 json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON.")
 
 ProgressCallback = Callable[[str, int, int], None]
@@ -43,10 +45,6 @@ def print_fields(fields: Mapping[str, object]) -> None:
 
 def format_time(timestamp: float | None) -> str:
     return "" if timestamp is None else time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(timestamp))
-
-
-def format_count(count: int, noun: str) -> str:
-    return f"{count:,} {noun}{'' if count == 1 else 's'}"
 
 
 @contextlib.contextmanager

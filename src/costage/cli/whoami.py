@@ -20,5 +20,6 @@ def command(as_json: bool) -> None:
         "job_id": identity.job_id,
         "scopes": identity.scopes if as_json else " ".join(identity.scopes),
         "config": str(client.session.config_path),
+        "status_page": client.session.get_status_page_url(),
     }
     (print_json if as_json else print_fields)(fields)

@@ -110,6 +110,9 @@ class Session:
     def get_ssl_context(self) -> ssl.SSLContext:
         return self._cluster.rpc_client.ssl_context
 
+    def get_status_page_url(self) -> str:
+        return f"https://{self._rank_agents(None)[0]}/status"
+
     def get_task_index(self) -> int | None:
         """Return the task of the token's job for which the calling thread acts."""
         is_worker = os.environ.get("COSTAGE_JOB_ID") == str(self.job_id)

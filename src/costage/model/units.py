@@ -59,3 +59,7 @@ def format_duration(seconds: float) -> str:
         if abs(seconds) >= 2 * _SECONDS[unit]:
             return f"{seconds / _SECONDS[unit]:.3g} {unit}"
     return f"{round(seconds, 3):.3g} s"
+
+
+def format_count(count: int, noun: str) -> str:
+    return f"{count:,} {noun}{'' if count == 1 else 's'}"

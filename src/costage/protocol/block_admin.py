@@ -65,6 +65,8 @@ class ServerStatus(msgspec.Struct, frozen=True):
     """The part of `busy_time` for recalls, fills and outputs."""
     job_usage: dict[int, JobUsage] = msgspec.field(default_factory=dict)
     """By job id, the totals of its reserved reads."""
+    received_site_bytes: dict[str, int] = msgspec.field(default_factory=dict)
+    """By the client's site, the bytes received since the start."""
 
 
 class PieceInfo(msgspec.Struct, frozen=True, array_like=True):

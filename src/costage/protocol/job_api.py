@@ -86,6 +86,8 @@ class ListJobs(BrokerRequest[list[JobView]], frozen=True):
     states: tuple[JobState, ...] = ()
     include_finished: bool = False
     limit: int = 1000
+    is_by_start: bool = False
+    """Select and order the jobs by their estimated start, instead of selecting the newest."""
 
 
 class JobChangeRequest(ChangeRequest[ReplyT], frozen=True):

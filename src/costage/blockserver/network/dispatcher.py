@@ -43,6 +43,8 @@ class Dispatcher:
         self.queued_bytes = [0] * len(RequestClass)
         """The requested bytes of unfinished replies, by request class."""
         self.queued_extent_count = 0
+        self.received_bytes: Counter[str] = Counter()
+        """The bodies of requests other than reads, by the client's site."""
         self._configured_rate = self._measured_rate = rate
         self._slow_rate = SLOW_RATE_FRACTION * rate
         self._loop = asyncio.get_running_loop()

@@ -93,6 +93,7 @@ class Session:
                     return await self._forward_connection(await self._channel.receive(request.body_length))
                 self._is_in_request = True
                 await self._receive_request(request)
+                self._server.dispatcher.received_bytes[self._outbox.site] += request.body_length
                 self._is_in_request = False
         except CostageError as error:
             self._outbox.send_error(CONNECTION_REQUEST_ID, error)

@@ -204,10 +204,18 @@ class JobRequests:
             self._context.namespace.require_segments(SegmentKind.JOBS)
             archived = self._context.namespace.catalog.list_jobs(request.user, request.label, states, request.limit)
             matches += [(job, status) for job, status in archived if job.job_id not in self._state.jobs]
-        views = [
-            self._build_view(*match) for match in sorted(matches, key=lambda match: match[0].job_id)[-request.limit :]
-        ]
+        matches.sort(key=lambda match: match[0].job_id)
+        if request.is_by_start:
+            matches = sorted(matches, key=lambda match: self._get_start_key(match[1]))[: request.limit]
+        views = [self._build_view(*match) for match in matches[-request.limit :]]
         return [view if identity.is_privileged or view.user == identity.user else _redact_view(view) for view in views]
+
+    def _get_start_key(self, status: JobStatus) -> tuple[bool, float]:
+        """A launched job comes first while its batch system has it pending, and otherwise last."""
+        if status.state is JobState.RUNNING:
+            return not status.backend_wait or status.started_attempt == status.attempt, 0.0
+        assessment = self._lifecycle.assessments.get(status.job_id)
+        return False, (assessment.estimated_start if assessment else None) or float("inf")
 
     def _cancel_job(self, now: float, identity: Identity, request: CancelJob) -> JobView:
         self._cancel_jobs(now, identity, CancelJobs((self._require_job(identity, request.job)[0].job_id,)))
