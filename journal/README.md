@@ -44,6 +44,7 @@ One entry for each design decision, with its options, numbers and failures. Star
 | [job-environments](job-environments.md) | Job environments |
 | [job-inputs](job-inputs.md) | Secondary datasets, dependencies and exclusions |
 | [sharing-and-quotas](sharing-and-quotas.md) | Sharing and quotas |
+| [limit-rows](limit-rows.md) | Which limits of the guarantees are bugs |
 | [missed-faults](missed-faults.md) | What the random checks missed |
 | [monitoring](monitoring.md) | Where metrics and the status page are served |
 | [mount](mount.md) | The mount |
