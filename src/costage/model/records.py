@@ -284,6 +284,15 @@ class RemovedContent(Record, frozen=True):
     content_id: int
 
 
+class MeasuredCost(Record, frozen=True):
+    """What a byte costs a job or a group of jobs, relative to a sequential reader."""
+
+    key: str
+    disk_factor: float
+    link_factor: float
+    has_starved: bool = False
+
+
 class StaleCatalog(Record, frozen=True):
     """The agent of `site` has not confirmed that it has saved a segment that replaces or removes archive files."""
 

@@ -15,6 +15,7 @@ from costage.model.records import (
     FailedRecall,
     FileFailure,
     Maintenance,
+    MeasuredCost,
     Output,
     PendingOutput,
     Recall,
@@ -47,6 +48,7 @@ Change = (
     | JobStatus
     | Layout
     | Maintenance
+    | MeasuredCost
     | Output
     | OutputTombstone
     | PendingOutput
@@ -123,6 +125,7 @@ class ClusterState:
         self.files = FileTable()
         self.segments: dict[str, CatalogSegment] = {}
         self.stale_catalogs: dict[str, StaleCatalog] = {}
+        self.measured_costs: dict[str, MeasuredCost] = {}
         self.datasets: dict[str, Dataset] = {}
         self.servers: dict[str, Server] = {}
         self.maintenances: dict[str, Maintenance] = {}
@@ -152,6 +155,7 @@ class ClusterState:
         self.tables: dict[str, dict[Any, Any]] = {
             "CatalogSegment": self.segments,
             "StaleCatalog": self.stale_catalogs,
+            "MeasuredCost": self.measured_costs,
             "Purge": self.purges,
             "Dataset": self.datasets,
             "Server": self.servers,
