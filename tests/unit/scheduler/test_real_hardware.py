@@ -96,3 +96,31 @@ def test_no_job_is_launched_onto_the_link_that_starved_another(create_model):
     assert (model.get_job(second_id).started_at, model.get_job(second_id).reason_code) == (None, "link")
     model.network.congestion.clear()
     model.wait_for_state(second_id, "completed")
+
+
+def test_measured_costs_outlast_a_failover(disk_model):
+    first_id = submit_reader(disk_model, 9)
+    disk_model.advance(10)
+    disk_model.restart_broker()
+    second_id = submit_reader(disk_model, 9)
+    disk_model.advance(3)
+    assert disk_model.get_job(second_id).reason_code == "disk_time"
+    assert disk_model.state.job_plans[first_id].disk_counts["east"] >= 9
+
+
+def test_cost_is_known_after_three_seconds_of_reading(disk_model):
+    disk_model.wait_for_state(submit_reader(disk_model, 14), "running")
+    disk_model.advance(3)
+    second_id = submit_reader(disk_model, 1)
+    disk_model.advance(1)
+    assert disk_model.get_job(second_id).reason_code == "disk_time"
+
+
+def test_booking_grows_only_into_the_disk_time_that_no_other_job_holds(disk_model):
+    costly_id, other_id = submit_reader(disk_model, 1), submit_reader(disk_model, 8)
+    disk_model.advance(10)
+    run = disk_model.runs[costly_id]
+    run.profile = run.profile._replace(disk_factor=40)
+    disk_model.advance(9)
+    costly_count, other_count = (disk_model.state.job_plans[key].disk_counts["east"] for key in (costly_id, other_id))
+    assert other_count >= 8 and 6 < costly_count <= 20 - other_count

@@ -25,6 +25,15 @@ class _Round:
         self.jobs[job_id] = JobUsage(usage.disk_time + disk_time, usage.sent_size + sent_size)
 
 
+def _compute_loads(now: float, rounds: list[_Round]) -> dict[int, DiskLoad]:
+    total = _Round(rounds[0].start_time if rounds else now)
+    for each in rounds:
+        for job_id, usage in each.jobs.items():
+            total.add_usage(job_id, *usage)
+    duration = now - total.start_time
+    return {key: DiskLoad(usage.disk_time / duration, usage.sent_size / duration) for key, usage in total.jobs.items()}
+
+
 class UsageTracker:
     """One server cannot tell an excess from a job whose workers happen to be on its rows. The site's sum can."""
 
@@ -49,21 +58,14 @@ class UsageTracker:
         """Update the means from the finished rounds of polls, and return the limits to send with the next."""
         while len(self._rounds) > 1 and self._rounds[1].start_time <= now - AVERAGING_TIME:
             self._rounds.popleft()
-        total = _Round(self._rounds[0].start_time if self._rounds else now - AVERAGING_TIME)
-        for each in self._rounds:
-            total.writing_time += each.writing_time
-            for job_id, usage in each.jobs.items():
-                total.add_usage(job_id, *usage)
+        rounds = list(self._rounds)
         self._rounds.append(_Round(now))
-        duration = now - total.start_time
-        self.writing_disk_count = total.writing_time / duration
-        self.disk_loads = {
-            job_id: DiskLoad(usage.disk_time / duration, usage.sent_size / duration)
-            for job_id, usage in total.jobs.items()
-        }
+        # The broker compares the loads with the workers' latest progress, and averages them itself.
+        self.disk_loads, loads = _compute_loads(now, rounds[-1:]), _compute_loads(now, rounds)
+        self.writing_disk_count = sum(each.writing_time / (now - rounds[0].start_time) for each in rounds)
         limits = JobLimits({}, {})
-        for job_id in self.disk_loads.keys() & plans.keys():
-            load, plan = self.disk_loads[job_id], plans[job_id]
+        for job_id in loads.keys() & plans.keys():
+            load, plan = loads[job_id], plans[job_id]
             if 0 < (disk_count := plan.disk_counts.get(self._site, 0)) < load.disk_count / _TOLERANCE:
                 limits.disk_counts[job_id] = disk_count
             if 0 < (rate := sum(plan.source_rates.values())) < load.sent_rate / _TOLERANCE:

@@ -109,7 +109,7 @@ class Booker:
         }
         old_counts = booking.plan.disk_counts
         if any(not count <= old_counts.get(site, 0) <= 2 * count for site, count in disk_counts.items()):
-            old_counts = {site: _DISK_MARGIN * count for site, count in disk_counts.items()}
+            old_counts = {site: self._limit_disk_count(booking, site, count) for site, count in disk_counts.items()}
         table.commit_plan(
             booking, replace(booking.plan, remote_sources=remote_sources, source_rates=rates, disk_counts=old_counts)
         )
@@ -118,6 +118,14 @@ class Booker:
             self.space.request_replicas(self.timeline.now, proposal, staging.allowance)
             size = int(job_input.sizes[is_cold & ~index.find_cold_files(job_input.file_ids)].sum())
             self.quotas.charge_recall(self.timeline.now, proposal.job.user, size)
+
+    def _limit_disk_count(self, booking: Booking, site: str, disk_count: float) -> float:
+        """Servers reserve what the plan says, so a job that turns out to be costly must not take another's time."""
+        spare_count = self.costs.compute_spare_disk_count(
+            booking.job.job_id, site, self.lifecycle.table.bookings.values()
+        )
+        sequential_count = disk_count / self.costs.get_cost(booking.job).disk_factor
+        return min(_DISK_MARGIN * disk_count, max(spare_count, booking.plan.disk_counts.get(site, 0), sequential_count))
 
     def _book_start(self, booking: Booking, decision: Decision) -> None:
         """Choose the guaranteed start and the deadline."""

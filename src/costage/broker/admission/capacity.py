@@ -46,7 +46,7 @@ class CapacityForecast:
         """By link, the end and the length of the time for which its latest observation stays valid."""
         self.disk_rates: dict[str, float] = {}
         """By site with hard disks, their median streaming rate."""
-        self._disk_counts: dict[str, int] = {}
+        self._disk_counts: dict[str, tuple[int, int]] = {}
         self.version = 0
         """Changes with the servers and layouts."""
         context.state.observers.append(self._observe_change)
@@ -80,17 +80,20 @@ class CapacityForecast:
             duration = 2 * duration if now < end + 2 * duration else self._context.config.server_lost_timeout
             self._holds[link] = now + duration, duration
 
-    def _count_disks(self, site: str) -> int:
-        """Return the disks that remain without the site's largest host, or the reachable ones if they are fewer."""
+    def _count_disks(self, site: str) -> tuple[int, int]:
+        """Return the reachable disks, and those that remain without the site's largest host."""
         if site not in self._disk_counts:
             servers = self._context.servers
             names = {name for layout in self._list_layouts(site) for name in layout.servers}
             host_counts = sorted(Counter(map(servers.hosts.get, names)).values())
-            self._disk_counts[site] = min(sum(host_counts[:-1] or host_counts), len(names - servers.unavailable))
+            self._disk_counts[site] = len(names - servers.unavailable), sum(host_counts[:-1] or host_counts)
         return self._disk_counts[site]
 
+    def count_working_disks(self, site: str) -> int:
+        return self._count_disks(site)[0]
+
     def forecast_disk_count(self, site: str) -> float:
-        report, count = self._context.agent_reports.get(site), self._count_disks(site)
+        report, count = self._context.agent_reports.get(site), min(self._count_disks(site))
         # Writes take the time that reads leave, so only a bounded part of it is set aside for them.
         write_count = min(report.writing_disk_count if report else 0, _MAX_WRITE_FRACTION * count)
         return count - max(self._context.config.headroom * count, write_count)

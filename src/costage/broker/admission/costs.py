@@ -1,10 +1,13 @@
 """What a job's reads cost in disk time and link bandwidth: measured while it runs, else taken from similar jobs."""
 
 import math
-from dataclasses import dataclass
+from collections.abc import Iterable
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
+from xxhash import xxh3_64_hexdigest
 
 from costage.broker.admission.calendars import Resource
 from costage.broker.admission.capacity import CapacityForecast
@@ -13,16 +16,16 @@ from costage.broker.context import BrokerContext
 from costage.broker.jobs.bookings import Booking, Proposal
 from costage.broker.jobs.reasons import Wait
 from costage.model.jobs import Job, JobKind
+from costage.model.records import MeasuredCost
 
-_READ_AHEAD_SIZE = 200e6
-_MAX_WARMUP_TIME = 4.0
-"""While a worker fills its read-ahead, the servers deliver more than it is given."""
+_WARMUP_TIME = 0.75
+"""From the first reported read. While a worker fills its read-ahead, the servers deliver more than it is given."""
+_MAX_AVERAGING_TIME = 8.0
 _RISE_WEIGHT, _FALL_WEIGHT = 1.5, 0.5
 """The weight, in the mean of similar jobs, of one that runs for its whole time limit."""
-_MAX_HISTORY_LENGTH = 50_000
-
-_HistoryKey = tuple[str, int]
-"""A user and the hash of a command; an empty name or 0 stands for all."""
+_MAX_HISTORY_LENGTH = 20_000
+_SAVED_TOLERANCE = 0.1
+"""A cost is committed again once it has changed by this fraction."""
 
 
 class ReadCost(NamedTuple):
@@ -34,69 +37,116 @@ class ReadCost(NamedTuple):
 
 @dataclass
 class _Meter:
-    measured_at: float
-    read_size: int
-    totals: Floats
-    """The decayed sums of the bytes read, the bytes sent, and the disk time in streamed bytes."""
+    started_at: float
+    reported_at: float
+    sampled_at: float
+    read_size: float
+    increments: Floats = field(default_factory=lambda: np.zeros(2))
+    """Since `sampled_at`: the bytes sent, and the disk time in streamed bytes."""
+    totals: Floats = field(default_factory=lambda: np.zeros(3))
+    """The decayed sums of the bytes read and of the increments."""
+
+    def add_sample(self, now: float, read_size: float) -> None:
+        if (age := self.sampled_at - self.started_at) >= _WARMUP_TIME:
+            decay = math.exp((self.sampled_at - now) / min(age, _MAX_AVERAGING_TIME))
+            self.totals = decay * self.totals + (max(read_size - self.read_size, 0), *self.increments)
+        self.sampled_at, self.read_size, self.increments = now, read_size, np.zeros(2)
 
 
-def _list_keys(job: Job) -> list[_HistoryKey]:
-    return [(job.user, hash(job.spec.command)), ("", hash(job.spec.command)), (job.user, 0), ("", 0)]
+def _get_job_key(job_id: int) -> str:
+    return f"job {job_id}"
+
+
+def _list_keys(job: Job) -> list[str]:
+    """Return the keys of the groups of similar jobs, the most similar first."""
+    command = xxh3_64_hexdigest(msgspec.msgpack.encode(job.spec.command))
+    return [f"command {command} {job.user}", f"command {command}", f"user {job.user}", "all"]
 
 
 class CostModel:
     def __init__(self, context: BrokerContext, forecast: CapacityForecast) -> None:
-        self._context, self._forecast = context, forecast
+        self._context, self._forecast, self._records = context, forecast, context.state.measured_costs
         self._meters: dict[int, _Meter] = {}
-        self._costs: dict[int, ReadCost] = {}
-        self._history: dict[_HistoryKey, ReadCost] = {}
-        self._starved_keys: set[_HistoryKey] = set()
+        self._costs = {key: ReadCost(each.disk_factor, each.link_factor) for key, each in self._records.items()}
+        self._ended_keys = {key for key in self._records if key.startswith("job ")}
+        self._ended_keys -= set(map(_get_job_key, context.state.job_plans))
 
     def has_hard_disks(self, site: str) -> bool:
         return site in self._forecast.disk_rates
 
+    def get_measured_cost(self, job: Job) -> ReadCost | None:
+        return self._costs.get(_get_job_key(job.job_id))
+
     def get_cost(self, job: Job) -> ReadCost:
-        if job.job_id in self._costs:
-            return self._costs[job.job_id]
-        costs = [self._history[key] for key in _list_keys(job) if key in self._history] or [ReadCost()]
+        if cost := self.get_measured_cost(job):
+            return cost
+        costs = [self._costs[key] for key in _list_keys(job) if key in self._costs] or [ReadCost()]
         # Booking too much delays a start until the first measurement, but booking too little starves a job.
         return ReadCost(*map(max, zip(*costs[:2], strict=True)))
 
     def measure_job(self, now: float, booking: Booking, read_size: int | None) -> None:
-        job_id, reports = booking.job.job_id, self._context.agent_reports
+        """`read_size` is None for workers without a supervisor, which are taken to need all that they receive."""
+        job, job_id, reports = booking.job, booking.job.job_id, self._context.agent_reports
         loads = {site: report.disk_loads[job_id] for site, report in reports.items() if job_id in report.disk_loads}
-        warmup_time = min(_READ_AHEAD_SIZE / booking.job.rate, _MAX_WARMUP_TIME)
-        if booking.started_at is None or now < booking.started_at + warmup_time:
+        if not (read_size or job_id in self._meters or (loads and read_size is None)):
             return
-        meter = self._meters.setdefault(job_id, _Meter(now, read_size or 0, np.zeros(3)))
-        duration, get_disk_rate = now - meter.measured_at, self._forecast.disk_rates.get
-        sent_size = duration * sum(load.sent_rate for load in loads.values())
-        disk_size = duration * sum(load.disk_count * get_disk_rate(site, 0) for site, load in loads.items())
-        new_size = sent_size if read_size is None else max(read_size - meter.read_size, 0)
-        meter.totals = meter.totals * math.exp(-duration / (2 * warmup_time)) + (new_size, sent_size, disk_size)
-        meter.measured_at, meter.read_size = now, read_size or 0
-        if loads and meter.totals[0] > booking.job.rate * warmup_time / 4:
+        meter, disk_rates = (
+            self._meters.setdefault(job_id, _Meter(now, now, now, read_size or 0)),
+            self._forecast.disk_rates,
+        )
+        for site, load in loads.items():
+            rates = np.array([load.sent_rate, load.disk_count * disk_rates.get(site, 0)])
+            meter.increments += (now - meter.reported_at) * rates
+        meter.reported_at, duration = now, now - meter.sampled_at
+        # Supervisors report less often than servers, so a sample ends with one of their reports.
+        if (size := meter.read_size + meter.increments[0] if read_size is None else read_size) == meter.read_size:
+            return
+        meter.add_sample(now, size)
+        if loads and meter.totals[0] > job.rate * _WARMUP_TIME:
             _, link_factor, disk_factor = np.maximum(meter.totals / meter.totals[0], 1).tolist()
-            self._costs[job_id] = self._history[_list_keys(booking.job)[0]] = ReadCost(disk_factor, link_factor)
-            for key in _list_keys(booking.job)[1:]:
-                self._add_sample(key, self._costs[job_id], duration / booking.job.time_limit)
+            cost, (own_key, *group_keys) = ReadCost(disk_factor, link_factor), _list_keys(job)
+            self._ended_keys.discard(_get_job_key(job_id))
+            for key in (_get_job_key(job_id), own_key):
+                self._set_cost(key, cost)
+            for key in group_keys:
+                self._add_sample(key, cost, duration / job.time_limit)
 
-    def _add_sample(self, key: _HistoryKey, cost: ReadCost, weight: float) -> None:
+    def _add_sample(self, key: str, cost: ReadCost, weight: float) -> None:
         """The mean rises faster than it falls."""
-        pairs = zip(self._history.get(key, cost), cost, strict=True)
+        pairs = zip(self._costs.get(key, cost), cost, strict=True)
         steps = ((old, new - old, _RISE_WEIGHT if new > old else _FALL_WEIGHT) for old, new in pairs)
-        self._history[key] = ReadCost(*(old + min(weight * factor, 1) * step for old, step, factor in steps))
+        self._set_cost(key, ReadCost(*(old + min(weight * factor, 1) * step for old, step, factor in steps)))
+
+    def _set_cost(self, key: str, cost: ReadCost) -> None:
+        self._costs[key], record = cost, self._records.get(key)
+        if record and np.allclose((record.disk_factor, record.link_factor), cost, rtol=_SAVED_TOLERANCE):
+            return
+        self._context.apply(MeasuredCost(key, *cost, self._has_starved(key)))
+        if len(self._records) > _MAX_HISTORY_LENGTH:
+            self._ended_keys.add(next(iter(self._records)))
+        for ended_key in sorted(self._ended_keys):
+            self._context.remove_record(MeasuredCost, ended_key)
+            del self._costs[ended_key]
+        self._ended_keys.clear()
+
+    def _has_starved(self, key: str) -> bool:
+        return key in self._records and self._records[key].has_starved
 
     def record_starvation(self, job: Job) -> None:
-        if job.job_id in self._costs:
-            self._starved_keys.add(_list_keys(job)[0])
+        if cost := self.get_measured_cost(job):
+            self._costs[key := _list_keys(job)[0]] = cost
+            self._context.apply(MeasuredCost(key, *cost, has_starved=True))
 
     def record_end(self, job: Job) -> None:
+        """An observer of the state calls this, so the job's record is removed later."""
         self._meters.pop(job.job_id, None)
-        self._costs.pop(job.job_id, None)
-        while len(self._history) > _MAX_HISTORY_LENGTH:
-            del self._history[key := next(iter(self._history))]
-            self._starved_keys.discard(key)
+        if self.get_measured_cost(job):
+            self._ended_keys.add(_get_job_key(job.job_id))
+
+    def compute_spare_disk_count(self, job_id: int, site: str, bookings: Iterable[Booking]) -> float:
+        """Return the disk time that no other running job holds, including the reserve for a host's failure."""
+        plans = (each.plan for each in bookings if each.started_at is not None and each.job.job_id != job_id)
+        return self._forecast.count_working_disks(site) - sum(plan.disk_counts.get(site, 0) for plan in plans)
 
     def _compute_disk_counts(self, proposal: Proposal, worker_count: int, rate: float) -> dict[str, float]:
         total_size = sum(use.size for use in proposal.uses.values()) or 1
@@ -107,7 +157,7 @@ class CostModel:
     def compute_deliverable_rate(self, proposal: Proposal) -> float:
         """Return less than the job's rate if its command has starved before, and needs more than all disks give."""
         job = proposal.job
-        if _list_keys(job)[0] not in self._starved_keys or job.spec.files_per_task:
+        if not self._has_starved(_list_keys(job)[0]) or job.spec.files_per_task:
             return job.rate
         counts = self._compute_disk_counts(proposal, proposal.job_input.worker_count, job.rate)
         fractions = (self._forecast.forecast_disk_count(site) / count for site, count in counts.items() if count)
