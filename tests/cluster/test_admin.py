@@ -58,7 +58,10 @@ def verify_files(paths):
 
 def test_status_reports_a_dead_server_until_serve_starts_it_without_a_name(testbed, run_costage):
     def list_warnings():
-        return json.loads(run_costage("admin status --json"))["warnings"]
+        result = testbed.run_command("east", ["costage", "admin", "status", "--json"], timeout=TIMEOUT)
+        warnings = json.loads(result.stdout)["warnings"]
+        assert result.returncode == bool(warnings)
+        return warnings
 
     assert "6/6" in run_costage("admin status")
     testbed.faults.kill_process("server-east-5")
@@ -87,13 +90,55 @@ def test_tokens_decide_on_a_host_without_keys(testbed, run_costage, tmp_path):
     assert "broker epoch" in run_costage("admin status", env=build_environment("operator --admin"))
     user = build_environment("carol")
     assert "carol" in run_costage("whoami", env=user)
-    for command in ("status", "drain server-east-0", "resume server-east-0", "quota carol --share 9", "priority 1 9"):
+    for command in (
+        "status",
+        "drain server-east-0",
+        "resume server-east-0",
+        "quota carol --share 9",
+        "priority 1 9",
+        "ban demo",
+    ):
         assert "administrator" in run_costage(f"admin {command}", 1, env=user)
     assert "token.key" in run_costage("admin token carol --admin", 2, env=user)
     run_costage("put ca.pem /outputs/carol/a", 1, env=build_environment("carol --scope storage.read:/"))
     run_costage("put ca.pem /outputs/carol/a", env=user)
     (row,) = json.loads(run_costage("admin quota carol --json"))
     assert row["output_size"] == (tmp_path / "ca.pem").stat().st_size
+
+
+def read_log_entries(testbed, role, action):
+    texts = (Path(process.log).read_text() for process in testbed.list_processes(role))
+    return [json.loads(line) for text in texts for line in text.splitlines() if f'"action": "{action}"' in line]
+
+
+def test_ban_cancels_jobs_and_refuses_tokens_until_it_is_lifted(testbed, run_costage):
+    archive_dataset(testbed, "ban", 1)
+    job_ids = [run_costage("submit /data/ban --rate 1MB/s --time 1h -- sleep 600").strip() for _ in range(2)]
+    assert "cancelled 2 jobs" in run_costage("admin ban demo --reason 'leaked token'")
+    run_costage("admin quota demo --share 1")
+    assert "leaked token" in run_costage("admin ban")
+    for command in ("cat /data/ban/0", "submit /data/ban -- true"):
+        assert "demo is banned: leaked token" in run_costage(command, 1, site="west")
+    run_costage("ls /data/ban", user="limited")
+    assert "cannot be banned" in run_costage("admin ban admin", 2)
+    run_costage("admin ban demo --lift")
+    assert all(json.loads(run_costage(f"status {job_id} --json"))["state"] == "cancelled" for job_id in job_ids)
+    reasons = {entry["parameters"]["reason"] for entry in read_log_entries(testbed, "broker", "SetBan")}
+    assert reasons == {"leaked token", ""}
+
+
+def test_each_deletion_is_logged(testbed, run_costage):
+    path = "/outputs/demo/logged"
+    testbed.run_function("east", write_outputs, [path, path])
+    run_costage(f"rm {path}")
+    entries = [entry for entry in read_log_entries(testbed, "broker", "delete_output") if entry["path"] == path]
+    assert [entry["message"].partition(": ")[2] for entry in entries] == ["demo has replaced it", "demo has removed it"]
+    content_ids = {entry["content_id"] for entry in entries}
+    replicas = read_log_entries(testbed, "broker", "delete_replicas")
+    assert sum(len(content_ids.intersection(entry["content_ids"])) for entry in replicas) == 4
+    wait_until(
+        lambda: all(each in str(read_log_entries(testbed, "blockserver", "delete_pieces")) for each in content_ids)
+    )
 
 
 def test_priority_orders_the_queue(testbed, run_costage, tmp_path):

@@ -41,7 +41,7 @@ class Deployment:
     def run_admin(self, command_line):
         exit_status = run_command_line(["admin", *shlex.split(command_line), "--config", str(self.config_path)])
         output = self._capsys.readouterr()
-        assert exit_status == 0, output.err
+        assert exit_status == (command_line == "status" and "warning" in output.out), output.err
         return output.out
 
     def save_config(self):

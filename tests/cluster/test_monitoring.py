@@ -1,7 +1,6 @@
 """The metrics and the status page, as Prometheus and a browser see them."""
 
-import os
-import shutil
+import re
 import ssl
 import subprocess
 import sys
@@ -15,6 +14,7 @@ import costage
 from costage.model.identity import Identity
 from costage.protocol import tls
 from costage.testbed import ArchiveFile, wait_until
+from tests.browser import open_browser
 from tests.programs import INTERFACE_TOPOLOGY, require_programs
 
 FILE_SIZE = 8 * 2**20
@@ -93,8 +93,16 @@ def test_metrics_describe_the_cluster(testbed):
     assert metrics["costage_jobs", "queued"] + metrics["costage_jobs", "admitted"] == 1
     assert metrics["costage_used_slots", "east"] == 2
     assert metrics["costage_recalls_total",] == 24
+    assert metrics["costage_recalled_bytes_total",] == FILE_SIZE // 24 * 24
     assert metrics["costage_cache_used_bytes", "east", "pinned"] > FILE_SIZE
     assert metrics["costage_cache_used_bytes", "pinned", "west"] == 0
+
+
+def test_alert_rules_use_only_exported_metrics(testbed):
+    rules = testbed.run_command("east", ["costage", "admin", "alert-rules"], check=True).stdout
+    assert (
+        set() < set(re.findall(r"costage_\w+", rules)) <= set(re.findall(r"# TYPE (\w+)", scrape_metrics(testbed)[0]))
+    )
 
 
 @require_programs("chromium", "chromedriver")
@@ -103,19 +111,11 @@ def test_browser_shows_the_status_page(testbed):
     testbed.faults.kill_process("server-archive-1")
 
     def read_page():
-        from selenium import webdriver
-
-        options = webdriver.ChromeOptions()
-        options.binary_location, options.accept_insecure_certs = shutil.which("chromium"), True
-        for argument in ["--headless", "--disable-background-networking", "--disable-component-update"]:
-            options.add_argument(argument)
-        if os.geteuid() == 0:
-            options.add_argument("--no-sandbox")
-        with webdriver.Chrome(options, webdriver.ChromeService(shutil.which("chromedriver"))) as browser:
+        with open_browser() as browser:
 
             def load_complete_page():
                 browser.get(url)
-                return all(browser.find_elements("css selector", each) for each in ("polyline", "#servers td"))
+                return all(browser.find_elements("css selector", each) for each in ("polyline", "#problems li"))
 
             wait_until(load_complete_page, timeout=60, interval=1)
             texts = {each.get_attribute("id"): each.text for each in browser.find_elements("tag name", "section")}
@@ -126,11 +126,29 @@ def test_browser_shows_the_status_page(testbed):
     assert running_bar["width"] > 20
     assert waiting_bar["x"] > running_bar["x"]
     assert "large" in texts["queue"] and "24 slots" in texts["queue"]
-    assert "reader" in texts["rates"] and "2 MB/s reserved" in texts["rates"]
+    assert re.search(r"reader demo east 2 MB/s [\d.]+ [kM]B/s \d+%", texts["rates"])
     assert "2 of 24" in texts["sites"]
     assert "archive → east" in texts["links"]
-    assert "server-archive-1" in texts["servers"]
+    assert "server-archive-1" in texts["problems"]
     assert MARKUP_CARTRIDGE in texts["drives"] and image_count == 0
+
+
+def test_metrics_count_cache_hits_and_every_file_that_waits_for_tape(testbed):
+    def run_jobs(dataset, count):
+        for _ in range(count):
+            assert costage.Client().submit(dataset, ["true"], site="west", rate="1MB/s").wait(60).state == "completed"
+
+    testbed.archive_files(ArchiveFile(f"/data/cold/{index}", 1000, f"cold{index % 2}") for index in range(56))
+    for mover in testbed.config.movers:
+        testbed.faults.fail_drive(mover.name, stalled=True)
+    jobs = testbed.start_function("west", run_jobs, "/data/cold", 2)
+    wait_until(lambda: scrape_metrics(testbed)[1]["costage_pending_recalls",] == 56)
+    for mover in testbed.config.movers:
+        testbed.faults.repair_drive(mover.name)
+    jobs.wait_for_result(90)
+    _, metrics = scrape_metrics(testbed)
+    assert (metrics["costage_cached_input_bytes_total",], metrics["costage_input_bytes_total",]) == (56_000, 112_000)
+    assert metrics["costage_pending_recalls",] == 0
 
 
 def test_metrics_outlast_the_brokers(testbed):

@@ -1,5 +1,6 @@
 """The configuration file, and the operator commands that need no running cluster."""
 
+import datetime
 import os
 import re
 import shlex
@@ -13,6 +14,8 @@ from costage.agent.compute.local import LocalOptions
 from costage.agent.compute.slurm import SlurmOptions
 from costage.cli.main import run_command_line
 from costage.model import config
+from costage.protocol import pki
+from costage.protocol.capabilities import Claims, load_authority
 from costage.protocol.tokens import TokenVerifier
 from tests.programs import require_programs
 
@@ -35,6 +38,28 @@ def edit_config(old, new):
     text = Path("costage.toml").read_text()
     assert old in text
     Path("costage.toml").write_text(text.replace(old, new))
+
+
+def test_check_reports_an_expired_authority_also_after_a_reissue(run_costage, monkeypatch):
+    Path("security/ca.pem").unlink()
+    with monkeypatch.context() as patch:
+        patch.setattr(pki, "CERTIFICATE_LIFETIME", datetime.timedelta(hours=-1))
+        run_costage("admin init")
+    run_costage("admin init")
+    assert re.search("ca.pem expired .* rotate-keys", run_costage("admin check", 1))
+
+
+def test_each_step_of_two_rotations_is_repeatable_and_trusts_the_previous_step(run_costage):
+    for step in 2 * ("prepare", "activate", "retire"):
+        token, grant = run_costage("admin token alice").strip(), load_authority("security").issue_grant("alice", 1)
+        for _ in range(1 if step == "retire" else 2):
+            run_costage(f"admin rotate-keys {step} --force")
+        assert TokenVerifier("security").verify_token(token).user == "alice"
+        load_authority("security").check_grant(Claims("alice", 0), 1, grant)
+        run_costage("admin check")
+    assert Path("security/capability.key").stat().st_size == 64
+    log = Path("security/admin.log").read_text()
+    assert token not in log and log.count('"user": "alice"') == 6
 
 
 def test_example_is_valid_also_as_windows_saves_it(run_costage):

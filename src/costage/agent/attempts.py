@@ -27,6 +27,8 @@ class AttemptGate:
         self._handler = handler
 
     async def handle_request(self, identity: Identity, request: Request[Any]) -> Any:
+        if not isinstance(request, BrokerRequest):
+            self._state.check_ban(identity)
         if identity.job_id is not None and not isinstance(request, BrokerRequest):
             return await self._handle_local_request(identity, request)
         if isinstance(request, FinishTask) and is_attempt_running(self._state, identity):
@@ -52,7 +54,8 @@ class AttemptGate:
             await self._follower.synchronize(PEER_TIMEOUT)
 
     async def check_attempt(self, identity: Identity) -> None:
-        """Raise if `identity` is that of an ended attempt."""
+        """Raise if `identity` is that of an ended attempt or of a banned user."""
+        self._state.check_ban(identity)
         if not (identity.job_id is None or is_attempt_running(self._state, identity) or self._has_seen_end(identity)):
             await self._follower.synchronize(PEER_TIMEOUT)
         require_running_attempt(self._state, identity)

@@ -16,6 +16,7 @@ from costage.agent.compute.runner import JobRunner
 from costage.agent.leases import LeaseKeeper
 from costage.agent.lookups import PEER_TIMEOUT, LookupService
 from costage.agent.monitoring.routes import Monitor
+from costage.agent.monitoring.telemetry import SiteMeter
 from costage.agent.reporter import Reporter
 from costage.agent.storage.deputies import MultiSiteReconciler
 from costage.agent.storage.driver import StorageDriver
@@ -27,7 +28,7 @@ from costage.model.jobs import JobKind, JobState
 from costage.protocol import admin_api, job_api, stage_api, tape_api, upload_api, user_api
 from costage.protocol.capabilities import RequestClass, load_authority
 from costage.protocol.conditions import Revision
-from costage.protocol.monitoring_api import GetSiteTelemetry
+from costage.protocol.monitoring_api import GetHealth, GetSiteTelemetry
 from costage.protocol.mover_api import AllocateSendRates
 from costage.protocol.rpc_async import BrokerClient
 from costage.protocol.rpc_base import BrokerRequest, GetIdentity, GetRevision, ReplyT, Request, list_request_types
@@ -91,9 +92,8 @@ class AgentService:
         )
         uploads = self._uploads = UploadIssuer(config, follower, self._output_pool)
         gate = AttemptGate(follower, self._jobs, self._handle_request)
-        self._monitor = Monitor(
-            config, follower.peers.client, self._broker, self._reconciler, self._jobs.job_rates, gate
-        )
+        self._meter = SiteMeter(config, process, self._reconciler, self._jobs.job_rates)
+        monitor = Monitor(lambda: self._jobs.config, follower, self._broker, gate)
         self._follower = follower
         self._handlers: dict[type, RequestHandler] = {
             **dict.fromkeys(_list_broker_requests(), lambda identity, request: self._forward_request(request)),
@@ -102,9 +102,10 @@ class AgentService:
             job_api.GetJob: self._get_job,
             job_api.ReleaseReservation: self._release_reservation,
             AllocateSendRates: self._storage.allocate_send_rates,
+            GetHealth: monitor.get_health,
             GetIdentity: lambda identity, request: asyncio.sleep(0, identity),
             GetRevision: self._fetch_revision,
-            GetSiteTelemetry: self._monitor.get_telemetry,
+            GetSiteTelemetry: self._meter.get_telemetry,
             user_api.StatPath: lookups.stat_path,
             user_api.ListDirectory: lookups.list_directory,
             user_api.LocateFiles: lookups.locate_files,
@@ -116,7 +117,7 @@ class AgentService:
             upload_api.OpenUpload: functools.partial(uploads.open_upload, forward=self._forward_request),
         }
         self._server = RpcServer(security_directory, self._handlers, gate.handle_request, self._get_revision)
-        self._server.application.add_routes([*self._monitor.routes, *follower.routes])
+        self._server.application.add_routes([*monitor.routes, *follower.routes])
 
     def _get_revision(self) -> Revision | None:
         """The reply to each report renews it, so a client's first change needs no further round trip to the broker."""
@@ -151,7 +152,7 @@ class AgentService:
                     self._jobs,
                     self._storage,
                     self._reporter,
-                    self._monitor,
+                    self._meter,
                     self._uploads,
                     self._leases,
                 ):
@@ -162,7 +163,7 @@ class AgentService:
 
     async def _handle_request(self, identity: Identity, request: Request[Any]) -> Any:
         if isinstance(request, WatchReservation):
-            self._monitor.record_progress(identity, request)
+            self._meter.record_progress(identity, request)
         return await self._handlers[type(request)](identity, request)
 
     async def _forward_request(self, request: Request[ReplyT]) -> ReplyT:

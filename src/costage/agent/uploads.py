@@ -6,7 +6,6 @@ import functools
 import itertools
 import time
 from collections.abc import Awaitable, Callable, Coroutine
-from pathlib import Path
 from typing import Any
 
 from msgspec.structs import replace
@@ -21,8 +20,7 @@ from costage.model.records import FileLocation, Output, ReplicaLocation, UploadM
 from costage.model.striping.geometry import Layout, get_block_extent
 from costage.model.striping.tags import TaggedBlock, tag_block
 from costage.protocol.block import PieceKey
-from costage.protocol.capabilities import CapabilityAuthority, Claims, RequestClass
-from costage.protocol.tls import CAPABILITY_KEY_FILE
+from costage.protocol.capabilities import Claims, RequestClass, load_authority, load_cluster_keys
 from costage.protocol.upload_api import (
     CheckOutputName,
     OpenUpload,
@@ -49,8 +47,8 @@ class UploadIssuer:
         self._config = config
         self._follower = follower
         self._servers = ServerIndex(follower.state)
-        self._key = Path(config.security_directory, CAPABILITY_KEY_FILE).read_bytes()
-        self._authority = CapabilityAuthority(self._key)
+        self._key = load_cluster_keys(config.security_directory).content_key
+        self._authority = load_authority(config.security_directory)
 
     async def run_forever(self) -> None:
         """Keep the connections of the next small outputs open, since opening one takes two round trips."""

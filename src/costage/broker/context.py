@@ -11,7 +11,7 @@ from costage.model.config import ClusterConfig
 from costage.model.identity import Identity
 from costage.model.jobs import Job
 from costage.model.placement import ServerIndex
-from costage.model.records import FileInfo, Removal, RemovedContent, Replica, ReplicaState, Upload, UserPolicy
+from costage.model.records import FileInfo, Output, Removal, RemovedContent, Replica, ReplicaState, Upload, UserPolicy
 from costage.model.state import Change, ClusterState
 from costage.model.striping.geometry import Layout
 from costage.protocol.service_api import REPORT_INTERVAL, AgentReport
@@ -70,6 +70,7 @@ class BrokerContext:
         self.output_scan_cursors: dict[int, str] = {}
         """By the id of a requeued job, the last path that was searched for the files of earlier attempts."""
         self.changes: list[Change] = []
+        self.record_output_deletion: Callable[[Output, str], None] = lambda output, cause: None
         self.is_read_only = False
         self.unsaved_environments: dict[bytes, bytes] = {}
         """The etcd entries to commit with `changes`."""

@@ -1,8 +1,11 @@
 """The broker's state machine: requests and the time go in, replies and state changes come out."""
 
 from collections import Counter
+from collections.abc import Sequence
 from functools import partial
 from typing import Any, TypeVar
+
+from msgspec.structs import replace
 
 from costage.broker.context import Handlers
 from costage.broker.indexes import StateIndexes
@@ -31,11 +34,13 @@ from costage.model.attempts import require_running_attempt
 from costage.model.config import ClusterConfig
 from costage.model.errors import UsageError
 from costage.model.identity import Identity
+from costage.model.records import UserPolicy
 from costage.model.state import Change, ClusterState
 from costage.protocol.admin_api import (
     ClusterStatus,
     ContinueDrain,
     GetClusterStatus,
+    SetBan,
     SetDraining,
     SetMaintenance,
     SetUserPolicy,
@@ -63,11 +68,12 @@ class BrokerCore:
         content_key: bytes,
         now: float,
         indexes: StateIndexes | None = None,
+        encryption_keys: Sequence[bytes] = (),
     ) -> None:
         indexes = indexes or StateIndexes(config, state, namespace, now)
         indexes.begin_term(now)
         self.context = context = indexes.context
-        context.environment_cipher = EnvironmentCipher(content_key)
+        context.environment_cipher = EnvironmentCipher(content_key, encryption_keys)
         self.guard = RequestGuard(context, content_key)
         self._servers = ServerMonitor(context)
         self._layouts = LayoutManager(context)
@@ -82,7 +88,7 @@ class BrokerCore:
         self._tasks = TaskOutputs(context, names, self._uploads)
         self.scheduler = Scheduler(indexes, now)
         self._drains = DrainMonitor(context, self._layouts, self._restripes, self.scheduler.best_effort.copy_replicas)
-        self._overview = OverviewBuilder(context, indexes.replicas, self._repairer)
+        self._overview = OverviewBuilder(indexes, self._repairer, self.scheduler.find_needed_files)
         self.catalog_changes = CatalogChanges(context, indexes.tape, self.scheduler.abandon_inputs)
         self._seal_waits = SealWaits(context)
         self._progress = JobProgressViews(context, self.scheduler.handlers)
@@ -100,6 +106,7 @@ class BrokerCore:
             GetOverview: self._overview.get_overview,
             GetQuota: partial(get_quota, context),
             GetRevision: lambda now, identity, request: self.guard.tracker.get_revision(now),
+            SetBan: self._set_ban,
             SetDraining: self._drains.set_draining,
             SetMaintenance: self._maintenance.set_maintenance,
             SetUserPolicy: self._set_user_policy,
@@ -107,6 +114,7 @@ class BrokerCore:
 
     def receive_request(self, now: float, identity: Identity, request: BrokerRequest[ReplyT]) -> ReplyT:
         """Handle a request from the network, which may be a late or a repeated copy."""
+        self.context.state.check_ban(identity)
         require_running_attempt(self.context.state, identity)
         return self.guard.call_handler(self.handle_request, now, identity, request)
 
@@ -161,7 +169,13 @@ class BrokerCore:
         identity.require_admin()
         if not 0 < request.policy.share < float("inf"):
             raise UsageError(f"invalid share {request.policy.share}: expected a positive number")
-        self.context.apply(request.policy)
+        ban_reason = self.context.get_user_policy(request.policy.user).ban_reason
+        self.context.apply(replace(request.policy, ban_reason=ban_reason))
+
+    def _set_ban(self, now: float, identity: Identity, request: SetBan) -> None:
+        identity.require_admin()
+        policy = self.context.state.user_policies.get(request.user) or UserPolicy(request.user)
+        self.context.apply(replace(policy, ban_reason=request.reason))
 
     def _get_cluster_status(self, now: float, identity: Identity, request: GetClusterStatus) -> ClusterStatus:
         identity.require_admin()

@@ -8,6 +8,7 @@ import weakref
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from typing import Any
 
+from costage.broker.audit import AuditLog, write_entries
 from costage.broker.core import BrokerCore
 from costage.broker.request_gate import RequestGate
 from costage.model.errors import CostageError, NotLeaderError, UnavailableError
@@ -41,6 +42,7 @@ class CoreRunner:
         self.follower = follower
         self.get_time = get_time
         self._writer = writer
+        self._audit_log = AuditLog(core.context)
         self._gate = RequestGate()
         self._next_busy_tick_time = 0.0
         self._has_changes = asyncio.Event()
@@ -119,7 +121,10 @@ class CoreRunner:
     def _call_core(self, identity: Identity, request: BrokerRequest[Any]) -> Any:
         change_count = len(self.core.context.changes)
         try:
-            return self.core.receive_request(self.get_time(), identity, request)
+            reply = self.core.receive_request(self.get_time(), identity, request)
+            if len(self.core.context.changes) > change_count:
+                self._audit_log.record_request(identity, request)
+            return reply
         except Exception as error:
             if not isinstance(error, CostageError) and len(self.core.context.changes) > change_count:
                 # Half of a request's changes must not commit.
@@ -146,7 +151,9 @@ class CoreRunner:
                 now = self.get_time()
                 if (changes := self.core.take_changes()) or now - self.follower.state.time > IDLE_COMMIT_INTERVAL:
                     self._started_count += 1
+                    audit_entries = self._audit_log.take_entries()
                     await commit_changes(changes, now)
+                    write_entries(audit_entries)
                     self._committed_count += 1
                     self._notify_waiters(change.job_id for change in changes if isinstance(change, JobStatus))
                     continue

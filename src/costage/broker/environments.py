@@ -50,6 +50,9 @@ class EnvironmentCollector:
             await asyncio.sleep(_CHECK_INTERVAL)
             try:
                 if (now := self._runner.get_time()) - scanned_at > _FULL_CHECK_INTERVAL:
+                    if (cipher := self._context.environment_cipher).is_rotating:
+                        entries = await scan_environments(self._follower.etcd)
+                        await self._writer.write_entries(await asyncio.to_thread(cipher.reencrypt_entries, entries))
                     await self._migrate_environments()
                     self._unchecked_keys.update(await scan_environments(self._follower.etcd, keys_only=True))
                     await remove_unused_snapshots(self._runner)

@@ -7,6 +7,7 @@ import time
 from pathlib import Path
 from typing import Any
 
+from costage.broker.audit import describe_request, write_entries
 from costage.broker.core_runner import CoreRunner
 from costage.broker.election import Election
 from costage.broker.indexes import StateIndexes
@@ -60,7 +61,9 @@ class BrokerService:
             case StageSegment():
                 return await stage_segment(runner, identity, request)
             case CommitSegments():
-                return await commit_segments(runner, identity, request)
+                reply = await commit_segments(runner, identity, request)
+                write_entries([describe_request(identity, request)])
+                return reply
         return await runner.handle_request(identity, request)
 
     def get_revision(self) -> Revision | None:

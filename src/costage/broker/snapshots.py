@@ -28,4 +28,5 @@ async def remove_unused_snapshots(runner: CoreRunner) -> None:
         for output in outputs:
             if output.owner == owner and output.path not in used_paths and namespace.get_output(output.path) == output:
                 runner.apply_changes([Removal("Output", output.path)])
+                runner.core.context.record_output_deletion(output, "no job can use this snapshot again")
                 runner.core.context.delete_replicas(output.file_id)

@@ -15,7 +15,7 @@ from costage.broker.recovery.search import run_recovery
 from costage.broker.tape.clock import LeaderClock, extend_recall_windows
 from costage.model.jobs import JobState, JobStatus
 from costage.model.state import Change
-from costage.protocol.tls import CAPABILITY_KEY_FILE
+from costage.protocol.capabilities import load_cluster_keys
 from costage.store.follower import StateFollower
 from costage.store.log import HEARTBEAT_INTERVAL
 from costage.store.log_writer import LogWriter
@@ -40,7 +40,7 @@ class Term:
         self._election = election
         self._writer = writer
         self._leader_clock = clock
-        self._content_key = Path(config.security_directory, CAPABILITY_KEY_FILE).read_bytes()
+        self._content_key, self._signing_keys = load_cluster_keys(config.security_directory)
         self._tasks = asyncio.TaskGroup()
         self._checkpoint_task: asyncio.Task[None] | None = None
         self._lease_event = asyncio.Event()
@@ -111,7 +111,13 @@ class Term:
         observers = list(state.observers)
         try:
             core = BrokerCore(
-                self._config, state, follower.namespace, self._content_key, self._get_time(), self._indexes
+                self._config,
+                state,
+                follower.namespace,
+                self._content_key,
+                self._get_time(),
+                self._indexes,
+                self._signing_keys,
             )
             self.runner = CoreRunner(core, follower, self._writer, self._get_time)
             follower.handle_commit()

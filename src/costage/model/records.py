@@ -335,6 +335,8 @@ class UserPolicy(Record, frozen=True):
     output_quota: int | None = None
     recall_quota: int | None = None
     """Bytes per recall window."""
+    ban_reason: str = ""
+    """Unless it is empty, every request of the user is refused."""
 
 
 class Removal(Record, frozen=True):

@@ -5,6 +5,7 @@ from typing import Any
 
 import msgspec
 
+from costage.model.errors import AccessDeniedError
 from costage.model.file_table import FileTable
 from costage.model.identity import Identity
 from costage.model.jobs import Job, JobPlan, JobStatus, RecallCharge, TaskGrant
@@ -190,6 +191,10 @@ class ClusterState:
             identity = msgspec.structs.replace(identity, groups=job.groups)
         records = filter(None, map(self.shared_paths.get, identity.list_grantees()))
         return msgspec.structs.replace(identity, shared_paths=tuple(path for each in records for path in each.paths))
+
+    def check_ban(self, identity: Identity) -> None:
+        if not identity.is_service and (policy := self.user_policies.get(identity.user)) and policy.ban_reason:
+            raise AccessDeniedError(f"access denied: {identity.user} is banned: {policy.ban_reason}")
 
     def apply_delta(self, delta: Delta) -> None:
         self.sequence, self.epoch, self.time = delta.sequence, delta.epoch, delta.time

@@ -97,5 +97,15 @@ class SetUserPolicy(ChangeRequest[None], frozen=True):
         return [f"user {self.policy.user}"]
 
 
+class SetBan(ChangeRequest[None], frozen=True):
+    """An empty `reason` ends the ban."""
+
+    user: str
+    reason: str
+
+    def list_subjects(self) -> list[str]:
+        return [f"user {self.user}"]
+
+
 class SetJobPriority(JobChangeRequest[JobView], frozen=True):
     priority: int

@@ -10,6 +10,7 @@ import math
 import struct
 from collections.abc import Iterable
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 
@@ -72,10 +73,12 @@ def select_write_grant(grants: bytes, generation: int) -> bytes:
 class CapabilityAuthority:
     """Issues and checks capabilities and grants."""
 
-    def __init__(self, key: bytes) -> None:
+    def __init__(self, key: bytes, *other_keys: bytes) -> None:
+        """During a rotation, what `other_keys` have signed is accepted too."""
         if len(key) != KEY_SIZE:
             raise UsageError(f"{CAPABILITY_KEY_FILE} has {len(key)} bytes: expected {KEY_SIZE}")
         self._key = key
+        self._trusted = (self, *map(CapabilityAuthority, other_keys))
 
     def issue_capability(self, claims: Claims) -> Capability:
         encoded_claims = msgspec.msgpack.encode(claims)
@@ -102,13 +105,15 @@ class CapabilityAuthority:
 
     def check_proof(self, encoded_claims: bytes, proof: bytes, server_name: str, challenge: bytes) -> Claims:
         """Return the authenticated claims. The caller checks their expiry, at each request."""
-        if not hmac.compare_digest(proof, compute_proof(self._compute_secret(encoded_claims), server_name, challenge)):
+        secrets = (authority._compute_secret(encoded_claims) for authority in self._trusted)
+        if not any(hmac.compare_digest(proof, compute_proof(secret, server_name, challenge)) for secret in secrets):
             raise AuthenticationError(f"the capability is not valid for block server {server_name}")
         return msgspec.msgpack.decode(encoded_claims, type=Claims)
 
     def check_grant(self, claims: Claims, content_id: int, grant: bytes) -> None:
-        if claims.is_service or hmac.compare_digest(grant, self.issue_grant(claims.user, content_id)):
-            return
+        for authority in self._trusted:
+            if claims.is_service or hmac.compare_digest(grant, authority.issue_grant(claims.user, content_id)):
+                return
         raise AccessDeniedError(f"user {claims.user!r} has no read grant for content {content_id:016x}")
 
     def check_write_grant(self, claims: Claims, key: PieceKey, grant: bytes, block_count: int) -> None:
@@ -116,7 +121,8 @@ class CapabilityAuthority:
         if claims.is_service:
             return
         granted_count, _ = _WRITE_GRANT.unpack(grant)
-        if not hmac.compare_digest(grant, self._compute_write_grant(claims.user, key, granted_count)):
+        grants = (authority._compute_write_grant(claims.user, key, granted_count) for authority in self._trusted)
+        if not any(hmac.compare_digest(grant, expected) for expected in grants):
             raise AccessDeniedError(f"user {claims.user!r} has no write grant for piece {key}")
         if block_count > granted_count:
             raise AccessDeniedError(f"the write to piece {key} exceeds the granted {granted_count} blocks")
@@ -129,5 +135,21 @@ class CapabilityAuthority:
         return hmac.digest(self._key, b"capability 1 " + encoded_claims, "sha256")
 
 
+class ClusterKeys(NamedTuple):
+    content_key: bytes
+    """Derives the ids of outputs, which their pieces store, so no rotation changes it."""
+    signing_keys: list[bytes]
+    """The first one signs and encrypts; all of them verify and decrypt."""
+
+
+def load_cluster_keys(security_directory: str | Path) -> ClusterKeys:
+    """The file has the content key, and then the signing keys. Until the first rotation, one key is both."""
+    content = Path(security_directory, CAPABILITY_KEY_FILE).read_bytes()
+    if not content or len(content) % KEY_SIZE:
+        raise UsageError(f"{CAPABILITY_KEY_FILE} has {len(content)} bytes: expected a multiple of {KEY_SIZE}")
+    keys = [content[offset : offset + KEY_SIZE] for offset in range(0, len(content), KEY_SIZE)]
+    return ClusterKeys(keys[0], keys[1:] or keys)
+
+
 def load_authority(security_directory: str | Path) -> CapabilityAuthority:
-    return CapabilityAuthority(Path(security_directory, CAPABILITY_KEY_FILE).read_bytes())
+    return CapabilityAuthority(*load_cluster_keys(security_directory).signing_keys)

@@ -2,6 +2,7 @@
 
 import datetime
 import ipaddress
+import re
 import secrets
 from collections.abc import Iterable
 from pathlib import Path
@@ -17,6 +18,7 @@ from costage.model.errors import UsageError
 from costage.protocol import tls
 
 CERTIFICATE_LIFETIME = datetime.timedelta(days=3650)
+_EXPIRY_MARGIN = datetime.timedelta(days=30)
 _CA_NAME = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, "costage cluster CA")])
 _SERVICE_NAME = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, "costage-service")])
 
@@ -55,14 +57,37 @@ def create_security_directory(directory: str | Path, hosts: Iterable[str]) -> No
         write_file(directory / tls.CAPABILITY_KEY_FILE, secrets.token_bytes(32), 0o600)
 
 
-def load_private_key(path: Path) -> ec.EllipticCurvePrivateKey:
+def load_private_keys(path: Path) -> list[ec.EllipticCurvePrivateKey]:
+    """During a rotation a file has two keys, of which the first one signs."""
     try:
-        key = serialization.load_pem_private_key(path.read_bytes(), password=None)
+        blocks = re.split(rb"(?<=-----\n)(?=-----BEGIN)", path.read_bytes())
+        keys = [serialization.load_pem_private_key(block, password=None) for block in blocks]
     except (OSError, ValueError) as error:
         raise UsageError(f"cannot load the private key {path}: {error}") from None
-    if not isinstance(key, ec.EllipticCurvePrivateKey):
+    curve_keys = [key for key in keys if isinstance(key, ec.EllipticCurvePrivateKey)]
+    if len(curve_keys) < len(keys):
         raise UsageError(f"{path} is not an elliptic curve private key")
-    return key
+    return curve_keys
+
+
+def load_private_key(path: Path) -> ec.EllipticCurvePrivateKey:
+    return load_private_keys(path)[0]
+
+
+def list_expiring_certificates(directory: str | Path) -> list[str]:
+    """Return a message for the signing authority and for the service certificate if it expires soon."""
+    messages = []
+    for name, command in ((tls.CA_CERTIFICATE_FILE, "rotate-keys"), (tls.SERVICE_CERTIFICATE_FILE, "init")):
+        path = Path(directory, name)
+        try:
+            expires_at = x509.load_pem_x509_certificate(path.read_bytes()).not_valid_after_utc
+        except (OSError, ValueError) as error:
+            messages.append(f"cannot load {path}: {getattr(error, 'strerror', error)}")
+            continue
+        if expires_at < (now := datetime.datetime.now(datetime.UTC)) + _EXPIRY_MARGIN:
+            verb = "expired" if expires_at < now else "expires"
+            messages.append(f"{path} {verb} on {expires_at:%Y-%m-%d}: run `costage admin {command}`")
+    return messages
 
 
 def _ensure_private_key(path: Path) -> ec.EllipticCurvePrivateKey:

@@ -1,7 +1,9 @@
 """TLS contexts, and the names of the files in `security_directory`."""
 
+import contextlib
 import ssl
 from pathlib import Path
+from typing import Any
 
 from costage.model.errors import UsageError
 
@@ -13,6 +15,29 @@ SERVICE_KEY_FILE = "service.key"
 TOKEN_KEY_FILE = "token.key"
 CAPABILITY_KEY_FILE = "capability.key"
 ISSUERS_DIRECTORY = "issuers"
+
+
+class _ClientContext(ssl.SSLContext):
+    """Also trusts what is added to the file later, since a worker cannot restart when the authority is rotated."""
+
+    authority_path: Path
+    _file_version: tuple[int, int] | None = None
+
+    def load_authorities(self) -> None:
+        status = self.authority_path.stat()
+        if (version := (status.st_mtime_ns, status.st_size)) != self._file_version:
+            self.load_verify_locations(self.authority_path)
+            self._file_version = version
+
+    def wrap_socket(self, *arguments: Any, **options: Any) -> ssl.SSLSocket:
+        with contextlib.suppress(OSError):
+            self.load_authorities()
+        return super().wrap_socket(*arguments, **options)
+
+    def wrap_bio(self, *arguments: Any, **options: Any) -> ssl.SSLObject:
+        with contextlib.suppress(OSError):
+            self.load_authorities()
+        return super().wrap_bio(*arguments, **options)
 
 
 def _load_service_certificate(context: ssl.SSLContext, security_directory: str | Path) -> None:
@@ -31,15 +56,15 @@ def create_server_context(security_directory: str | Path) -> ssl.SSLContext:
 
 def create_client_context(security_directory: str | Path, *, with_certificate: bool = False) -> ssl.SSLContext:
     """Return a context that trusts only the cluster's CA. etcd requires `with_certificate`."""
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context = _ClientContext(ssl.PROTOCOL_TLS_CLIENT)
     # The CA signs only service certificates, and all services are equally trusted. A host name check would add
     # nothing, and every added server would need a new certificate.
     context.check_hostname = False
     # With OpenSSL 3.0, a handshake over the default group, X25519, takes five times the CPU time on both sides.
     context.set_ecdh_curve("prime256v1")
-    path = Path(security_directory, CA_CERTIFICATE_FILE)
+    path = context.authority_path = Path(security_directory, CA_CERTIFICATE_FILE).absolute()
     try:
-        context.load_verify_locations(path)
+        context.load_authorities()
     except OSError as error:
         raise UsageError(f"cannot load the CA certificate {path}: {error}") from None
     if with_certificate:

@@ -1,5 +1,6 @@
 """Issuing and verifying bearer tokens in the WLCG JWT profile."""
 
+import contextlib
 import datetime
 import functools
 import logging
@@ -14,7 +15,7 @@ import msgspec
 from costage.model.errors import AuthenticationError, UsageError
 from costage.model.identity import Identity, UserName, derive_user_name
 from costage.protocol import tls
-from costage.protocol.pki import load_private_key
+from costage.protocol.pki import load_private_key, load_private_keys
 from costage.protocol.token_discovery import split_task_token
 
 CLUSTER_ISSUER = "costage"
@@ -95,7 +96,8 @@ class TokenIssuer:
 
 class TokenVerifier:
     def __init__(self, security_directory: str | Path) -> None:
-        self._cluster_key = _convert_key(load_private_key(Path(security_directory, tls.TOKEN_KEY_FILE)).public_key())
+        private_keys = load_private_keys(Path(security_directory, tls.TOKEN_KEY_FILE))
+        self._cluster_keys = [_convert_key(key.public_key()) for key in private_keys]
         self._issuer_directory = Path(security_directory, tls.ISSUERS_DIRECTORY)
         self._issuer_files: dict[Path, _IssuerFile] = {}
         self._issuers: dict[str, tuple[_IssuerFile, jwt.PyJWKSet]] = {}
@@ -148,11 +150,17 @@ class TokenVerifier:
         """Verify the value of an HTTP `Authorization` header."""
         return self.verify_token(parse_bearer_header(authorization))
 
+    def _verify_cluster_signature(self, token: str) -> dict[str, Any]:
+        for key in self._cluster_keys[:-1]:
+            with contextlib.suppress(jwt.InvalidSignatureError):
+                return _verify_signature(token, key, ["ES256"], CLUSTER_AUDIENCE)
+        return _verify_signature(token, self._cluster_keys[-1], ["ES256"], CLUSTER_AUDIENCE)
+
     def _decode_token(self, token: str) -> tuple[Identity, _Claims]:
         """Check everything that does not depend on the time, so that the result can be cached."""
         issuer_name = jwt.decode(token, options={"verify_signature": False}).get("iss")
         if issuer_name == CLUSTER_ISSUER:
-            payload = _verify_signature(token, self._cluster_key, ["ES256"], CLUSTER_AUDIENCE)
+            payload = self._verify_cluster_signature(token)
             user, privileges = payload["sub"], (*payload["costage"], payload.get("costage_attempt", 0))
         elif issuer_name in self._issuers:
             issuer, key_set = self._issuers[issuer_name]

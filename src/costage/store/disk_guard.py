@@ -41,11 +41,13 @@ class DiskGuard:
 
     def __init__(self, directory: Path) -> None:
         self._directory = directory
+        self._lock_descriptor = -1
         self.writer_descriptors: tuple[int, ...] = ()
         """Each process that may write to the disk must hold these. The guard finishes when the last one has exited."""
 
     def wait_for_predecessor(self) -> None:
-        self._lock_descriptor = os.open(self._directory, os.O_RDONLY)
+        if self._lock_descriptor < 0:
+            self._lock_descriptor = os.open(self._directory, os.O_RDONLY)
         fcntl.flock(self._lock_descriptor, fcntl.LOCK_EX)
 
     def confirm_disk(self) -> bool:

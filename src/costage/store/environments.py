@@ -1,9 +1,9 @@
 """Jobs' environments, which may hold passwords. Each is encrypted, in its own etcd key, which no follower copies."""
 
+import contextlib
 import hmac
 import os
-from collections.abc import Mapping
-from pathlib import Path
+from collections.abc import Mapping, Sequence
 
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from costage.model.errors import IntegrityError
 from costage.model.jobs import Job, JobState, JobStatus
 from costage.model.paths import SNAPSHOT_VARIABLE
+from costage.protocol.capabilities import load_cluster_keys
 from costage.protocol.tls import CAPABILITY_KEY_FILE
 from costage.store.codec import decode_value, encode_value
 from costage.store.etcd import EtcdClient, RangeReply, get_prefix_end
@@ -37,10 +38,29 @@ def parse_job_id(key: bytes) -> int:
     return int(key.removeprefix(ENVIRONMENT_PREFIX).partition(b"-")[0])
 
 
+def _decrypt_value(ciphers: list[AESGCM], key: bytes, value: bytes) -> bytes | None:
+    for cipher in ciphers:
+        with contextlib.suppress(InvalidTag):
+            return cipher.decrypt(value[:_NONCE_SIZE], value[_NONCE_SIZE:], key)
+    return None
+
+
 class EnvironmentCipher:
-    def __init__(self, cluster_key: bytes) -> None:
-        self._cipher = AESGCM(hmac.digest(cluster_key, b"environment encryption", "sha256"))
-        self._digest_key = hmac.digest(cluster_key, b"environment digest", "sha256")
+    def __init__(self, content_key: bytes, encryption_keys: Sequence[bytes] = ()) -> None:
+        """The first of `encryption_keys`, by default `content_key`, encrypts."""
+        keys = encryption_keys or [content_key]
+        self._ciphers = [AESGCM(hmac.digest(key, b"environment encryption", "sha256")) for key in keys]
+        self._digest_key = hmac.digest(content_key, b"environment digest", "sha256")
+        self.is_rotating = len(keys) > 1
+
+    def _encrypt_value(self, key: bytes, data: bytes) -> bytes:
+        nonce = os.urandom(_NONCE_SIZE)
+        return nonce + self._ciphers[0].encrypt(nonce, data, key)
+
+    def reencrypt_entries(self, entries: Mapping[bytes, bytes]) -> dict[bytes, bytes]:
+        """Return a new value for each of the etcd `entries` that another key than the first has encrypted."""
+        contents = {key: _decrypt_value(self._ciphers[1:], key, value) for key, value in entries.items()}
+        return {key: self._encrypt_value(key, data) for key, data in contents.items() if data}
 
     def compute_digest(self, text: str) -> int:
         return int.from_bytes(hmac.digest(self._digest_key, text.encode(), "sha256")[:8])
@@ -53,20 +73,18 @@ class EnvironmentCipher:
         """Return the job without its environment, and the etcd entries to store before that job is committed."""
         if not (environment := job.spec.environment):
             return job, {}
-        key, nonce = get_environment_key(job), os.urandom(_NONCE_SIZE)
+        key = get_environment_key(job)
         digests = self.compute_digests(environment) if job.spec.name else {}
         job = replace(job, spec=replace(job.spec, environment={}), has_environment=True, environment_digests=digests)
         if (reference := environment.get(SNAPSHOT_VARIABLE, "")).startswith("/"):
             job = replace(job, snapshot_path=reference)
-        return job, {key: nonce + self._cipher.encrypt(nonce, encode_value(environment), key)}
+        return job, {key: self._encrypt_value(key, encode_value(environment))}
 
     def attach_environment(self, job: Job, value: bytes) -> Job:
-        try:
-            data = self._cipher.decrypt(value[:_NONCE_SIZE], value[_NONCE_SIZE:], get_environment_key(job))
-        except InvalidTag:
+        if not (data := _decrypt_value(self._ciphers, get_environment_key(job), value)):
             raise IntegrityError(
                 f"the environment of job {job.job_id} was encrypted with another {CAPABILITY_KEY_FILE}: submit it again"
-            ) from None
+            )
         return replace(job, spec=replace(job.spec, environment=decode_value(data, dict[str, str])))
 
 
@@ -79,7 +97,7 @@ async def fetch_environment(etcd: EtcdClient, security_directory: str, job: Job)
     entries = list((await etcd.call("kv/range", {"key": key, "serializable": True}, RangeReply)).kvs)
     if not (entries := entries or await etcd.scan(key, key + b"\0")):
         raise IntegrityError(f"etcd has lost the environment of job {job.job_id}: submit it again")
-    cipher = EnvironmentCipher(Path(security_directory, CAPABILITY_KEY_FILE).read_bytes())
+    cipher = EnvironmentCipher(*load_cluster_keys(security_directory))
     return cipher.attach_environment(job, entries[0].value)
 
 

@@ -13,6 +13,7 @@ from costage.protocol.tls import create_client_context
 from costage.store.hedging import Failover
 
 DEFAULT_TIMEOUT = 5.0
+BACKEND_QUOTA = 8 * 2**30
 MAX_REQUEST_SIZE = 64 * 2**20
 _HEDGE_DELAY = 0.5
 _SCAN_HEDGE_DELAY = 2.0
@@ -71,6 +72,8 @@ class StatusReply(msgspec.Struct, frozen=True, rename="camel"):
     leader: str = ""
     raft_index: int = 0
     is_learner: bool = False
+    db_size: int = 0
+    errors: tuple[str, ...] = ()
 
 
 class _Event(msgspec.Struct, frozen=True):

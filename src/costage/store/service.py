@@ -23,7 +23,7 @@ from costage.protocol import tls
 from costage.protocol.store_api import POSITION_PATH, Position
 from costage.store.codec import decode_value
 from costage.store.disk_guard import ROLLBACK_FLAG, DiskGuard
-from costage.store.etcd import MAX_REQUEST_SIZE, EtcdClient, RangeReply, TransactionReply, build_put
+from costage.store.etcd import BACKEND_QUOTA, MAX_REQUEST_SIZE, EtcdClient, RangeReply, TransactionReply, build_put
 from costage.store.etcd_install import find_etcd, read_version
 from costage.store.log import HEAD_KEY
 from costage.store.voting import MemberStatus, explain_unsafe_vote, read_disk_position
@@ -72,6 +72,8 @@ class MemberLauncher:
         self._disk_position = Position()
         self._is_voting = False
         self._has_etcd_failed = False
+        self._condition = "it waits for the other members, or catches up with them"
+        """What `admin status` shows."""
 
     def build_command(self, client_address: str) -> list[str]:
         security_directory = Path(self._config.security_directory)
@@ -89,7 +91,7 @@ class MemberLauncher:
             # The check would refuse to add a learner, which has no vote, while any member is down.
             "strict-reconfig-check": "false",
             "max-request-bytes": MAX_REQUEST_SIZE,
-            "quota-backend-bytes": 8 * 2**30,
+            "quota-backend-bytes": BACKEND_QUOTA,
             # etcd holds up to this many entries in memory, plus 5,000 for slow followers, and a delta can be large.
             "snapshot-count": 1000,
             # The write-ahead log makes entries durable. Each commit of the backend costs two more fsyncs.
@@ -154,6 +156,17 @@ class MemberLauncher:
                 os.posix_fallocate(probe_file.fileno(), 0, _MIN_FREE_SIZE)
         except OSError as error:
             raise UnavailableError(f"cannot allocate {_MIN_FREE_SIZE} bytes in {self._directory}: {error}") from error
+
+    async def wait_for_free_space(self) -> None:
+        """Answer with the cause meanwhile, which a process that exits could only log."""
+        self._is_voting = False
+        async with self._serve_document(self._member.address, _STATUS_PATH, lambda: None):
+            while True:
+                try:
+                    return self._require_free_space()
+                except UnavailableError as error:
+                    self._condition = str(error)
+                await asyncio.sleep(_VOTE_RETRY_INTERVAL)
 
     async def _fetch_document(self, url: str, document_type: Any, request: object = None) -> Any:
         """Return None if `url` does not answer with a `document_type`. etcd sends null for an empty list."""
@@ -243,6 +256,7 @@ class MemberLauncher:
             self._is_voting = not reason
             if reason and reason != logged_reason:
                 _logger.warning("not voting yet: %s", logged_reason := reason)
+            self._condition = f"not voting yet: {reason}" if reason else "it waits for a quorum"
             await asyncio.sleep(_VOTE_RETRY_INTERVAL if reason else 0)
         self._is_voting = True
         return False
@@ -282,7 +296,9 @@ class MemberLauncher:
     @contextlib.asynccontextmanager
     async def _serve_document(self, address: str, path: str, get_document: Callable[[], object]) -> AsyncIterator[None]:
         async def handle_request(request: web.BaseRequest) -> web.Response:
-            return web.Response(body=msgspec.json.encode(get_document()), status=200 if request.path == path else 503)
+            if request.path != path:
+                return web.json_response({"message": self._condition}, status=503)
+            return web.Response(body=msgspec.json.encode(get_document()))
 
         runner = web.ServerRunner(web.Server(handle_request, access_log=None), shutdown_timeout=0.1)
         await runner.setup()
@@ -377,6 +393,12 @@ async def run_service(config_path: Path, name: str) -> None:
     endpoints = [other.address for other in config.etcd if other != member]
     async with EtcdClient(endpoints, config.security_directory) as others:
         launcher = MemberLauncher(config, member, others, executable)
-        await launcher.prepare_disk()
+        while True:
+            try:
+                await launcher.prepare_disk()
+                break
+            except UnavailableError as error:
+                _logger.error("%s", error)
+                await launcher.wait_for_free_space()
     launcher.guard.start()
     os.execv(executable, launcher.build_command(member.address))

@@ -34,6 +34,7 @@ from costage.model.identity import Identity
 from costage.model.jobs import Job, JobState
 from costage.model.shares import split_workers
 from costage.model.tasks import count_tasks, decode_task_set
+from costage.protocol.monitoring_api import WorkerTotals
 from costage.protocol.service_api import JobReport
 from costage.protocol.tokens import DEFAULT_LIFETIME, TokenIssuer
 from costage.protocol.user_api import Locations
@@ -266,7 +267,8 @@ class JobRunner:
                 self.has_work.set()
         if usages := supervisors.watchdog.list_usages():
             read_size = sum(usage.read_size for usage in usages)
-            self.job_rates.record_progress(time.time(), job_id, 0, read_size)
+            times = sum(usage.wait_time for usage in usages), sum(usage.run_time for usage in usages)
+            self.job_rates.record_progress(time.time(), job_id, 0, WorkerTotals(read_size, *times))
             self.tracker.read_sizes[job_id] = read_size
             self.has_work.set()
 

@@ -1,4 +1,4 @@
-"""The status page: static HTML without scripts, which reloads itself."""
+"""The status page: HTML that is rendered on the server, and reloads itself."""
 
 import datetime
 import functools
@@ -6,15 +6,18 @@ from typing import NamedTuple
 
 import jinja2
 
+from costage.agent.monitoring.problems import list_problems, select_servers
 from costage.agent.monitoring.snapshot import Snapshot
 from costage.model import units
 from costage.model.jobs import JobKind, JobState
-from costage.model.records import Server, ServerState
 from costage.protocol.job_api import JobView
 from costage.protocol.monitoring_api import CacheClass
 
-MAX_JOB_COUNT = 500
-"""Of queued jobs, and of admitted and running ones."""
+MAX_WAITING_COUNT = 10
+MAX_RUNNING_COUNT = 500
+RELOAD_SCRIPT = 'setInterval(() => document.activeElement.name == "user" || location.reload(), 10000)'
+"""A refresh header does not reload an address that has a fragment."""
+_MAX_PROBLEM_COUNT = 20
 _MAX_HISTORY_DURATION = 6 * 3600.0
 _CHART_HEADROOM = 1.25
 
@@ -32,10 +35,19 @@ def _load_template() -> jinja2.Template:
     )
     environment.filters.update(
         size=units.format_size,
-        rate=units.format_rate,
+        rate=lambda rate: "unknown" if rate is None else units.format_rate(rate),
+        fraction=lambda fraction: "unknown" if fraction is None else f"{min(fraction, 1):.0%}",
+        quantity=units.format_count,
         duration=lambda seconds: units.format_duration(round(max(seconds, 0))),
         clock=lambda time: f"{datetime.datetime.fromtimestamp(time, datetime.UTC):%a %H:%M:%S}",
         percent=lambda part, total: f"{100 * part / (total or 1):.2f}%",
+    )
+    environment.globals.update(
+        cache_classes=list(CacheClass),
+        format_chart_points=_format_chart_points,
+        max_problem_count=_MAX_PROBLEM_COUNT,
+        max_waiting_count=MAX_WAITING_COUNT,
+        reload_script=RELOAD_SCRIPT,
     )
     return environment.get_template("page.html")
 
@@ -59,39 +71,25 @@ def _format_chart_points(job: JobView, samples: list[tuple[float, float]]) -> st
     return " ".join(f"{100 * x:.1f},{100 * y:.1f}" for x, y in (*points, (1, points[-1][1])))
 
 
-def _describe_problems(server: Server, observed_rate: float | None) -> list[str]:
-    problems = [] if server.state is ServerState.UP else [server.state.value]
-    if observed_rate is not None:
-        problems.append(f"slow: {units.format_rate(observed_rate)} of {units.format_rate(server.rate)}")
-    if server.write_error:
-        problems.append(f"cannot write: {server.write_error}")
-    return problems + ["draining"] * server.is_draining
-
-
-def render_page(now: float, snapshot: Snapshot, jobs: list[JobView]) -> str:
+def render_page(now: float, own_site: str, snapshot: Snapshot, jobs: list[JobView] | None, user: str) -> str:
+    """`jobs` is None if no broker has listed them."""
     sites = snapshot.list_telemetry()
-    server_rates = {name: rate for _, telemetry in sites for name, rate in telemetry.server_rates.items()}
-    samples = {(site, job_id): each for site, telemetry in sites for job_id, each in telemetry.job_rates.items()}
-    servers = snapshot.overview.servers if snapshot.overview else []
-    bookings = _list_bookings(now, jobs)
+    measurements = {(site, job_id): each for site, telemetry in sites for job_id, each in telemetry.jobs.items()}
+    bookings, server_names = _list_bookings(now, jobs or []), {server.name for server in snapshot.config.servers}
     return _load_template().render(
         now=now,
+        own_site=own_site,
+        user=user,
+        snapshot=snapshot,
         overview=snapshot.overview,
-        telemetry=snapshot.telemetry,
-        cache_classes=list(CacheClass),
+        servers=select_servers(snapshot.status, server_names) if snapshot.status else [],
+        problems=list_problems(snapshot),
         jobs=jobs,
+        waiting_jobs=[job for job in jobs or () if job.state in (JobState.QUEUED, JobState.ADMITTED)],
+        running_jobs=[
+            (job, measurements.get((job.site, job.id))) for job in jobs or () if job.state is JobState.RUNNING
+        ],
         bookings=bookings,
         timeline_start=min([now, *(booking.start for booking in bookings)]),
         timeline_end=max([now, *(booking.end for booking in bookings)]),
-        charts=[
-            (job, _format_chart_points(job, job_samples), job_samples[-1][1])
-            for job in jobs
-            if (job_samples := samples.get((job.site, job.id)))
-        ],
-        link_rates={(site, other): rate for site, telemetry in sites for other, rate in telemetry.link_rates.items()},
-        impaired_servers=[
-            (server, problems)
-            for server in servers
-            if (problems := _describe_problems(server, server_rates.get(server.name)))
-        ],
     )

@@ -1,83 +1,72 @@
-"""`GET /metrics` and `GET /status` on the agent's port."""
+"""`GET /metrics`, `GET /status` and the request of `admin status`, on the agent's port."""
 
 import asyncio
-import contextlib
+import base64
+import hashlib
 import time
-from collections.abc import Awaitable
+from collections.abc import Callable
 
 from aiohttp import BasicAuth, web
+from msgspec.structs import replace
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
 
 from costage.agent.attempts import AttemptGate
-from costage.agent.monitoring.job_rates import SAMPLE_INTERVAL, JobRates
 from costage.agent.monitoring.metrics import format_metrics
-from costage.agent.monitoring.page import MAX_JOB_COUNT, render_page
-from costage.agent.monitoring.snapshot import Snapshot
-from costage.agent.storage.reconciler import StorageReconciler
+from costage.agent.monitoring.page import MAX_RUNNING_COUNT, MAX_WAITING_COUNT, RELOAD_SCRIPT, render_page
+from costage.agent.monitoring.problems import describe_endangered_outputs, is_voting, list_problems, select_servers
+from costage.agent.monitoring.snapshot import COLLECT_TIMEOUT, Snapshot, collect_snapshot, get_if_available
 from costage.model.config import ClusterConfig
 from costage.model.errors import AccessDeniedError, AuthenticationError, ReservationRevokedError, UnavailableError
 from costage.model.identity import Identity
 from costage.model.jobs import JobState
 from costage.protocol.job_api import ListJobs
-from costage.protocol.monitoring_api import GetOverview, GetSiteTelemetry, SiteTelemetry
-from costage.protocol.rpc_async import AsyncRpcClient, BrokerClient
-from costage.protocol.rpc_base import ReplyT
+from costage.protocol.monitoring_api import GetHealth, Health
+from costage.protocol.rpc_async import BrokerClient
 from costage.protocol.tokens import TokenVerifier, parse_bearer_header
-from costage.protocol.worker_api import WatchReservation
+from costage.store.follower import StateFollower
 
-COLLECT_TIMEOUT = 3.0
 _ENDED_JOB_COUNT = 20
+_SCRIPT_HASH = base64.b64encode(hashlib.sha256(RELOAD_SCRIPT.encode()).digest()).decode()
 _PAGE_HEADERS = {
-    "Content-Security-Policy": "default-src 'none'; style-src 'unsafe-inline'",
+    "Content-Security-Policy": f"default-src 'none'; style-src 'unsafe-inline'; script-src 'sha256-{_SCRIPT_HASH}'",
     "Cache-Control": "no-store",
 }
 
 
-async def _get_if_available(call: Awaitable[ReplyT]) -> ReplyT | None:
-    with contextlib.suppress(UnavailableError):
-        return await call
-    return None
+async def _redirect_to_page(request: web.Request) -> web.Response:
+    raise web.HTTPFound("/status")
 
 
 class Monitor:
     def __init__(
-        self,
-        config: ClusterConfig,
-        client: AsyncRpcClient,
-        broker: BrokerClient,
-        reconciler: StorageReconciler,
-        job_rates: JobRates,
-        gate: AttemptGate,
+        self, get_config: Callable[[], ClusterConfig], follower: StateFollower, broker: BrokerClient, gate: AttemptGate
     ) -> None:
-        self._gate = gate
-        self._agents = config.agents
-        self._verifier = TokenVerifier(config.security_directory)
-        self._client = client
+        self._get_config = get_config
+        self._follower = follower
         self._broker = broker
-        self._reconciler = reconciler
-        self._job_rates = job_rates
-        self.routes = web.get("/metrics", self._serve_metrics), web.get("/status", self._serve_page)
-
-    async def run_forever(self) -> None:
-        while True:
-            await asyncio.sleep(SAMPLE_INTERVAL)
-            self._job_rates.take_samples(time.time())
-
-    def record_progress(self, identity: Identity, request: WatchReservation) -> None:
-        if identity.job_id is not None and request.read_size is not None:
-            self._job_rates.record_progress(time.time(), identity.job_id, request.reader_id, request.read_size)
-
-    async def get_telemetry(self, identity: Identity, request: GetSiteTelemetry) -> SiteTelemetry:
-        identity.require_service()
-        report = self._reconciler.build_report()
-        return SiteTelemetry(
-            {server.name: server.observed_rate for server in report.servers if server.observed_rate is not None},
-            report.link_rates,
-            self._reconciler.get_sent_sizes(),
-            report.pending_repair_count,
-            self._job_rates.get_samples(),
-            self._reconciler.get_busy_times(),
+        self._gate = gate
+        self._verifier = TokenVerifier(get_config().security_directory)
+        self.routes = (
+            web.get("/metrics", self._serve_metrics),
+            web.get("/status", self._serve_page),
+            web.get("/", _redirect_to_page),
         )
+
+    async def get_health(self, identity: Identity, request: GetHealth) -> Health:
+        identity.require_admin()
+        snapshot = await self._collect_snapshot()
+        warnings = [problem.message for problem in list_problems(snapshot, request.server_names)]
+        results = {
+            "etcd members": list(map(is_voting, snapshot.members.values())),
+            "brokers": [broker is not None for broker in snapshot.brokers.values()],
+            "gateways": [not error for error in snapshot.gateway_errors.values()],
+        }
+        if (status := snapshot.status) and snapshot.overview:
+            results["drives"] = [drive.is_reachable and not drive.error for drive in snapshot.overview.drives]
+            warnings += describe_endangered_outputs(status)
+            status = replace(status, servers=select_servers(status, set(request.server_names)))
+        counts = {role: (sum(values), len(values)) for role, values in results.items()}
+        return Health(self._follower.process.site, status, counts, warnings)
 
     async def _authenticate_request(self, request: web.Request) -> str:
         """Return the caller's token: a bearer token or, since browsers send no other kind, a Basic password."""
@@ -96,14 +85,7 @@ class Monitor:
         return token
 
     async def _collect_snapshot(self) -> Snapshot:
-        calls = (
-            self._client.call(agent.address, GetSiteTelemetry(), timeout=COLLECT_TIMEOUT) for agent in self._agents
-        )
-        overview, telemetry = await asyncio.gather(
-            _get_if_available(self._broker.call(GetOverview(), timeout=COLLECT_TIMEOUT)),
-            asyncio.gather(*map(_get_if_available, calls)),
-        )
-        return Snapshot(overview, dict(zip((agent.site for agent in self._agents), telemetry, strict=True)))
+        return await collect_snapshot(self._get_config(), self._follower, self._broker)
 
     async def _serve_metrics(self, request: web.Request) -> web.Response:
         await self._authenticate_request(request)
@@ -112,15 +94,17 @@ class Monitor:
 
     async def _serve_page(self, request: web.Request) -> web.Response:
         token = await self._authenticate_request(request)
+        user = request.query.get("user", "").strip() or None
         listings = [
-            ListJobs(states=(JobState.ADMITTED, JobState.RUNNING), limit=MAX_JOB_COUNT),
-            ListJobs(states=(JobState.QUEUED,), limit=MAX_JOB_COUNT),
-            ListJobs(states=tuple(state for state in JobState if state.is_final), limit=_ENDED_JOB_COUNT),
+            ListJobs(user, states=(JobState.QUEUED, JobState.ADMITTED), limit=MAX_WAITING_COUNT, is_by_start=True),
+            ListJobs(user, states=(JobState.RUNNING,), limit=MAX_RUNNING_COUNT),
+            ListJobs(user, states=tuple(state for state in JobState if state.is_final), limit=_ENDED_JOB_COUNT),
         ]
         # With the caller's token, so that the page shows of other users' jobs only what `costage queue` does.
         calls = (self._broker.call(listing, token=token, timeout=COLLECT_TIMEOUT) for listing in listings)
         snapshot, replies = await asyncio.gather(
-            self._collect_snapshot(), asyncio.gather(*map(_get_if_available, calls))
+            self._collect_snapshot(), asyncio.gather(*map(get_if_available, calls))
         )
-        page = render_page(time.time(), snapshot, [job for jobs in replies for job in jobs or ()])
+        jobs = None if None in replies else list({job.id: job for jobs in replies for job in jobs or ()}.values())
+        page = render_page(time.time(), self._follower.process.site, snapshot, jobs, user or "")
         return web.Response(text=page, content_type="text/html", headers=_PAGE_HEADERS)

@@ -1,15 +1,89 @@
-"""What one request for the metrics or the status page collects."""
+"""What one request for the metrics, the status page or `admin status` collects. None of it is cached."""
 
+import asyncio
+import contextlib
+import os
+from collections.abc import Awaitable
 from typing import NamedTuple
 
-from costage.protocol.monitoring_api import Overview, SiteTelemetry
+from costage.model.config import ClusterConfig, EtcdConfig, ProcessConfig, split_address
+from costage.model.errors import AuthenticationError, UnavailableError
+from costage.protocol.admin_api import ClusterStatus, GetClusterStatus
+from costage.protocol.monitoring_api import GetOverview, GetSiteTelemetry, Overview, SiteTelemetry
+from costage.protocol.rpc_async import BrokerClient
+from costage.protocol.rpc_base import ReplyT
+from costage.protocol.store_api import PeerStatus
+from costage.store.etcd import StatusReply
+from costage.store.follower import StateFollower
+
+COLLECT_TIMEOUT = 3.0
 
 
 class Snapshot(NamedTuple):
+    config: ClusterConfig
     overview: Overview | None
-    """None while no broker answers."""
+    status: ClusterStatus | None
+    """Both are None while no active broker answers."""
     telemetry: dict[str, SiteTelemetry | None]
     """By site; None if its agent does not answer."""
+    brokers: dict[str, PeerStatus | None]
+    members: dict[str, StatusReply | str]
+    """By name, the status of each etcd member, or why it has none."""
+    gateway_errors: dict[str, str]
 
     def list_telemetry(self) -> list[tuple[str, SiteTelemetry]]:
         return [(site, telemetry) for site, telemetry in self.telemetry.items() if telemetry]
+
+    def get_link_rate(self, source: str, destination: str) -> float | None:
+        """Servers at the source count what is read over a link, and those at the destination what is written."""
+        sender, receiver = self.telemetry.get(source), self.telemetry.get(destination)
+        if sender and receiver:
+            return sender.sent_rates.get(destination, 0.0) + receiver.received_rates.get(source, 0.0)
+        return None
+
+
+async def get_if_available(call: Awaitable[ReplyT]) -> ReplyT | None:
+    # A peer with other keys is a problem to report, and no reason to report nothing.
+    with contextlib.suppress(UnavailableError, AuthenticationError):
+        return await call
+    return None
+
+
+async def _probe_address(process: ProcessConfig) -> str:
+    try:
+        async with asyncio.timeout(COLLECT_TIMEOUT):
+            (await asyncio.open_connection(*split_address(process.address)))[1].close()
+    except OSError as error:
+        return os.strerror(error.errno).lower() if (error.errno or 0) > 0 and error.errno else "no connection"
+    return ""
+
+
+async def collect_snapshot(config: ClusterConfig, follower: StateFollower, broker: BrokerClient) -> Snapshot:
+    async def fetch_member_status(member: EtcdConfig) -> StatusReply | str:
+        probe = asyncio.create_task(_probe_address(member))
+        try:
+            arguments = member.address, "maintenance/status"
+            return await follower.etcd.call_endpoint(*arguments, {}, StatusReply, COLLECT_TIMEOUT)
+        except UnavailableError as error:
+            _, is_refused, reason = str(error).partition(" refused maintenance/status: ")
+            return reason if is_refused else await probe or f"no reply in {COLLECT_TIMEOUT:g} s"
+
+    client = follower.peers.client
+    calls = (client.call(agent.address, GetSiteTelemetry(), timeout=COLLECT_TIMEOUT) for agent in config.agents)
+    overview, status, telemetry, brokers, members, gateways = await asyncio.gather(
+        get_if_available(broker.call(GetOverview(), timeout=COLLECT_TIMEOUT)),
+        get_if_available(broker.call(GetClusterStatus(), timeout=COLLECT_TIMEOUT)),
+        asyncio.gather(*map(get_if_available, calls)),
+        asyncio.gather(*map(follower.peers.get_status, config.brokers)),
+        asyncio.gather(*map(fetch_member_status, config.etcd)),
+        asyncio.gather(*map(_probe_address, config.gateways)),
+    )
+    return Snapshot(
+        config,
+        overview if status else None,
+        status if overview else None,
+        dict(zip((agent.site for agent in config.agents), telemetry, strict=True)),
+        dict(zip((each.name for each in config.brokers), brokers, strict=True)),
+        dict(zip((each.name for each in config.etcd), members, strict=True)),
+        dict(zip((each.name for each in config.gateways), gateways, strict=True)),
+    )

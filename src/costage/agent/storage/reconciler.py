@@ -23,7 +23,7 @@ from costage.model.records import Recall, Replica, ReplicaState, Restripe, Serve
 from costage.model.state import Change, ClusterState
 from costage.model.striping.geometry import Layout
 from costage.protocol.block import PieceKey
-from costage.protocol.block_admin import CopyServer, VerifyPiece
+from costage.protocol.block_admin import CopyServer, ServerStatus, VerifyPiece
 from costage.protocol.service_api import AgentReport, ReplicaKey
 
 STRAGGLER_DELAY = 2.0
@@ -149,11 +149,8 @@ class StorageReconciler:
         self._restriper.start_calls(now)
         return self._calls.take_commands()
 
-    def get_sent_sizes(self) -> dict[str, dict[str, int]]:
-        return {name: server.status.sent_bytes for name, server in self._poller.servers.items() if server.status}
-
-    def get_busy_times(self) -> dict[str, float]:
-        return {name: server.status.busy_time for name, server in self._poller.servers.items() if server.status}
+    def get_statuses(self) -> dict[str, ServerStatus]:
+        return {name: server.status for name, server in self._poller.servers.items() if server.status}
 
     def get_observed_rates(self) -> dict[str, float]:
         """Return the rate of each slow server, and 0 for each unreachable one."""

@@ -275,6 +275,7 @@ class PieceSearch:
         ):
             self._runner.apply_changes(replace(replica, state=ReplicaState.DELETING) for replica in replicas)
             self._runner.apply_changes([Removal("Output", output.path)])
+            self._context.record_output_deletion(output, "it was deleted or replaced after the restored state")
         if is_decided:
             self._suspect_file_ids.remove(file_id)
 

@@ -1,12 +1,22 @@
 """Planned downtime of hosts and sites, during which nothing is moved, deleted or recalled again."""
 
 import math
+from collections.abc import Set
 
 from costage.broker.context import BrokerContext
 from costage.model.errors import UsageError
 from costage.model.identity import Identity
 from costage.model.records import Maintenance
 from costage.protocol.admin_api import SetMaintenance
+
+
+def count_unreadable_replicas(context: BrokerContext, site: str, stopped_names: Set[str]) -> int:
+    """Return an upper bound, since a replica may use only some rows of its layout."""
+    return sum(
+        context.space.count_replicas(layout.layout_id)
+        for layout in context.state.layouts.values()
+        if stopped_names and layout.site == site and not layout.tolerates_loss(stopped_names)
+    )
 
 
 class MaintenanceTable:
@@ -37,11 +47,7 @@ class MaintenanceTable:
     def _list_warnings(self, now: float, site: str) -> list[str]:
         context, warnings = self._context, []
         stopped_names = context.servers.unavailable.union(self.get_remaining_times(now))
-        if count := sum(
-            context.space.count_replicas(layout.layout_id)
-            for layout in context.state.layouts.values()
-            if layout.site == site and not layout.tolerates_loss(stopped_names)
-        ):
+        if count := count_unreadable_replicas(context, site, stopped_names):
             warnings.append(
                 f"up to {count} replicas at {site} will be unreadable; their reads use another site or wait"
             )

@@ -94,6 +94,7 @@ class OutputNames:
         if identity.job_id is not None and output.job_id == identity.job_id and output.attempt < identity.attempt:
             self.move_aside(now, output, identity.job_id)
         else:
+            self._context.record_output_deletion(output, f"{identity.user} has replaced it")
             self._context.delete_replicas(output.file_id)
 
     def _require_unused(self, outputs: list[Output]) -> None:
@@ -132,6 +133,7 @@ class OutputNames:
             self.check_task_overwrite(identity, task_index, output)
         for output in outputs:
             self._context.remove_record(Output, output.path)
+            self._context.record_output_deletion(output, f"{identity.user} has removed it")
             self._context.delete_replicas(output.file_id)
 
     def _rename_output(self, now: float, identity: Identity, request: RenameOutput) -> None:

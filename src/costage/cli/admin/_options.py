@@ -23,6 +23,7 @@ add_config_option = click.option(
     help="The cluster's configuration file.",
 )
 
+ADMIN_USER = "admin"
 # The token stays in memory, and must outlast the drain of a large server.
 _SESSION_TOKEN_LIFETIME = 7 * 86400.0
 
@@ -32,7 +33,7 @@ def open_admin_session(config_path: Path) -> Session:
     directory = load_config(config_path).security_directory
     if not os.access(Path(directory, tls.TOKEN_KEY_FILE), os.R_OK):
         return Session(config_path)
-    token = TokenIssuer(directory).issue_token(Identity("admin", is_admin=True), _SESSION_TOKEN_LIFETIME)
+    token = TokenIssuer(directory).issue_token(Identity(ADMIN_USER, is_admin=True), _SESSION_TOKEN_LIFETIME)
     return Session(config_path, token=token)
 
 

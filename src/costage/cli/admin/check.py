@@ -1,6 +1,5 @@
 """`costage admin check`. Each `check_*` function yields the problems that it finds."""
 
-import datetime
 import os
 import shutil
 import socket
@@ -21,11 +20,11 @@ from costage.model.errors import CostageError
 from costage.model.striping.domains import choose_shape, divide_servers
 from costage.model.units import format_size
 from costage.protocol import pki, tls
+from costage.protocol.key_rotation import KeyRotation
 from costage.protocol.tokens import TokenVerifier
 
-_EXPIRY_MARGIN = datetime.timedelta(days=30)
-_CONNECT_TIMEOUT = 3.0
-_CONNECT_THREAD_COUNT = 64
+CONNECT_TIMEOUT = 3.0
+CONNECT_THREAD_COUNT = 64
 
 
 def check_paths(config: ClusterConfig) -> Iterator[str]:
@@ -82,8 +81,7 @@ def check_certificate(config: ClusterConfig) -> Iterator[str]:
     except (OSError, ValueError, x509.ExtensionNotFound) as error:
         yield f"cannot load {path} ({getattr(error, 'strerror', error)}): run `costage admin init`"
         return
-    if certificate.not_valid_after_utc < datetime.datetime.now(datetime.UTC) + _EXPIRY_MARGIN:
-        yield f"{path} expires on {certificate.not_valid_after_utc:%Y-%m-%d}: run `costage admin init`"
+    yield from pki.list_expiring_certificates(config.security_directory)
     if missing_hosts := sorted({*pki.list_hosts(config)} - {str(name.value) for name in names}):
         yield f"{path} does not name {', '.join(missing_hosts)}: run `costage admin init`"
 
@@ -108,13 +106,13 @@ def check_disk(process: ProcessConfig) -> Iterator[str]:
 def check_connections(config: ClusterConfig) -> Iterator[str]:
     def try_connection(process: ProcessConfig) -> str | None:
         try:
-            socket.create_connection(split_address(process.address), _CONNECT_TIMEOUT).close()
+            socket.create_connection(split_address(process.address), CONNECT_TIMEOUT).close()
         except OSError as error:
             return f"cannot connect to {process.name} at {process.address}: {error.strerror or error}"
         return None
 
     listeners = [process for process in config.list_processes() if process not in config.movers]
-    with ThreadPoolExecutor(_CONNECT_THREAD_COUNT) as executor:
+    with ThreadPoolExecutor(CONNECT_THREAD_COUNT) as executor:
         yield from filter(None, executor.map(try_connection, listeners))
 
 
@@ -170,4 +168,6 @@ def command(names: tuple[str, ...], config_path: Path, connect: bool) -> int:
         )
         for line in describe_protection(config):
             click.echo(line)
+    if step := KeyRotation(config.security_directory, ()).get_step():
+        click.echo(f"A rotation of the keys is unfinished: its latest step is `{step}`.")
     return int(bool(problems))

@@ -4,6 +4,7 @@ from pathlib import Path
 
 import click
 
+from costage.cli.admin._audit import log_command
 from costage.cli.admin._options import add_config_option
 from costage.model.config import load_config
 from costage.model.errors import UsageError
@@ -21,5 +22,6 @@ def command(name: str, config_path: Path) -> None:
         raise UsageError(f"{config_path} has no etcd member named {name!r} that costage runs")
     if not (directory := Path(member.data_directory, "member")).is_dir():
         raise UsageError(f"{directory} does not exist: run this command on the host of {name}")
+    log_command()
     write_marker(directory.parent, compute_fingerprint(directory.parent))
     click.echo(f"The disk of {name} counts as current.")

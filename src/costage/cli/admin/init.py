@@ -5,6 +5,7 @@ from pathlib import Path
 
 import click
 
+from costage.cli.admin._audit import log_command
 from costage.cli.admin._options import add_config_option
 from costage.model.config import load_config
 from costage.model.errors import UsageError
@@ -37,5 +38,6 @@ def command(config_path: Path) -> None:
     config = load_config(config_path)
     existed = Path(config.security_directory, tls.CA_CERTIFICATE_FILE).exists()
     pki.create_security_directory(config.security_directory, pki.list_hosts(config))
+    log_command()
     action = "Kept the keys and reissued the service certificate" if existed else "Created the certificates and keys"
     click.echo(f"{action} in {config.security_directory}.")

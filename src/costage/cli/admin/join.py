@@ -10,6 +10,7 @@ from pathlib import Path
 
 import click
 
+from costage.cli.admin._audit import log_command
 from costage.cli.admin._host_files import format_unit, get_account, list_security_files, select_processes
 from costage.cli.admin._options import add_config_option, validate_name
 from costage.cli.admin.check import check_certificate, check_paths
@@ -65,6 +66,7 @@ def command(names: tuple[str, ...], config_path: Path, output_path: Path, accoun
     content = _build_archive(config, config_path.absolute(), processes, account)
     with open(output_path, "xb", opener=partial(os.open, mode=0o600)) as file:
         file.write(content)
+    log_command()
     commands = [f"tar -xpf {shlex.quote(output_path.name)} -C /"]
     if processes:
         units = " ".join(f"costage-{process.name}.service" for process in processes)

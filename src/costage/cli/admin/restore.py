@@ -5,6 +5,7 @@ from pathlib import Path
 import click
 
 from costage.cli._output import format_count, format_time
+from costage.cli.admin._audit import log_command
 from costage.cli.admin._options import add_config_option
 from costage.cli.admin._phases import show_phases
 from costage.model.config import load_config
@@ -20,6 +21,7 @@ def command(file: Path, config_path: Path, force: bool) -> None:
 
     from costage.store.backup import restore_backup
 
+    log_command()
     with show_phases() as report_progress:
         summary = asyncio.run(restore_backup(load_config(config_path), file, report_progress, may_replace=force))
     files = format_count(summary.archive_file_count, "archive file")

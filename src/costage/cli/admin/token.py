@@ -5,6 +5,7 @@ from pathlib import Path
 
 import click
 
+from costage.cli.admin._audit import log_command
 from costage.cli.admin._options import add_config_option, validate_name
 from costage.model.config import load_config
 from costage.model.errors import UsageError
@@ -26,7 +27,7 @@ _SCOPE_PATTERN = re.compile(r"storage\.(read|create|modify|stage|poll):/\S*|comp
 def command(
     user: str, config_path: Path, lifetime: str, scopes: tuple[str, ...], groups: tuple[str, ...], is_admin: bool
 ) -> None:
-    """Print a bearer token for USER. A token cannot be revoked before it expires."""
+    """Print a bearer token for USER. Only `admin ban` and `admin rotate-keys` end a token before it expires."""
     seconds = parse_duration(lifetime)
     if not 0 < seconds <= parse_duration(_MAX_LIFETIME):
         raise UsageError(f"invalid lifetime {lifetime!r}: expected more than 0s and at most {_MAX_LIFETIME}")
@@ -36,4 +37,5 @@ def command(
         if not _SCOPE_PATTERN.fullmatch(scope):
             raise UsageError(f"invalid scope {scope!r}: expected one such as storage.read:/data or compute.create")
     identity = Identity(validate_name("user", user), scopes or DEFAULT_SCOPES, is_admin=is_admin, groups=groups)
+    log_command()
     click.echo(TokenIssuer(load_config(config_path).security_directory).issue_token(identity, seconds))

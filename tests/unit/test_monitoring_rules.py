@@ -1,0 +1,67 @@
+"""The alert rules, and the measurement of jobs' rates."""
+
+import json
+import subprocess
+
+from costage.agent.monitoring.job_rates import JobRates
+from costage.cli.main import run_command_line
+from costage.protocol.monitoring_api import WorkerTotals
+from tests.programs import require_programs
+
+HEALTHY_SERIES = {
+    'costage_broker_up{instance="a"}': "1x40",
+    'costage_critical_problems{instance="a"}': "0x40",
+    'costage_worker_run_seconds_total{site="east"}': "0+60x40",
+}
+ALERT_CASES = [
+    (None, {'costage_problem{instance="a",severity="info"}': "1x40"}),
+    (
+        None,
+        {'costage_critical_problems{instance="b"}': "2x40", 'costage_problem{instance="b",severity="warning"}': "1x40"},
+    ),
+    ("CostageDown", {'costage_broker_up{instance="a"}': "1 stale"}),
+    ("CostageCriticalProblem", {'costage_critical_problems{instance="a"}': "1x40"}),
+    ("CostageProblem", {'costage_problem{instance="a",severity="warning"}': "1x40"}),
+    ("CostageWorkersWait", {'costage_worker_wait_seconds_total{site="east"}': "0+30x40"}),
+    ("CostageJobsRevoked", {'costage_ended_jobs_total{state="revoked"}': "0+1x40"}),
+    ("CostageBrokerFailovers", {"costage_broker_epoch": "0+1x40"}),
+    ("CostageQueueStalled", {"costage_longest_queue_time_seconds": "90000x40"}),
+]
+
+
+@require_programs("promtool")
+def test_each_alert_fires_only_for_its_fault(tmp_path, capsys):
+    assert run_command_line(["admin", "alert-rules"]) == 0
+    (tmp_path / "rules.yaml").write_text(capsys.readouterr().out)
+    tests = [
+        {
+            "interval": "1m",
+            "input_series": [{"series": name, "values": values} for name, values in (HEALTHY_SERIES | series).items()],
+            "promql_expr_test": [
+                {
+                    "expr": 'count by (alertname) (ALERTS{alertstate="firing"})',
+                    "eval_time": "35m",
+                    "exp_samples": [{"labels": f'{{alertname="{alert}"}}', "value": 1}] if alert else [],
+                }
+            ],
+        }
+        for alert, series in ALERT_CASES
+    ]
+    (tmp_path / "tests.yaml").write_text(json.dumps({"rule_files": ["rules.yaml"], "tests": tests}))
+    for command in (["check", "rules", "rules.yaml"], ["test", "rules", "tests.yaml"]):
+        result = subprocess.run(["promtool", *command], cwd=tmp_path, text=True, capture_output=True)
+        assert result.returncode == 0, result.stdout + result.stderr
+
+
+def test_rate_falls_to_zero_when_reads_stop_and_is_unknown_when_reports_stop():
+    rates = JobRates()
+    for now in range(31):
+        rates.record_progress(now, 7, 0, WorkerTotals(100 * min(now, 20), min(now, 20) / 4, now))
+        rates.take_samples(now)
+        if now == 20:
+            measurement = rates.get_measurements(now)[7]
+            assert (measurement.rate, measurement.wait_fraction) == (100, 0.25)
+    assert rates.get_measurements(30)[7].rate == 0
+    assert rates.get_measurements(31)[7].samples[-1] == (31, 0)
+    assert rates.totals == (2000, 5, 30)
+    assert not rates.get_measurements(50)
