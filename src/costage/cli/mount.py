@@ -1,6 +1,7 @@
 """`costage mount`"""
 
 import contextlib
+import gc
 import os
 import signal
 from typing import Any
@@ -27,6 +28,8 @@ def command(directory: str, allow_incomplete: bool, **options: Any) -> None:
     # NumPy only sorts and searches here, and its idle BLAS threads would spin for 0.5 s of CPU time.
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
     raise_descriptor_limit()
+    # A full collection of the imported objects would delay a reply by tens of milliseconds.
+    gc.freeze()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with contextlib.suppress(KeyboardInterrupt):
         serve_mount(Client(allow_incomplete=allow_incomplete), directory, **options)
