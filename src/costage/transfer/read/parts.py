@@ -152,7 +152,10 @@ class Load(PieceRequest):
 
     sources: list[Source] = field(default_factory=list)
     last_needed_at: float = 0.0
-    is_complete: bool = False
+    completed_at: float = math.inf
+    row_loads: list["Load"] = field(default_factory=list)
+    """The loads of the same stripes, this one included."""
+    is_late: bool = False
 
 
 @dataclass(slots=True, eq=False)

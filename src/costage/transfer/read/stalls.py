@@ -27,6 +27,8 @@ _AVOIDANCE_FACTOR, _MAX_AVOIDANCE_TIME = 10, 3.0
 """An avoided path is idle, and so looks healthy at once. It is avoided for a multiple of the delay that it caused."""
 _LINK_AVOIDANCE_TIME = 20.0
 _PROBE_INTERVAL = 0.25
+_LOAD_TOLERANCE = 0.1
+"""A healthy disk may have to finish another reader's run first."""
 
 
 class StallDetector:
@@ -39,7 +41,7 @@ class StallDetector:
         return max(earliest_time, now + (request.needed_at - now) / 4)
 
     def review_request(self, now: float, request: Load | Fetch) -> bool:
-        """Examine a pending request, and return whether that has changed the cost of its server."""
+        """Examine a pending request, and return whether that has changed the cost of a route."""
         health, site, slack = request.health, request.health.site, request.needed_at - now
         old_cost, interval = health.get_cost(now), max(_REVIEW_INTERVAL, (now - request.sent_at) / 4, slack / 4)
         block_time = request.read.file.block_size / health.rate
@@ -54,6 +56,11 @@ class StallDetector:
                 self._attribute_delay(now, request, delay)
         self._ping_server(now, request.server, now - 2 * interval)
         request.review_at = now + min(interval, _PROBE_INTERVAL)
+        if isinstance(request, Load) and not request.is_late:
+            request.review_at = min(request.review_at, now + max(slack / 4, _LOAD_TOLERANCE / 2))
+            request.is_late = _is_behind_row(now, request)
+            if request.is_late:
+                return True
         return health.get_cost(now) != old_cost
 
     def record_reply(self, now: float, request: Request, backlog: float, service_rate: float) -> bool:
@@ -107,6 +114,12 @@ class StallDetector:
                 site.avoided_until = now + _LINK_AVOIDANCE_TIME
             elif site_delay > _LOCAL_SITE_TOLERANCE:
                 site.avoided_until = now + _MAX_AVOIDANCE_TIME
+
+
+def _is_behind_row(now: float, load: Load) -> bool:
+    """With the rest of the row in memory, parity replaces a load for a single disk operation."""
+    end_times = sorted(each.completed_at for each in load.row_loads)[:-MAX_PARITY_COUNT]
+    return bool(end_times) and now - end_times[-1] > max(_LOAD_TOLERANCE, load.needed_at - now)
 
 
 def _get_operands_delay(request: Load | Fetch) -> float:
