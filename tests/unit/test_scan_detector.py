@@ -66,7 +66,7 @@ def test_reads_that_are_several_seeks_apart_are_no_scan():
 def test_holes_in_the_page_cache_keep_the_scan_near_its_reader_with_few_requests(coverage):
     def store_pages(pages):
         hole_sizes.update([divmod(pages.offset, BLOCK_SIZE)])
-        pages.on_store()
+        sink.record_range(pages.offset, pages.offset + len(pages.data))
 
     detector, hole_sizes, block = ScanDetector(FILE_SIZE), {}, bytes(BLOCK_SIZE)
     sink = PageCacheSink(SimpleNamespace(store_pages=store_pages), "/data/a", 1, FILE_SIZE)

@@ -14,7 +14,7 @@ def load_first_blocks(paths: list[str], rate: float) -> None:
         from costage.client.read.file import announce_files
         from costage.client.session import Session
 
-        announce_files(Session(), paths[:1], [], fetches_blocks=False)
+        announce_files(Session(), paths[:1], [])
 
     if paths and rate >= _MIN_RATE:
         threading.Thread(target=announce_first_file, name="costage-first-reads", daemon=True).start()

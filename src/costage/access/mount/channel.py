@@ -10,8 +10,9 @@ import socket
 import subprocess
 import threading
 import time
+from collections import deque
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from typing import NamedTuple
 
 from costage.access.mount import abi
@@ -93,7 +94,7 @@ class Channel:
         on_lost_reply: Callable[[Request], None],
         requester_id: int,
     ) -> None:
-        """The process `requester_id` fills the page cache, and does not count as a caller."""
+        """The process `requester_id` fills the page cache, so its reads yield to all other requests."""
         self._requester_id = requester_id
         self._descriptor = descriptor
         self._handlers = {**handlers, Opcode.INTERRUPT: self._handle_interrupt}
@@ -101,11 +102,12 @@ class Channel:
         self._active_requests: dict[int, Request] = {}
         self._abandoned_request_ids: dict[int, int] = {}
         """By thread, like `_active_requests`: its latest request whose caller was interrupted."""
+        self._deferred_requests: deque[Request] = deque()
         self._lock = threading.Lock()
         self._thread_count = 0
         self._is_unmounted = False
         self._needs_attention = threading.Event()
-        """Set at the unmount, and when no thread listens."""
+        """Set at the unmount, and when no thread may be free for a request."""
         self._last_caller = self._last_request_id = self._caller_request_count = 0
 
     def serve_requests(self) -> None:
@@ -119,6 +121,12 @@ class Channel:
             with self._lock:
                 if request_id == self._last_request_id and not self._count_listeners():
                     self._start_thread()
+            while self._deferred_requests and self._active_requests:
+                self._answer_deferred_request()
+
+    def _answer_deferred_request(self) -> None:
+        with suppress(IndexError):
+            self._answer_request(self._deferred_requests.popleft())
 
     def _count_listeners(self) -> int:
         return self._thread_count - len(self._active_requests)
@@ -138,6 +146,8 @@ class Channel:
         poller, should_poll = select.poll(), False
         poller.register(self._descriptor, select.POLLIN)
         while True:
+            while self._deferred_requests and not poller.poll(0):
+                self._answer_deferred_request()
             poll_deadline = time.monotonic() + _MAX_POLL_TIME
             while should_poll and not poller.poll(0) and time.monotonic() < poll_deadline:
                 pass
@@ -149,6 +159,10 @@ class Channel:
                 self._is_unmounted = True
                 return self._needs_attention.set()
             request = Request._make((*abi.IN_HEADER.unpack_from(buffer), buffer[abi.IN_HEADER.size : size]))
+            if request.thread_id == self._requester_id and request.opcode == Opcode.READ:
+                self._deferred_requests.append(request._replace(body=memoryview(bytes(request.body))))
+                should_poll = False
+                continue
             has_sole_caller = self._begin_request(request)
             should_poll = (
                 has_sole_caller and request.thread_id != self._requester_id and time.monotonic() < poll_deadline
@@ -156,7 +170,8 @@ class Channel:
             self._answer_request(request)
             with self._lock:
                 del self._active_requests[threading.get_ident()]
-                if self._count_listeners() > (1 if has_sole_caller else _MAX_IDLE_THREAD_COUNT):
+                max_count = 1 if has_sole_caller else _MAX_IDLE_THREAD_COUNT
+                if self._count_listeners() > max_count and not self._deferred_requests:
                     self._thread_count -= 1
                     return
 
@@ -168,11 +183,11 @@ class Channel:
                 self._last_caller, self._caller_request_count = request.thread_id, 0
             self._caller_request_count += 1
             has_sole_caller = self._caller_request_count > _SOLE_CALLER_REQUEST_COUNT
-            if not self._count_listeners():
-                if not has_sole_caller:
-                    self._start_thread()
-                elif not self._needs_attention.is_set():
-                    self._needs_attention.set()
+            if not self._count_listeners() and not has_sole_caller:
+                self._start_thread()
+            # The thread that deferred a request may be blocked in the read of this one.
+            if (self._deferred_requests or not self._count_listeners()) and not self._needs_attention.is_set():
+                self._needs_attention.set()
             return has_sole_caller
 
     def _answer_request(self, request: Request) -> None:

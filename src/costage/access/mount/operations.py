@@ -59,19 +59,21 @@ def serve_mount(
     """Mount the cluster's namespace on `directory`, and return when it is unmounted."""
     monitor = get_monitor(client.session)
     monitor.start_mount_heartbeat()
+    page_cache = PageCache(directory)
     nodes, identity = NodeTable(), run_query(client.session, GetIdentity(), "/")
     tree = Tree(client, nodes)
     for path in (f"{OUTPUT_ROOT}/{identity.user}", *output_directories):
         tree.keep_directory(normalize_path(path))
     if identity.job_id and (list_path := os.environ.get("COSTAGE_FILE_LIST")):
         paths = Path(list_path).read_text(encoding="utf-8").split("\n")[:-1]
-        announce_files(client.session, paths, [], fetches_blocks=True)
+        announce_files(client.session, paths, [], page_cache.create_sink)
         tree.load_inputs(paths)
     if has_tasks:
-        follow_task_starts(client.session, tree)
-    files = OpenFiles(client.session, nodes, tree, CachePolicy(direct_io), page_cache := PageCache(directory))
+        follow_task_starts(client.session, tree, page_cache)
+    files = OpenFiles(client.session, nodes, tree, CachePolicy(direct_io), page_cache)
     operations = _Operations(nodes, tree, files)
     with open_device(directory) as descriptor:
+        page_cache.start()
         files.device_id, _ = get_cached_file_identity(directory)
         handlers = Callers(shares, monitor, page_cache.requester_id).wrap_handlers(operations.handlers)
         Channel(descriptor, handlers, operations.undo_open, page_cache.requester_id).serve_requests()

@@ -16,11 +16,12 @@ from typing import NamedTuple
 import msgspec
 
 from costage.access.mount import page_requester
-from costage.client.read.scan import Scan
+from costage.client.read.scan import MAX_MEAN_GAP, Scan
 from costage.model.striping.geometry import PAGE_SIZE
 from costage.model.striping.tags import Buffer, count_pages
 
 _MIN_HOLES_PER_WINDOW = 3
+_ASSUMED_MEAN_GAP = 1 << 18
 _MAX_BATCH_LENGTH = 8
 _MAX_QUEUE_LENGTH = 256
 
@@ -50,7 +51,13 @@ class PageCache:
             stderr=subprocess.DEVNULL,
         )
         self.requester_id = self._requester.pid
+
+    def start(self) -> None:
+        """Call it once the directory is mounted."""
         threading.Thread(target=self._request_batches, name="costage-pages", daemon=True).start()
+
+    def create_sink(self, path: str, content_id: int, size: int) -> "PageCacheSink":
+        return PageCacheSink(self, path, content_id, size)
 
     def store_pages(self, pages: _Pages) -> bool:
         """Return False if the requester is so far behind that the queue would outgrow the read-ahead budget."""
@@ -91,16 +98,20 @@ class PageCacheSink:
         self._stored_ranges: list[tuple[int, int]] = []
 
     def create_sink(self, path: str, content_id: int, size: int) -> "PageCacheSink":
-        return PageCacheSink(self._cache, path, content_id, size)
+        return self._cache.create_sink(path, content_id, size)
 
-    def store_block(self, scan: Scan, offset: int, data: Buffer, lead: int, on_store: Callable[[], None]) -> bool:
-        lead = max(lead, offset - scan.position)
+    def store_block(
+        self, scan: Scan | None, offset: int, data: Buffer, lead: int, on_store: Callable[[], None]
+    ) -> bool:
+        # The first reads of an unknown program must reach the mount, so that it learns their pattern.
+        position, mean_gap = (scan.position, scan.mean_gap) if scan else (MAX_MEAN_GAP, _ASSUMED_MEAN_GAP)
+        lead = max(lead, offset - position)
         interval = 1 << max(lead // _MIN_HOLES_PER_WINDOW, 4 * PAGE_SIZE).bit_length() - 1
         # A sparse reader rarely skips twice its mean gap.
-        hole_size = PAGE_SIZE * count_pages(min(int(2 * scan.mean_gap) + 1, interval // 4))
+        hole_size = PAGE_SIZE * count_pages(min(int(2 * mean_gap) + 1, interval // 4))
         start = max(hole_size - offset % interval, 0)
         end = PAGE_SIZE * count_pages(len(data)) - hole_size * (offset + len(data) == self._size)
-        if start >= end or offset < scan.position:
+        if start >= end or offset < position:
             return False
         pages = _Pages(self, offset + start, memoryview(data)[start:end], on_store)
         return self._cache.store_pages(pages) and end - start == len(data)

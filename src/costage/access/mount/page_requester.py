@@ -27,11 +27,10 @@ def _request_ranges(path: str, ranges: Iterable[tuple[str, int, int]]) -> None:
         for _, offset, length in ranges:
             for start in range(offset, end := offset + length, _REQUEST_SIZE):
                 os.posix_fadvise(descriptor, start, min(end - start, _REQUEST_SIZE), os.POSIX_FADV_WILLNEED)
-            last_offsets.append(end - 1)
-            # Waiting for the previous range keeps the mount busy, and its queue short for the requests of its readers.
-            if len(last_offsets) > 1:
-                os.pread(descriptor, 1, last_offsets[-2])
-        os.pread(descriptor, 1, last_offsets[-1])
+                last_offsets.append(min(start + _REQUEST_SIZE, end) - 1)
+        # The mount keeps the ranges only until the answer, and may complete their requests in any order.
+        for offset in reversed(last_offsets):
+            os.pread(descriptor, 1, offset)
 
 
 if __name__ == "__main__":

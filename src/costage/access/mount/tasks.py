@@ -4,6 +4,7 @@ import threading
 
 import msgspec
 
+from costage.access.mount.page_cache import PageCache
 from costage.access.mount.tree import Tree
 from costage.client.read.file import announce_files
 from costage.client.session import Session
@@ -12,7 +13,7 @@ from costage.model.paths import is_output_path
 from costage.protocol.worker_api import TaskStart
 
 
-def follow_task_starts(session: Session, tree: Tree) -> None:
+def follow_task_starts(session: Session, tree: Tree, page_cache: PageCache) -> None:
     """Read a `TaskStart` from each line of standard input, and answer with a line once the task can start."""
 
     def prepare_tasks() -> None:
@@ -24,7 +25,7 @@ def follow_task_starts(session: Session, tree: Tree) -> None:
                 tree.keep_directory(start.output_directory)
                 # Otherwise the lookup of an output would need an etcd quorum.
                 tree.load_inputs(list(filter(is_output_path, start.paths)))
-                announce_files(session, start.paths, start.next_paths, fetches_blocks=True)
+                announce_files(session, start.paths, start.next_paths, page_cache.create_sink)
                 replies.write(b"\n")
 
     threading.Thread(target=prepare_tasks, name="costage-tasks", daemon=True).start()

@@ -8,7 +8,7 @@ import os
 import threading
 import time
 from collections import OrderedDict
-from collections.abc import Hashable, Iterable, Iterator
+from collections.abc import Callable, Hashable, Iterable, Iterator
 from typing import Any
 
 from costage.client.read.context import ReadCall, ReadContext
@@ -267,15 +267,21 @@ class InputFile(io.BufferedIOBase):
             yield from fetch_fragments(call, self._stream.window.read.plan, fragments[index:], size)
 
 
-def announce_files(session: Session, paths: list[str], next_paths: list[str], *, fetches_blocks: bool) -> None:
+def announce_files(
+    session: Session,
+    paths: list[str],
+    next_paths: list[str],
+    create_sink: Callable[[str, int, int], BlockSink] | None = None,
+) -> None:
     """Locate the files of a task that is about to start and of the worker's next one, and read ahead in the first.
 
-    Without `fetches_blocks` the servers only load them, for another process.
+    `create_sink` receives a file's path, content id and size. Without it the servers only load, for another process.
     """
 
     def prepare_first_file() -> None:
         if file.has_answer.wait(_FIRST_LOOKUP_TIMEOUT) and file.is_located:
-            read_ahead.prepare_first_file(context, file, fetches_blocks=fetches_blocks)
+            sink = create_sink(file.path, file.source.content_id, file.source.size) if create_sink else None
+            read_ahead.prepare_first_file(context, file, sink)
 
     context, read_ahead = _process_state.get_context(session)
     # An output is located at each open, since it may change until then.

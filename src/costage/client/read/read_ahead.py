@@ -26,8 +26,8 @@ _UNCERTAIN_READ_AHEAD_TIME = 0.3
 """Covers the first loads of a scan, and wastes little if no scan comes."""
 _REOPEN_TIME = 1.0
 """A closed file's scan can continue for this long, because uproot and fsspec open a file for each group of reads."""
-_SINK_DELAY = 0.004
-"""The I/O thread would otherwise take the GIL from the replies that the reader of a sink is waiting for."""
+_SINK_DELAY = 0.015
+"""Planning would otherwise take the GIL from the replies that the reader of a sink is waiting for."""
 _SINK_LOSS_TIME = 60.0
 """After a sink has lost a block before its read, blocks stay in the buffer too for this long."""
 
@@ -50,15 +50,16 @@ class ReadAhead:
             stream.open_count += 1
             return stream
 
-    def prepare_first_file(self, context: ReadContext, file: RemoteFile, *, fetches_blocks: bool) -> None:
-        """Start the read-ahead of a program that has yet to start."""
+    def prepare_first_file(self, context: ReadContext, file: RemoteFile, sink: BlockSink | None) -> None:
+        """Start the read-ahead of a program that has yet to start. Without `sink`, servers only load its blocks."""
         rate = context.monitor.rate
         with self.lock:
             if rate and file.is_reserved and file.path in self.file_order.unclaimed_paths:
                 distance, start_time = int(READ_AHEAD_TIME * rate), time.monotonic() + _PROGRAM_START_TIME
-                window = self._predict_window(context, file, _PREDICTION_TIMEOUT if fetches_blocks else LOAD_AHEAD_TIME)
+                window = self._predict_window(context, file, _PREDICTION_TIMEOUT if sink else LOAD_AHEAD_TIME)
+                window.sink = sink
                 window.max_size = min(distance, self.budget.capacity, window.max_size)
-                window.move_window(Target(start_time, 0, 0, rate, distance, distance, fetches_blocks))
+                window.move_window(Target(start_time, 0, 0, rate, distance, distance, sink is not None))
 
     def extend_predictions(self, context: ReadContext, window: Window, scan: Scan, target: Target) -> None:
         """Give `window` a chain of successors that reaches as far as the loads of `target`."""
@@ -91,8 +92,8 @@ class ReadAhead:
             successor.max_size = min(int(_UNCERTAIN_READ_AHEAD_TIME * rate), file.source.size - 1)
         elif file is open_file:
             successor.max_size = min(self.budget.capacity, file.source.size)
-        # The open file's reader may still evict the pages behind it.
-        if window.sink and file is not open_file:
+        successor.repeats_open_file = file is open_file
+        if window.sink:
             successor.sink = window.sink.create_sink(file.path, file.source.content_id, file.source.size)
         return successor
 
@@ -127,6 +128,7 @@ class Stream:
         self.window = Window(read_ahead.lock, read_ahead.budget, context, file)
         self._read_ahead, self._context, self._file = read_ahead, context, file
         self._detector = ScanDetector(file.source.size)
+        self._target: Target | None = None
         self._advance_offset = 0
         """The window moves again when a read passes this offset."""
         self._sequential_end = -1
@@ -154,15 +156,15 @@ class Stream:
             if self._file in self._read_ahead.predicted_windows:
                 self._claim_prediction(access)
             window, old_scan, number = self.window, detector.scan, access.offset // self.window.block_size
-            window.used_at, is_buffered, unseen_span = now, window.has_block(number), 0
-            if old_scan and window.sink and access.offset >= old_scan.position:
-                unseen_span = window.sink.take_stored_size(old_scan.position, access.offset)
+            window.used_at, is_buffered, unseen_span, unseen_size = now, window.has_block(number), 0, 0
+            if window.sink and (scan := old_scan or detector.candidate) and access.offset >= scan.position:
+                unseen_span = window.sink.take_stored_size(scan.position, access.offset)
+                unseen_size = round(unseen_span * scan.coverage)
                 if window.has_released_block(number):
                     self._read_ahead.sink_lost_block_at, is_buffered = now, True
                     window.shrink_window(0)
             if not window.has_block(number):
                 self._unpredicted_end, self._advance_offset = access.end, 0
-            unseen_size = round(unseen_span * old_scan.coverage) if old_scan else 0
             has_advanced = detector.record_access(now, access, is_buffered, unseen_span)
             if old_scan and detector.scan is not old_scan:
                 self._advance_offset = 0
@@ -192,7 +194,7 @@ class Stream:
     def close(self) -> None:
         """It takes no lock, because the garbage collector can call it in a thread that holds one."""
         streams, loop, scan = self._read_ahead.closed_streams, self._context.loop, self._detector.scan
-        self.window.used_at = -math.inf
+        self.window.used_at, self._target = -math.inf, None
         if may_continue := scan.position < self._file.source.size if scan else self._file not in streams:
             # No open can claim the stream that this one replaces, so its buffers are of no use.
             if replaced := streams.get(self._file):
@@ -231,8 +233,20 @@ class Stream:
         )
         if scan.is_from_beginning:
             self._read_ahead.file_order.record_scan(self._file.path, offset, scan.position, self._file.source.size)
-        self._read_ahead.extend_predictions(self._context, self.window, scan, target)
-        self.window.move_window(target, delay)
+        self._target = target
+        if delay:
+            self._context.loop.call_soon_threadsafe(self._context.loop.call_later, delay, self._move_later, target)
+        else:
+            self._move_windows(scan, target)
         lead = self.window.fetched_size - scan.position
         step = min(int(rate * _BATCH_TIME), lead // 4)
         self._advance_offset = min(scan.position + step, self._file.source.size - 1)
+
+    def _move_later(self, target: Target) -> None:
+        with self._read_ahead.lock:
+            if target is self._target and self.window.scan:
+                self._move_windows(self.window.scan, target)
+
+    def _move_windows(self, scan: Scan, target: Target) -> None:
+        self._read_ahead.extend_predictions(self._context, self.window, scan, target)
+        self.window.move_window(target)

@@ -17,7 +17,7 @@ _MAX_FETCH_DISTANCE = 384 * BLOCK_SIZE
 """Only the page cache holds that much."""
 _UNPACED_WINDOW_SIZE = 48 * BLOCK_SIZE
 """For a reader without a reservation. More would only push blocks out of the CPU's cache."""
-_MAX_MEAN_GAP = 4 * BLOCK_SIZE
+MAX_MEAN_GAP = 4 * BLOCK_SIZE
 """A hard disk reads through this much in less than two seeks. Sparser reads skip instead."""
 _MAX_GAP = 32 * BLOCK_SIZE
 _MAX_MISS_COUNT = 8
@@ -137,7 +137,7 @@ class Scan:
 class ScanDetector:
     def __init__(self, file_size: int) -> None:
         self.scan: Scan | None = None
-        self._candidate: Scan | None = None
+        self.candidate: Scan | None = None
         self._file_size = file_size
         self._miss_count = 0
 
@@ -146,20 +146,20 @@ class ScanDetector:
         if scan := self.scan:
             if (distance := scan.position - access.offset) <= _MAX_GAP:
                 scan.look_behind = max(scan.look_behind, distance)
-            if is_buffered or _is_continuation(scan, access):
-                self._candidate, self._miss_count = None, 0
+            if is_buffered or _is_continuation(scan, access, unseen_span):
+                self.candidate, self._miss_count = None, 0
                 if is_forward := access.end > scan.position:
                     scan.advance(now, access, unseen_span)
                 return is_forward
-        if self._candidate is None or not _is_continuation(self._candidate, access):
+        if self.candidate is None or not _is_continuation(self.candidate, access, unseen_span):
             # In a small file, random reads are as close to each other as those of a scan.
-            max_mean_gap = min(_MAX_MEAN_GAP, self._file_size // 32)
-            self._candidate = Scan(access.offset, access.offset, now, max_mean_gap, max_mean_gap)
-        self._candidate.advance(now, access)
-        has_jumped = self._miss_count >= self._candidate.call_count
+            max_mean_gap = min(MAX_MEAN_GAP, self._file_size // 32)
+            self.candidate = Scan(access.offset, access.offset, now, max_mean_gap, max_mean_gap)
+        self.candidate.advance(now, access, unseen_span)
+        has_jumped = self._miss_count >= self.candidate.call_count
         first_read_size = min(self._file_size, BLOCK_SIZE if has_jumped else _MIN_FIRST_READ_SIZE)
-        if self._candidate.gap_allowance >= 0 and self._candidate.is_established(first_read_size):
-            self.scan, self._candidate, self._miss_count = self._candidate, None, 0
+        if self.candidate.gap_allowance >= 0 and self.candidate.is_established(first_read_size):
+            self.scan, self.candidate, self._miss_count = self.candidate, None, 0
             return True
         self._miss_count += 1
         if self._miss_count > _MAX_MISS_COUNT:
@@ -167,6 +167,7 @@ class ScanDetector:
         return False
 
 
-def _is_continuation(scan: Scan, access: Access) -> bool:
+def _is_continuation(scan: Scan, access: Access, unseen_span: int) -> bool:
     """An access may overlap the previous one by up to half of its own span."""
-    return 2 * scan.position <= access.offset + access.end and access.offset - scan.position <= scan.gap_allowance
+    gap = access.offset - scan.position - unseen_span
+    return 2 * scan.position <= access.offset + access.end and gap <= scan.gap_allowance

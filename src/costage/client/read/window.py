@@ -3,14 +3,13 @@
 import functools
 import math
 import threading
-from collections import deque
 from collections.abc import Callable
 from typing import NamedTuple, Protocol
 
 from costage.client.read.budget import BlockBudget
 from costage.client.read.context import ReadCall, ReadContext
 from costage.client.read.locations import RemoteFile
-from costage.client.read.scan import Scan
+from costage.client.read.scan import MAX_MEAN_GAP, Scan
 from costage.model.striping.geometry import BLOCK_SIZE, MAX_DATA_COUNT, count_blocks
 from costage.model.striping.tags import Buffer
 from costage.transfer.read.parts import WHOLE_BLOCK, Part, PartKey, Read
@@ -22,6 +21,8 @@ _IN_FLIGHT_TIME = 0.2
 _MAX_IN_FLIGHT_COUNT = 32
 _FIRST_LOAD_LENGTH = 3
 """In stripes. All workers of a job start together, and whole runs would make the last of them wait for a second."""
+_EARLY_OFFER_COUNT = 32
+"""Covers a cluster of events, which a reader takes at once."""
 _HOLE_RETENTION_COUNT = 32
 """A block that the sink lacks is kept until the reader is this many blocks past it."""
 
@@ -31,10 +32,13 @@ _Requests = list[tuple[PartKey, float]]
 class BlockSink(Protocol):
     """A cache from which the reader takes blocks without calling the stream."""
 
-    def store_block(self, scan: Scan, offset: int, data: Buffer, lead: int, on_store: Callable[[], None]) -> bool:
+    def store_block(
+        self, scan: Scan | None, offset: int, data: Buffer, lead: int, on_store: Callable[[], None]
+    ) -> bool:
         """Offer a block of a window that ends `lead` past `scan`, without blocking. Return whether it takes all of it.
 
-        If it takes any of it, another thread calls `on_store` afterwards, in the order of the offers.
+        `scan` is None before a program has started. If it takes any of it, another thread calls `on_store`
+        afterwards, in the order of the offers.
         """
 
     def create_sink(self, path: str, content_id: int, size: int) -> "BlockSink":
@@ -95,6 +99,7 @@ class Window:
         self.successor: Window | None = None
         self.is_predicted = is_predicted
         """Whether no handle has read from it yet."""
+        self.repeats_open_file = False
         self.max_size = file.source.size
         """Limits the read-ahead of an uncertain prediction."""
         self.used_at = 0.0
@@ -112,7 +117,6 @@ class Window:
         """The offered blocks that the sink has not taken whole."""
         self._loaded_end = self._offered_end = self._stored_end = 0
         self._awaited_numbers: list[int] = []
-        self._reader_calls: deque[Callable[[], None]] = deque()
 
     @property
     def fetched_size(self) -> int:
@@ -141,29 +145,29 @@ class Window:
             self._awaited_numbers.remove(number)
         return self.find_block(number)
 
-    def move_window(self, target: Target, delay: float = 0.0) -> None:
-        """Move this window and its predicted successors. The I/O thread starts on that within `delay`."""
+    def move_window(self, target: Target) -> None:
+        """Move this window and its predicted successors."""
         self._target, self.used_at, self.read.deadline_shift = target, target.time, target.deadline_shift
         old_charged, requests, loads = self._charged, self._plan_fetches(target), self._plan_loads(target)
         if requests or loads or self._charged != old_charged or not target.needs_span:
-            self._send_requests(requests, loads, delay)
+            self._send_requests(requests, loads)
         self._offer_blocks()
         if self.successor and self.successor.is_predicted:
             size = self.file.source.size
             distance = target.fetch_distance * (self.fetched_size >= size)
             self.successor.move_window(
-                target._replace(offset=target.offset - size, position=target.position - size, fetch_distance=distance),
-                delay,
+                target._replace(offset=target.offset - size, position=target.position - size, fetch_distance=distance)
             )
 
     def shrink_window(self, size: int) -> None:
         if (count := size // self.block_size - len(self._hole_blocks)) > 0:
             self._set_ranges(self._requested, self._charged[:count])
-            return self._send_requests([], [])
+            self._send_requests([], [])
+            return
         self._target, self._hole_blocks = None, {}
         self._loaded_end = self._offered_end = self._stored_end = 0
         self._set_ranges(range(0), range(0))
-        return self._call_reader(functools.partial(self._context.reader.close_read, self.read))
+        self._context.loop.call_soon_threadsafe(self._context.reader.close_read, self.read)
 
     @property
     def _stripe_width(self) -> int:
@@ -232,20 +236,10 @@ class Window:
         if self._awaited_numbers:
             self._has_changed.notify_all()
 
-    def _send_requests(self, requests: _Requests, loads: list[dict[int, float]], delay: float = 0.0) -> None:
+    def _send_requests(self, requests: _Requests, loads: list[dict[int, float]]) -> None:
         reader, count = self._context.reader, self._division_count
         stored_numbers = range(self._charged.start // count, -(-self._charged.stop // count))
-        self._call_reader(functools.partial(reader.request_parts, self.read, stored_numbers, requests, loads), delay)
-
-    def _call_reader(self, function: Callable[[], None], delay: float = 0.0) -> None:
-        """Run `function` in the I/O thread within `delay`, and in the order of these calls."""
-        self._reader_calls.append(function)
-        loop = self._context.loop
-        loop.call_soon_threadsafe(loop.call_later, delay, self._run_reader_calls)
-
-    def _run_reader_calls(self) -> None:
-        while self._reader_calls:
-            self._reader_calls.popleft()()
+        self._context.loop.call_soon_threadsafe(reader.request_parts, self.read, stored_numbers, requests, loads)
 
     def _poll_block(self, number: int, timeout: float) -> bool:
         with self._has_changed:
@@ -260,15 +254,19 @@ class Window:
             self._offer_blocks()
 
     def _offer_blocks(self) -> None:
-        if not (self.sink and self.scan and self._target):
+        if not (self.sink and self._target and (self.scan or self.is_predicted)):
             return
+        end, may_be_evicted = self._block_count, self.is_predicted and self.repeats_open_file
+        if may_be_evicted:
+            # A reader may evict the pages behind it, up to the end of its pass.
+            end = _EARLY_OFFER_COUNT * (self._target.position > -MAX_MEAN_GAP)
         lead = self._target.fetch_distance
         if not self.releases_stored_blocks:
             lead = min(lead, len(self._charged) * self.block_size + self._budget.free_size)
-        while data := self.find_block(number := self._offered_end):
+        while (number := self._offered_end) < end and (data := self.find_block(number)):
             self._offered_end += 1
             on_store = functools.partial(self._record_store, number)
-            if not self.sink.store_block(self.scan, number * self.block_size, data, lead, on_store):
+            if not self.sink.store_block(self.scan, number * self.block_size, data, lead, on_store) or may_be_evicted:
                 self._hole_blocks[number] = data
 
     def _record_store(self, number: int) -> None:
