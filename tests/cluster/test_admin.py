@@ -38,6 +38,12 @@ def run_costage(testbed, tmp_path):
     return run_costage
 
 
+def read_status(testbed, **options):
+    result = testbed.run_command("east", ["costage", "admin", "status"], timeout=TIMEOUT, **options)
+    assert "broker epoch" in result.stdout and result.returncode == ("warning: " in result.stdout), result.stderr
+    return result.stdout
+
+
 def archive_dataset(testbed, name, file_count):
     paths = [f"/data/{name}/{index}" for index in range(file_count)]
     testbed.archive_files(ArchiveFile(path, FILE_SIZE, name) for path in paths)
@@ -63,7 +69,7 @@ def test_status_reports_a_dead_server_until_serve_starts_it_without_a_name(testb
         assert result.returncode == bool(warnings)
         return warnings
 
-    assert "6/6" in run_costage("admin status")
+    assert "6/6" in read_status(testbed)
     testbed.faults.kill_process("server-east-5")
     wait_until(lambda: list_warnings() == ["server-east-5 is unreachable"])
     assert "no mover" in run_costage("serve mover", 2)
@@ -87,7 +93,7 @@ def test_tokens_decide_on_a_host_without_keys(testbed, run_costage, tmp_path):
         token = run_costage(f"admin token {arguments}").strip()
         return {"BEARER_TOKEN": token, "COSTAGE_CONFIG": str(tmp_path / "user.toml")}
 
-    assert "broker epoch" in run_costage("admin status", env=build_environment("operator --admin"))
+    assert "broker epoch" in read_status(testbed, env=build_environment("operator --admin"))
     user = build_environment("carol")
     assert "carol" in run_costage("whoami", env=user)
     for command in (
@@ -206,14 +212,14 @@ def test_drained_servers_can_be_erased(testbed, run_costage, tmp_path):
     run_costage("stage /data/drain --site east --wait")
     testbed.run_function("east", write_outputs, outputs)
     assert "unknown block server" in run_costage("admin drain server-east-0 server-east-9", 2)
-    assert "draining" not in run_costage("admin status")
+    assert "draining" not in read_status(testbed)
 
     # No third site can take the outputs of west.
     assert "outputs have blocks on the draining" in run_costage(
         "admin drain server-west-0 server-west-1 --timeout 12s", 1
     )
     run_costage("admin resume server-west-0 server-west-1")
-    assert "draining" not in run_costage("admin status")
+    assert "draining" not in read_status(testbed)
 
     reader = testbed.start_function("east", read_across_drain, inputs + outputs, tmp_path)
     wait_until((tmp_path / "opened").exists, TIMEOUT)

@@ -19,6 +19,7 @@ import urllib3
 import costage
 from costage.cli.main import run_command_line
 from costage.protocol.tls import create_client_context
+from costage.store.disk_marker import remove_marker
 from costage.testbed import wait_until
 
 TIMEOUT = 90
@@ -79,6 +80,9 @@ class Deployment:
 
     def close(self):
         self.stop_processes(list(self.processes))
+        for path in [*self.root.rglob("member"), *self.root.rglob("state-v1.sqlite")]:
+            subprocess.run(["flock", path.parent, "true"], check=True)  # The guard of etcd writes its marker last.
+            remove_marker(path.parent)
 
     def wait_until_healthy(self):
         with contextlib.suppress(TimeoutError):

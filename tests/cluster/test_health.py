@@ -35,7 +35,7 @@ def topology():
         sites=(
             Site("archive", 0, (Server(1, capacity=10**8),)),
             Site("east", 1, (Server(1, capacity=3 * 10**8, hard_disk=not HARD_DISK_OBSTACLE),), gateway=True),
-            Site("west", 0, (Server(1, capacity=10**8),)),
+            Site("west", 0, (Server(2, capacity=10**8, disks_per_host=2),)),
         ),
         users=(User("demo"), User("other")),
         tape=Tape(drives=1, mount_time=0.1, seek_time=0.01),
@@ -73,6 +73,16 @@ def test_status_names_stopped_processes_and_a_full_etcd_disk(testbed):
     wait_for_warnings(testbed, f"etcd-west is down: .*{os.strerror(errno.EFBIG)}", "etcd has no quorum")
     faults.free_disk("etcd-west")
     faults.restart_process("etcd-archive")
+    wait_for_warnings(testbed)
+
+
+def test_status_names_a_silent_host_and_its_maintenance(testbed):
+    (host,) = testbed.list_hosts("west")
+    testbed.run_command("east", ["costage", "admin", "maintenance", host, "--for", "1h"], check=True)
+    testbed.faults.kill_process(host)
+    wait_for_warnings(testbed, f"no server of the host {host} at west", "maintenance of server-west-0, server-west-1")
+    testbed.faults.restart_process(host)
+    testbed.run_command("east", ["costage", "admin", "maintenance", host, "--for", "0s"], check=True)
     wait_for_warnings(testbed)
 
 

@@ -23,7 +23,7 @@ def restore_backup(history_directory, run_admin):
 
 def has_search_ended(run_admin):
     result = run_admin("status", "--json")
-    return bool(result.stdout) and json.loads(result.stdout)["unsearched_servers"] is None
+    return bool(result.stdout) and json.loads(result.stdout).get("unsearched_servers", ()) is None
 
 
 def list_critical_servers(scenario, site):

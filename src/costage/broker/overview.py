@@ -18,6 +18,7 @@ from costage.protocol.monitoring_api import CacheClass, DriveOverview, GetOvervi
 from costage.protocol.mover_api import MoverReport
 
 _MAX_UNUSED_COUNT = 200_000
+_JOBS_PER_CACHE_SECOND = 500
 _FILES_PER_CACHE_SECOND = 10**6
 """A scan of all replicas is reused for one second per this many files, which keeps it to a few percent of the time."""
 
@@ -80,6 +81,7 @@ class OverviewBuilder:
         if now >= self._next_scan_time:
             self._classify_replicas(now)
             self._cold_file_count = self._count_cold_files(statuses)
+            self._next_scan_time += len(statuses) // _JOBS_PER_CACHE_SECOND
         space, servers = self._context.space, self._context.servers
         queued_jobs = (state.jobs[status.job_id] for status in statuses if status.state is JobState.QUEUED)
         return Overview(
