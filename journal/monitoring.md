@@ -37,3 +37,6 @@ uses a recalled file takes its miss. The first browser test saw no slow disk, ri
 | How is a skipped restart noticed? | A key id in each heartbeat would change four protocols. | Each step reissues the service certificate, and the next compares what every listener presents. etcd must also accept the new authority. |
 | What about content ids, which `capability.key` derives? | A separate file could be missing on one host. | The first key of the file stays for that purpose only. |
 | What about running jobs' tokens? | An HTTP client reads its token once, so none can be replaced. | `retire` keeps the token key until those jobs end. |
+
+The write path's own TLS context, added at the same time, kept a copy of the authorities, so a worker's saves hung after `activate`.
+Each change passed alone; only the rotation test on the merged code showed it.

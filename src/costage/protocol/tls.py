@@ -29,6 +29,11 @@ class _ClientContext(ssl.SSLContext):
             self.load_verify_locations(self.authority_path)
             self._file_version = version
 
+    def get_ca_certs(self, binary_form: bool = False) -> Any:
+        with contextlib.suppress(OSError):
+            self.load_authorities()
+        return super().get_ca_certs(binary_form)
+
     def wrap_socket(self, *arguments: Any, **options: Any) -> ssl.SSLSocket:
         with contextlib.suppress(OSError):
             self.load_authorities()

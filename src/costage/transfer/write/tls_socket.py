@@ -17,15 +17,14 @@ _ResultT = TypeVar("_ResultT")
 
 
 @functools.lru_cache(maxsize=8)
-def _convert_context(client_context: ssl.SSLContext) -> SSL.Context:
-    """Return a context that trusts the same CAs."""
+def _create_context(ca_certificates: tuple[bytes, ...]) -> SSL.Context:
     context = SSL.Context(SSL.TLS_CLIENT_METHOD)
     context.set_min_proto_version(SSL.TLS1_3_VERSION)
     context.set_verify(SSL.VERIFY_PEER)
     context.clear_mode(_MODE_ENABLE_PARTIAL_WRITE)
     store = context.get_cert_store()
     assert store is not None
-    for certificate in client_context.get_ca_certs(binary_form=True):
+    for certificate in ca_certificates:
         store.add_cert(crypto.load_certificate(crypto.FILETYPE_ASN1, certificate))
     return context
 
@@ -34,7 +33,8 @@ class TlsSocket:
     """Raises the errors of a non-blocking socket. After BlockingIOError, `send` needs the same buffer again."""
 
     def __init__(self, connection: socket.socket, client_context: ssl.SSLContext) -> None:
-        self._tls = SSL.Connection(_convert_context(client_context), connection)
+        # A rotation adds a CA to `client_context` while the process runs.
+        self._tls = SSL.Connection(_create_context(tuple(client_context.get_ca_certs(binary_form=True))), connection)
         self._tls.set_connect_state()
 
     def do_handshake(self) -> None:
