@@ -14,7 +14,8 @@ from typing import Any
 from costage.blockserver.disk.meter import RUN_SIZE, RUN_TIME, estimate_service_time
 from costage.blockserver.disk.operations import DiskAccount, DiskOperation
 from costage.blockserver.disk.piece import SLOT_SIZE
-from costage.blockserver.disk.runs import Load, RunTable, Scan
+from costage.blockserver.disk.runs import RunTable
+from costage.blockserver.disk.scans import Load, Scan, find_reading_scan
 from costage.blockserver.disk.scheduler import DiskScheduler
 from costage.model.striping.domains import build_layout
 from costage.model.striping.geometry import BLOCK_SIZE, MAX_DATA_COUNT, MAX_RUN_LENGTH, PAGE_SIZE
@@ -88,21 +89,31 @@ class Disk:
             self._site.call_at(self._timer_time, self.dispatch_operations)
 
     def read_blocks(
-        self, scan: Scan, numbers: list[int], deadline: float, is_whole: bool, callback: Callable[[], None], *_: object
+        self,
+        scans: list[Scan],
+        numbers: list[int],
+        deadline: float,
+        is_whole: bool,
+        callback: Callable[[], None],
+        *_: object,
     ) -> None:
+        scan = scans[0]
         now, missing = self._site.now, [each for each in numbers if self.runs.find_slot(scan.piece, each) is None]
-        retry = partial(self.read_blocks, scan, numbers, deadline, is_whole, callback)
+        retry = partial(self.read_blocks, scans, numbers, deadline, is_whole, callback)
 
         def finish_read(_: object = None) -> None:
-            self.runs.record_read(self._site.now, scan, numbers[-1], is_whole=is_whole)
+            for number in numbers:
+                if reading_scan := find_reading_scan(self._site.now, scans, number):
+                    self.runs.record_read(self._site.now, reading_scan, number, is_whole=is_whole)
             self._site.call_at(self._site.now + 0.003, callback)
 
-        def schedule_retry(_: object) -> None:
-            self._site.call_at(self._site.now, retry)
+        def wait_for_block(number: int) -> bool:
+            arguments = scan.piece, number, deadline, lambda _: self._site.call_at(self._site.now, retry)
+            return self.runs.wait_for_block(now, find_reading_scan(now, scans, number), *arguments)
 
         if not missing:
             finish_read()
-        elif not any(self.runs.wait_for_block(now, scan, scan.piece, n, deadline, schedule_retry) for n in missing):
+        elif not any(map(wait_for_block, missing)):
             segments = [_BLOCKS[number] for number in missing]
             arguments = estimate_service_time(segments), print, [finish_read], scan.piece, segments, True
             self.scheduler.add_operation(now, DiskOperation(scan.account, deadline, *arguments))
@@ -126,7 +137,7 @@ class Reader:
         self._first_row = site.generator.randrange(len(site.rows))
         piece: Any = SimpleNamespace(serial_number=id(self), blocks=_BLOCKS)
         claims = Claims("user", 0, RequestClass.RESERVED_READ, job_id, job_id)
-        self._scans = {disk: Scan(disk.scheduler.get_account(claims), piece) for disk in site.disks.values()}
+        self._scans = {disk: [Scan(disk.scheduler.get_account(claims), piece)] for disk in site.disks.values()}
         self._position = self._loaded_end = self._fetched_end = 0
         self._pending_numbers: set[int] = set()
         self._busy_until, self._is_waiting = job_id + site.generator.random() / 10, False
@@ -148,7 +159,9 @@ class Reader:
             self._loaded_end = run_end if start + 1.5 * length > run_end else start + length
             for disk, numbers in self._group_blocks(range(start, self._loaded_end)).items():
                 slack, duration = (numbers[0] - self._position) / self._rate, (numbers[-1] - numbers[0]) / self._rate
-                disk.runs.add_load(now, self._scans[disk], numbers, now + slack, duration, Load(lambda _: None))
+                if not (scans := self._scans[disk])[-1].is_continued_by(numbers[0], now + slack):
+                    scans[:] = [*scans[-8:], Scan(scans[0].account, scans[0].piece)]
+                disk.runs.add_load(now, scans[-1], numbers, now + slack, duration, Load(lambda _: None))
                 disk.dispatch_operations()
         self._is_waiting = True
         self._continue_request()

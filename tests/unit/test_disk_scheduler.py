@@ -9,7 +9,8 @@ import pytest
 from costage.blockserver.disk.meter import RUN_RATE, RUN_TIME, estimate_service_time
 from costage.blockserver.disk.operations import SCRUB_PRIORITY, DiskAccount, DiskOperation
 from costage.blockserver.disk.piece import SLOT_SIZE
-from costage.blockserver.disk.runs import Load, RunTable, Scan
+from costage.blockserver.disk.runs import RunTable
+from costage.blockserver.disk.scans import Load, Scan, find_reading_scan
 from costage.blockserver.disk.scheduler import DiskScheduler
 from costage.model.striping.geometry import BLOCK_SIZE, PAGE_SIZE
 from costage.protocol.capabilities import Claims, RequestClass
@@ -234,12 +235,44 @@ def test_read_that_frees_slots_makes_the_run_of_another_scan_due():
 @pytest.mark.parametrize("slot_count", [20, 48])
 def test_load_after_a_failover_precedes_the_later_runs_of_its_piece_and_keeps_them(slot_count):
     model = Model(slot_count)
-    runs, scan = model.runs, Scan(model.get_account(1), model.create_piece())
-    runs.add_load(0, scan, range(16, 80), 0.9, 4.0, Load(lambda _: None))
+    runs, later = model.runs, Scan(model.get_account(1), model.create_piece())
+    runs.add_load(0, later, range(16, 80), 0.3, 4.0, Load(lambda _: None))
     model.advance_time(0.2)
-    runs.add_load(model.now, scan, range(16), model.now, 1.0, Load(lambda _: None))
+    assert later.held and not later.is_continued_by(0, model.now)
+    runs.add_load(model.now, scan := Scan(later.account, later.piece), range(16), model.now, 1.0, Load(lambda _: None))
     assert runs.wait_for_block(model.now, scan, scan.piece, 0, model.now, lambda _: None)
     model.advance_time(0.11)
     assert runs.find_slot(scan.piece, 0) is not None
     runs.record_read(model.now, scan, 15, is_whole=True)
-    assert [*scan.held, *scan.pending] == list(range(16, 80))
+    assert [*later.held, *later.pending] == list(range(16, 80))
+
+
+def test_second_pass_is_another_scan_whose_loads_outlast_the_reads_of_the_first():
+    model = Model(32)
+    piece, scans = model.create_piece(), []
+    for deadline in (0, 2):
+        assert not any(scan.is_continued_by(0, deadline) for scan in scans)
+        scans.append(Scan(model.get_account(1), piece))
+        model.runs.add_load(0, scans[-1], range(16), deadline, 0.5, Load(lambda _: None))
+    model.advance_time(0.2)
+    for number in (*range(16), 15):
+        model.runs.record_read(model.now, find_reading_scan(model.now, scans, number), number, is_whole=False)
+    assert (model.runs.free_count, len(scans[1].pending)) == (32, 16)
+    assert [scan.is_continued_by(16, 2.5) for scan in scans] == [False, True]
+
+
+@pytest.mark.parametrize(("slot_count", "expected_lead"), [(16, 0.24), (100, 0.74), (1000, 3)])
+def test_run_is_early_by_the_time_that_its_free_slots_last(slot_count, expected_lead):
+    model = Model(slot_count)
+    model.runs.add_load(0, Scan(model.get_account(1), model.create_piece()), range(16), 3, 1.0, Load(lambda _: None))
+    model.advance_time(3)
+    assert 3 - model.finished[0].start_time == pytest.approx(expected_lead, abs=0.01)
+
+
+def test_short_loads_share_a_run_unless_the_first_is_urgent():
+    model = Model()
+    scan = Scan(model.get_account(1), model.create_piece())
+    for index in range(5):
+        model.runs.add_load(0, scan, range(4 * index, 4 * index + 4), index / 2, 0.5, Load(lambda _: None))
+    model.advance_time(1)
+    assert [len(operation.segments) for operation in model.finished] == [4, 16]

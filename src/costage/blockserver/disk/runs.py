@@ -5,11 +5,11 @@ import itertools
 import math
 from collections import OrderedDict
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from dataclasses import dataclass, field
 
 from costage.blockserver.disk.meter import RUN_BLOCK_COUNT, RUN_TIME, estimate_service_time
 from costage.blockserver.disk.operations import Callback, DiskAccount, DiskOperation
 from costage.blockserver.disk.piece import PieceFile
+from costage.blockserver.disk.scans import Load, LoadedBlock, Scan
 from costage.protocol.capabilities import RequestClass
 
 MIN_LEAD_TIME = 2.5 * RUN_TIME
@@ -20,86 +20,11 @@ SCAN_TIMEOUT = 60.0
 _MIN_BLOCK_COUNT = RUN_BLOCK_COUNT // 2
 """A run of this length has 89% of the rate of a whole one."""
 _BLOCK_TIME = RUN_TIME / RUN_BLOCK_COUNT
-
-
-@dataclass(slots=True, eq=False)
-class Load:
-    callback: Callback | None
-    """Called once, when the first of its blocks are in memory. Only a lack of slots divides a load."""
-    is_urgent: bool = False
-    """Whether it was due when it arrived, as at the start of a scan."""
-
-    def finish(self, error: Exception | None) -> None:
-        callback, self.callback = self.callback, None
-        if callback:
-            callback(error)
-
-
 _RELOAD = Load(None)
 
 
-@dataclass(slots=True, eq=False)
-class _Block:
-    key: tuple[int, int]
-    slot_index: int
-    hold_count: int = 0
-    waiters: list[Callback] | None = field(default_factory=list)
-    """None once the block is loaded."""
-
-
-@dataclass(slots=True, eq=False)
-class Scan:
-    """What one connection has announced of one piece. Both mappings are by block number.
-
-    A block is read before another if it was both announced and stored before it. Neither order alone tells: a client
-    announces earlier stripes after a failover, and a repair appends its blocks to the piece.
-    """
-
-    account: DiskAccount
-    piece: PieceFile
-    held: dict[int, _Block] = field(default_factory=dict)
-    pending: dict[int, tuple[float, Load]] = field(default_factory=dict)
-    """The deadline and the load of each block that has no slot yet."""
-    waiters: list[Callback] = field(default_factory=list)
-    read_deadline: float = math.inf
-    """The earliest of the reads in `waiters`."""
-    read_time: float = 0.0
-    """When the first held block is, or was, expected to be read."""
-    block_interval: float = 0.0
-    submit_time: float = 0.0
-    expiry_time: float = 0.0
-
-    @property
-    def deadline(self) -> float:
-        return min(next(iter(self.pending.values()))[0], self.read_deadline)
-
-    def compute_slack(self, now: float) -> float:
-        """The held blocks show the reader's real progress: deadlines pass while it is slower than it announced."""
-        if self.waiters or not (block_count := len(self.list_predecessors(self.held, next(iter(self.pending))))):
-            return self.deadline - now
-        return max(self.deadline - now, self.estimate_delay(now, block_count - 1))
-
-    def estimate_delay(self, now: float, held_index: int) -> float:
-        """Return the time until a held block is read. A reader that is late is expected to take as long again."""
-        return abs(self.read_time - now) + held_index * self.block_interval
-
-    def list_next_blocks(self) -> list[int]:
-        """Return the first pending load's blocks, and unless it is urgent, those of the next loads that fit a run."""
-        numbers: list[int] = []
-        for load, group in itertools.groupby(self.pending, lambda number: self.pending[number][1]):
-            if len(extended := [*numbers, *group]) > RUN_BLOCK_COUNT and numbers:
-                break
-            numbers = extended
-            if load.is_urgent:
-                break
-        return numbers
-
-    def get_offset(self, number: int) -> int:
-        return self.piece.blocks[number][0]
-
-    def list_predecessors(self, numbers: Iterable[int], number: int) -> list[int]:
-        offset = self.get_offset(number)
-        return [each for each in itertools.takewhile(number.__ne__, numbers) if self.get_offset(each) < offset]
+def _list_predecessors(numbers: Iterable[int], number: int) -> list[int]:
+    return list(itertools.takewhile(number.__ne__, numbers))
 
 
 class RunTable:
@@ -110,8 +35,8 @@ class RunTable:
         self.slot_count = slot_count
         self._read_run = read_run
         self._scans: set[Scan] = set()
-        self._blocks: dict[tuple[int, int], _Block] = {}
-        self._released_blocks: OrderedDict[_Block, None] = OrderedDict()
+        self._blocks: dict[tuple[int, int], LoadedBlock] = {}
+        self._released_blocks: OrderedDict[LoadedBlock, None] = OrderedDict()
         self._empty_slots = list(reversed(range(slot_count)))
 
     @property
@@ -133,10 +58,8 @@ class RunTable:
             scan.read_time = deadline
         scan.block_interval = duration / len(numbers)
         scan.expiry_time = max(scan.expiry_time, max(now, deadline) + 2 * duration + HOLD_TIMEOUT)
-        is_loaded, first_offset = True, scan.get_offset(numbers[0])
-        is_early = any(
-            time > deadline and scan.get_offset(each) > first_offset for each, (time, _) in scan.pending.items()
-        )
+        scan.record_end(numbers[-1], deadline + duration)
+        is_loaded = True
         for index, number in enumerate(numbers):
             if number in scan.held:
                 continue
@@ -146,8 +69,6 @@ class RunTable:
                 if superseded := scan.pending.get(number):
                     superseded[1].finish(None)
                 scan.pending[number], is_loaded = (deadline + index * scan.block_interval, load), False
-        if is_early:
-            scan.pending = {number: scan.pending[number] for number in sorted(scan.pending, key=scan.get_offset)}
         if is_loaded:
             load.finish(None)
 
@@ -183,14 +104,15 @@ class RunTable:
         """
         # The scan is ahead of its loads if those of another scan have served it.
         if number in scan.pending and not scan.waiters:
-            for passed_number in (*scan.list_predecessors(scan.pending, number), number):
+            for passed_number in (*_list_predecessors(scan.pending, number), number):
                 scan.pending.pop(passed_number, (0, Load(None)))[1].finish(None)
                 if (scan.piece.serial_number, passed_number) in self._blocks and scan in self._scans:
                     self._hold_block(scan, passed_number)
         if number in scan.held:
             # The reader's next pages may lie in the same block, but no later read would release a run's last one.
             is_passed = is_whole or number == next(reversed(scan.held))
-            self._release_blocks(scan, scan.list_predecessors(scan.held, number) + [number] * is_passed)
+            self._release_blocks(scan, _list_predecessors(scan.held, number) + [number] * is_passed)
+            scan.last_read_number = number
             scan.read_time, scan.expiry_time = now, now + 2 * scan.block_interval * len(scan.held) + HOLD_TIMEOUT
         return 2 * self.free_count < self.slot_count or bool(scan.pending)
 
@@ -249,7 +171,7 @@ class RunTable:
             if (key := (scan.piece.serial_number, number)) not in self._blocks and self._count_usable_slots(now, scan):
                 slot_index = self._empty_slots.pop() if self._empty_slots else self._evict_block()
                 # The operation has a hold of its own, since the scan may end before it.
-                new_blocks.append(self._blocks.setdefault(key, _Block(key, slot_index, hold_count=1)))
+                new_blocks.append(self._blocks.setdefault(key, LoadedBlock(key, slot_index, hold_count=1)))
             if key in self._blocks:
                 self._hold_block(scan, number)
         scan.submit_time = now
@@ -265,31 +187,32 @@ class RunTable:
 
     def _reclaim_slots(self, now: float, scan: Scan) -> None:
         """Make room for a short run of `scan` by releasing the blocks that are needed last. They are loaded again."""
-        priority, offset = scan.account.get_priority(now), scan.get_offset(next(iter(scan.pending)))
+        priority = scan.account.get_priority(now)
 
         def estimate_last_use(other: Scan) -> float:
             number, block = next(reversed(other.held.items()))
             other_priority = other.account.get_priority(now)
             if block.waiters is not None or other_priority < priority:
                 return 0.0
-            if other_priority > priority or (other is scan and scan.get_offset(number) > offset):
+            if other_priority > priority:
                 return SCAN_TIMEOUT
             return other.estimate_delay(now, len(other.held) - 1)
 
         while self._count_usable_slots(now, scan) < min(len(scan.pending), _MIN_BLOCK_COUNT):
-            other = max((each for each in self._scans if each.held), key=estimate_last_use, default=None)
+            other = max(
+                (each for each in self._scans if each.held and each is not scan), key=estimate_last_use, default=None
+            )
             if other is None or estimate_last_use(other) < MIN_LEAD_TIME:
                 return
             self._release_blocks(other, [number := next(reversed(other.held))])
             deadline = now + other.estimate_delay(now, len(other.held))
-            pending = other.pending | {number: (deadline, _RELOAD)}
-            other.pending = {each: pending[each] for each in sorted(pending, key=other.get_offset)}
+            other.pending = {number: (deadline, _RELOAD)} | other.pending
 
     def _count_usable_slots(self, now: float, scan: Scan) -> int:
         is_reserved = scan.account.get_priority(now) == RequestClass.RESERVED_READ
         return max(self.free_count - (0 if is_reserved else self.slot_count // 8), 0)
 
-    def _finish_run(self, blocks: list[_Block], loads: list[Load], error: Exception | None) -> None:
+    def _finish_run(self, blocks: list[LoadedBlock], loads: list[Load], error: Exception | None) -> None:
         waiters: list[Callback] = []
         for block in blocks:
             waiters += block.waiters or ()
@@ -317,7 +240,7 @@ class RunTable:
         for number in numbers:
             self._drop_hold(scan.held.pop(number))
 
-    def _drop_hold(self, block: _Block) -> None:
+    def _drop_hold(self, block: LoadedBlock) -> None:
         block.hold_count -= 1
         if not block.hold_count:
             self._released_blocks[block] = None
@@ -327,6 +250,6 @@ class RunTable:
         self._forget_block(block)
         return block.slot_index
 
-    def _forget_block(self, block: _Block) -> None:
+    def _forget_block(self, block: LoadedBlock) -> None:
         if self._blocks.get(block.key) is block:
             del self._blocks[block.key]

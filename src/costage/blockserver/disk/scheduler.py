@@ -9,7 +9,8 @@ from weakref import WeakValueDictionary
 
 from costage.blockserver.disk.meter import RUN_TIME, SEEK_TIME, TRANSFER_RATE, DiskMeter, estimate_service_time
 from costage.blockserver.disk.operations import SCRUB_PRIORITY, DiskAccount, DiskOperation
-from costage.blockserver.disk.runs import RunTable, Scan
+from costage.blockserver.disk.runs import RunTable
+from costage.blockserver.disk.scans import Scan
 from costage.blockserver.network.scheduler import ACTIVITY_TIMEOUT, SHORTAGE_DELAY
 from costage.protocol.capabilities import Claims, RequestClass
 from costage.transfer.token_bucket import TokenBucket

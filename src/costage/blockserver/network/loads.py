@@ -1,12 +1,14 @@
 """One connection's use of the disk: its loads, and its reads that find their bytes absent from memory."""
 
 import functools
+import itertools
 import time
 from collections.abc import Callable
 
 from costage.blockserver.disk.driver import Disk
 from costage.blockserver.disk.operations import Callback, DiskOperation
-from costage.blockserver.disk.runs import Load, Scan
+from costage.blockserver.disk.piece import PieceFile
+from costage.blockserver.disk.scans import Load, Scan, find_reading_scan
 from costage.blockserver.network.reply import BlockSegment, ReadReply
 from costage.model.errors import ProtocolError
 from costage.protocol.block import BlockMissingError, PieceKey, ServerBusyError
@@ -26,18 +28,18 @@ class Loader:
         """The unanswered loads, by request id."""
         self._disk = disk
         self._send_result = send_result
-        self._scans: dict[PieceKey, Scan] = {}
+        self._scans: dict[PieceKey, list[Scan]] = {}
         self._operations: dict[ReadReply, DiskOperation] = {}
 
     def set_claims(self, claims: Claims) -> None:
         self.account = self._disk.scheduler.get_account(claims)
-        for scan in self._scans.values():
+        for scan in itertools.chain(*self._scans.values()):
             scan.account = self.account
 
     def add_load(self, request_id: int, key: PieceKey, numbers: list[int], deadline: float, duration: float) -> None:
         if request_id in self.loads:
             raise ProtocolError(f"request id {request_id} is already pending")
-        block_count = len(self._scans[key].pending) if key in self._scans else 0
+        block_count = sum(len(scan.pending) for scan in self._scans.get(key, ()))
         if len(self.loads) >= MAX_LOAD_COUNT or block_count >= MAX_SCAN_BLOCK_COUNT:
             raise ServerBusyError(f"{len(self.loads)} loads, and {block_count} blocks of piece {key}, are pending")
         load = Load(functools.partial(self._finish_load, request_id))
@@ -48,13 +50,16 @@ class Loader:
         if request_id in self.loads:
             key, load = self.loads.pop(request_id)
             load.callback = None
-            if key in self._scans:
-                self._disk.runs.cancel_load(self._scans[key], load)
+            for scan in self._scans.get(key, ()):
+                self._disk.runs.cancel_load(scan, load)
 
     def fetch_segments(self, reply: ReadReply, segments: list[BlockSegment], callback: Callback) -> None:
         """Call `callback` once `reply`, which lacks `segments`, may continue."""
-        disk = self._disk
-        wait_for_block = functools.partial(disk.runs.wait_for_block, time.monotonic(), self._scans.get(reply.key))
+        disk, now, scans = self._disk, time.monotonic(), self._scans.get(reply.key, ())
+
+        def wait_for_block(piece: PieceFile, number: int) -> bool:
+            scan = find_reading_scan(now, scans, number)
+            return disk.runs.wait_for_block(now, scan, piece, number, reply.deadline, callback)
 
         def finish_read(error: Exception | None) -> None:
             reply.is_cached = True
@@ -64,7 +69,7 @@ class Loader:
             callback(error)
         elif reply.piece is None:
             disk.open_piece(self.account, reply.deadline, reply.key, callback)
-        elif any(wait_for_block(reply.piece, each[0], reply.deadline, callback) for each in segments):
+        elif any(wait_for_block(reply.piece, each[0]) for each in segments):
             disk.schedule_dispatch()
         else:
             ranges = [each[1:] for each in segments]
@@ -76,20 +81,40 @@ class Loader:
         """`reply` was sent, cancelled or has failed."""
         if operation := self._operations.pop(reply, None):
             self._disk.scheduler.remove_operation(operation)
-        scan, runs = self._scans.get(reply.key) if reply.is_finished else None, self._disk.runs
-        if scan and runs.record_read(time.monotonic(), scan, reply.last_block_number, is_whole=not reply.extents):
-            self._disk.schedule_dispatch()
+        if reply.is_finished and (scans := self._scans.get(reply.key)):
+            now, runs = time.monotonic(), self._disk.runs
+            for number in reply.list_block_numbers():
+                scan = find_reading_scan(now, scans, number)
+                if scan and runs.record_read(now, scan, number, is_whole=not reply.extents):
+                    self._disk.schedule_dispatch()
 
     def remove_finished_scans(self) -> None:
         """A scan keeps its piece open, also after the piece's deletion."""
-        for key in [key for key, scan in self._scans.items() if not (scan.held or scan.pending)]:
-            self._disk.runs.remove_scan(self._scans.pop(key))
+        self._remove_scans(lambda scan: not (scan.held or scan.pending))
 
     def close(self) -> None:
         while self.loads:
             self.loads.popitem()[1][1].callback = None
-        while self._scans:
-            self._disk.runs.remove_scan(self._scans.popitem()[1])
+        self._remove_scans(lambda _: True)
+
+    def _remove_scans(self, predicate: Callable[[Scan], bool]) -> None:
+        for scan in (removed := list(filter(predicate, itertools.chain(*self._scans.values())))):
+            (scans := self._scans[scan.piece.key]).remove(scan)
+            if not scans:
+                del self._scans[scan.piece.key]
+        # This answers loads, and a failed send closes the loader.
+        for scan in removed:
+            self._disk.runs.remove_scan(scan)
+
+    def _choose_scan(self, piece: PieceFile, first_number: int, deadline: float) -> Scan:
+        for scan in self._scans.get(piece.key, ()):
+            if scan.piece is piece and scan.is_continued_by(first_number, deadline):
+                return scan
+        if sum(map(len, self._scans.values())) >= MAX_SCAN_COUNT:
+            oldest = min(itertools.chain(*self._scans.values()), key=lambda scan: scan.expiry_time)
+            self._remove_scans(lambda scan: scan is oldest or not (scan.held or scan.pending))
+        self._scans.setdefault(piece.key, []).append(scan := Scan(self.account, piece))
+        return scan
 
     def _queue_load(
         self, key: PieceKey, numbers: list[int], deadline: float, duration: float, load: Load, error: Exception | None
@@ -107,11 +132,7 @@ class Loader:
         # Flash has no seeks to save, so it reads only the pages that are asked for.
         if disk.scheduler.meter.is_flash or all(piece.is_cached(*piece.blocks[number]) for number in numbers):
             return load.finish(None)
-        if key in self._scans and self._scans[key].piece is not piece:
-            disk.runs.remove_scan(self._scans.pop(key))
-        scan = self._scans[key] = self._scans.pop(key) if key in self._scans else Scan(self.account, piece)
-        if len(self._scans) > MAX_SCAN_COUNT:
-            disk.runs.remove_scan(self._scans.pop(next(iter(self._scans))))
+        scan = self._choose_scan(piece, numbers[0], deadline)
         disk.runs.add_load(time.monotonic(), scan, numbers, deadline, duration, load)
         return disk.schedule_dispatch()
 

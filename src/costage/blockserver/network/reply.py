@@ -80,9 +80,8 @@ class ReadReply:
     def extent_count(self) -> int:
         return len(self.extents) if self.extents else 1
 
-    @property
-    def last_block_number(self) -> int:
-        return self.extents[-1][0] if self.extents else self._block_number
+    def list_block_numbers(self) -> list[int]:
+        return list(dict.fromkeys(extent[0] for extent in self.extents)) if self.extents else [self._block_number]
 
     def send_data(self, disk: Disk, channel: Channel, limit: int, queue_delay: float, service_rate: float) -> int:
         """Send at most about `limit` bytes and return their count, or raise one of `channel.WOULD_BLOCK`."""

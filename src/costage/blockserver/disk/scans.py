@@ -1,0 +1,104 @@
+"""What a connection has announced that it will read of a piece. Sans-I/O."""
+
+import itertools
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+from costage.blockserver.disk.meter import RUN_BLOCK_COUNT
+from costage.blockserver.disk.operations import Callback, DiskAccount
+from costage.blockserver.disk.piece import SLOT_SIZE, PieceFile
+
+_CONTINUATION_TIME = 0.25
+"""How much later than the end of a scan a load may be due, or a read arrive, and still continue it."""
+
+
+@dataclass(slots=True, eq=False)
+class Load:
+    callback: Callback | None
+    """Called once, when the first of its blocks are in memory. Only a lack of slots divides a load."""
+    is_urgent: bool = False
+    """Whether it was due when it arrived, as at the start of a scan."""
+
+    def finish(self, error: Exception | None) -> None:
+        callback, self.callback = self.callback, None
+        if callback:
+            callback(error)
+
+
+@dataclass(slots=True, eq=False)
+class LoadedBlock:
+    key: tuple[int, int]
+    slot_index: int
+    hold_count: int = 0
+    waiters: list[Callback] | None = field(default_factory=list)
+    """None once the block is in memory."""
+
+
+@dataclass(slots=True, eq=False)
+class Scan:
+    """Loads that follow each other on the disk and in time. Both mappings are by block number, in reading order.
+
+    A failover, a second pass and a return to the server's row each start another scan of the piece.
+    """
+
+    account: DiskAccount
+    piece: PieceFile
+    held: dict[int, LoadedBlock] = field(default_factory=dict)
+    pending: dict[int, tuple[float, Load]] = field(default_factory=dict)
+    """The deadline and the load of each block that has no slot yet."""
+    waiters: list[Callback] = field(default_factory=list)
+    read_deadline: float = math.inf
+    """The earliest of the reads in `waiters`."""
+    read_time: float = 0.0
+    """When the first held block is, or was, expected to be read."""
+    last_read_number: int | None = None
+    end_offset: int = 0
+    end_time: float = -math.inf
+    block_interval: float = 0.0
+    submit_time: float = 0.0
+    expiry_time: float = 0.0
+
+    @property
+    def deadline(self) -> float:
+        return min(next(iter(self.pending.values()))[0], self.read_deadline)
+
+    def compute_slack(self, now: float) -> float:
+        """The held blocks show the reader's real progress: deadlines pass while it is slower than it announced."""
+        if self.waiters or not self.held:
+            return self.deadline - now
+        return max(self.deadline - now, self.estimate_delay(now, len(self.held) - 1))
+
+    def estimate_delay(self, now: float, held_index: int) -> float:
+        """Return the time until a held block is read. A reader that is late is expected to take as long again."""
+        return abs(self.read_time - now) + held_index * self.block_interval
+
+    def list_next_blocks(self) -> list[int]:
+        """Return the first pending load's blocks, and unless it is urgent, those of the next loads that fit a run."""
+        numbers: list[int] = []
+        for load, group in itertools.groupby(self.pending, lambda number: self.pending[number][1]):
+            if len(extended := [*numbers, *group]) > RUN_BLOCK_COUNT and numbers:
+                break
+            numbers = extended
+            if load.is_urgent:
+                break
+        return numbers
+
+    def record_end(self, number: int, end_time: float) -> None:
+        self.end_offset, self.end_time = self.piece.blocks[number][0] + SLOT_SIZE, end_time
+
+    def is_continued_by(self, number: int, deadline: float) -> bool:
+        is_timely = deadline < self.end_time + 2 * self.block_interval + _CONTINUATION_TIME
+        return is_timely and self.piece.blocks[number][0] == self.end_offset
+
+
+def find_reading_scan(now: float, scans: Sequence[Scan], number: int) -> Scan | None:
+    """Return the scan that a read of block `number` belongs to. `scans` are those of one piece, the oldest first."""
+    holding = (scan for scan in scans if number in scan.held)
+    repeating = (
+        scan for scan in scans if number == scan.last_read_number and now < scan.read_time + _CONTINUATION_TIME
+    )
+    pending = (scan for scan in scans if number in scan.pending)
+    return next(itertools.chain(holding, repeating), None) or min(
+        pending, key=lambda scan: now > scan.expiry_time, default=None
+    )
