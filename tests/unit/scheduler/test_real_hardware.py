@@ -124,3 +124,17 @@ def test_booking_grows_only_into_the_disk_time_that_no_other_job_holds(disk_mode
     disk_model.advance(9)
     costly_count, other_count = (disk_model.state.job_plans[key].disk_counts["east"] for key in (costly_id, other_id))
     assert other_count >= 8 and 6 < costly_count <= 20 - other_count
+
+
+def test_unmeasured_jobs_do_not_start_together_beyond_the_disks(disk_model):
+    for job_id in [submit_reader(disk_model, 5) for _ in range(6)]:
+        disk_model.wait_for_state(job_id, "completed")
+        assert not any(task.wait_time for task in disk_model.runs[job_id].exited.values())
+
+
+def test_uncertain_part_of_a_cost_may_use_the_reserve_for_a_host(disk_model):
+    submit_reader(disk_model, 8)
+    disk_model.advance(10)
+    job_id = submit_reader(disk_model, 1, user="other")
+    disk_model.advance(2)
+    assert disk_model.get_job(job_id).state == "running"

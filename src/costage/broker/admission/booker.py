@@ -27,6 +27,8 @@ _DEADLINE_SLACK = 2.0
 """A start deadline allows staging to take this many staging times longer than estimated."""
 _DISK_MARGIN = 1.15
 """A changed plan makes all of the job's clients locate their files again, so its disk time has this tolerance."""
+_MIN_DISK_FRACTION = 0.25
+"""The part of its demand that a job gets although the other plans, with their tolerance, hold all disks."""
 
 
 def get_stop_time(config: ClusterConfig) -> float:
@@ -69,7 +71,7 @@ class Booker:
             timeline.guarantee_start(job.job_id, start, get_start_duration(job), demand)
             return demand
         demand = self.costs.compute_demand(
-            self._select_read_files(booking), booking.held_worker_count, booking.plan.rate
+            self._select_read_files(booking), booking.held_worker_count, booking.plan.rate, now - booking.started_at
         )
         start, stop_end = booking.started_at + booking.excused_time, now + get_stop_time(self.context.config)
         if job.spec.files_per_task:
@@ -124,8 +126,10 @@ class Booker:
         spare_count = self.costs.compute_spare_disk_count(
             booking.job.job_id, site, self.lifecycle.table.bookings.values()
         )
-        sequential_count = disk_count / self.costs.get_cost(booking.job).disk_factor
-        return min(_DISK_MARGIN * disk_count, max(spare_count, booking.plan.disk_counts.get(site, 0), sequential_count))
+        return min(
+            _DISK_MARGIN * disk_count,
+            max(spare_count, booking.plan.disk_counts.get(site, 0), _MIN_DISK_FRACTION * disk_count),
+        )
 
     def _book_start(self, booking: Booking, decision: Decision) -> None:
         """Choose the guaranteed start and the deadline."""

@@ -23,6 +23,8 @@ _WARMUP_TIME = 0.75
 _MAX_AVERAGING_TIME = 8.0
 _RISE_WEIGHT, _FALL_WEIGHT = 1.5, 0.5
 """The weight, in the mean of similar jobs, of one that runs for its whole time limit."""
+_UNMEASURED_DISK_FACTOR = 4.0
+"""That of a scan of a quarter of each file. A job that has just started is booked at no less, which staggers starts."""
 _MAX_HISTORY_LENGTH = 20_000
 _SAVED_TOLERANCE = 0.1
 """A cost is committed again once it has changed by this fraction."""
@@ -163,8 +165,22 @@ class CostModel:
         fractions = (self._forecast.forecast_disk_count(site) / count for site, count in counts.items() if count)
         return job.rate * min([1, *fractions])
 
-    def compute_demand(self, proposal: Proposal, worker_count: int, rate: float | None = None) -> dict[Resource, float]:
-        """A cost never raises a demand above its capacity, so that the job can still run alone."""
+    def _compute_start_count(self, job: Job, site: str, disk_count: float) -> float:
+        """What the job's own earlier runs do not confirm may take the reserve for a host's failure."""
+        forecast, own_cost = self._forecast, self._costs.get(_list_keys(job)[0], ReadCost())
+        capacity = forecast.forecast_disk_count(site)
+        reserve = (1 - self._context.config.headroom) * forecast.count_working_disks(site) - capacity
+        return max(
+            disk_count * own_cost.disk_factor / self.get_cost(job).disk_factor, min(disk_count, capacity) - reserve
+        )
+
+    def compute_demand(
+        self, proposal: Proposal, worker_count: int, rate: float | None = None, run_time: float | None = None
+    ) -> dict[Resource, float]:
+        """A cost never raises a demand above its capacity, so that the job can still run alone.
+
+        `rate` and `run_time` are those of a job that has started.
+        """
         job, site, forecast = proposal.job, proposal.site, self._forecast
         rate = job.rate if rate is None else rate
         demand: dict[Resource, float] = {}
@@ -177,5 +193,10 @@ class CostModel:
                     link = Resource(Wait.LINK, source, site)
                     link_rate = min(source_rate * self.get_cost(job).link_factor, forecast.get_ceilings()[link])
                     demand[link] = max(source_rate, link_rate)
+                if self.has_hard_disks(source) and not self.get_measured_cost(job):
+                    if run_time is None:
+                        disk_count = self._compute_start_count(job, source, disk_count)
+                    elif run_time < _MAX_AVERAGING_TIME:
+                        disk_count *= max(_UNMEASURED_DISK_FACTOR / self.get_cost(job).disk_factor, 1)
                 demand[Resource(Wait.DISK_TIME, source)] = min(disk_count, forecast.forecast_disk_count(source))
         return demand
