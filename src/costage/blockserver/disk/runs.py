@@ -7,7 +7,7 @@ from collections import OrderedDict
 from collections.abc import Callable, Iterable, Iterator, Sequence
 
 from costage.blockserver.disk.meter import RUN_BLOCK_COUNT, RUN_TIME, estimate_service_time
-from costage.blockserver.disk.operations import Callback, DiskAccount, DiskOperation
+from costage.blockserver.disk.operations import Callback, DiskOperation
 from costage.blockserver.disk.piece import PieceFile
 from costage.blockserver.disk.scans import Load, LoadedBlock, Scan
 from costage.protocol.capabilities import RequestClass
@@ -25,6 +25,11 @@ _RELOAD = Load(None)
 
 def _list_predecessors(numbers: Iterable[int], number: int) -> list[int]:
     return list(itertools.takewhile(number.__ne__, numbers))
+
+
+def _compute_lead_time(spare_count: int) -> float:
+    """A run is early by at most the time in which the disk could fill the slots that it leaves free."""
+    return MIN_LEAD_TIME + spare_count * _BLOCK_TIME
 
 
 class RunTable:
@@ -59,11 +64,11 @@ class RunTable:
         scan.block_interval = duration / len(numbers)
         scan.expiry_time = max(scan.expiry_time, max(now, deadline) + 2 * duration + HOLD_TIMEOUT)
         scan.record_end(numbers[-1], deadline + duration)
-        is_loaded = True
+        is_loaded, is_due = True, deadline <= now + _compute_lead_time(self._count_usable_slots(now, scan))
         for index, number in enumerate(numbers):
             if number in scan.held:
                 continue
-            if not scan.pending and self.find_slot(scan.piece, number) is not None:
+            if is_due and not scan.pending and self.find_slot(scan.piece, number) is not None:
                 self._hold_block(scan, number)
             else:
                 if superseded := scan.pending.get(number):
@@ -146,7 +151,6 @@ class RunTable:
         return min((delay for delay in delays if delay > 0), default=math.inf)
 
     def _compute_start_delay(self, now: float, scan: Scan) -> float:
-        """A run is early by at most the time in which the disk could fill the slots that it leaves free."""
         usable_count = self._count_usable_slots(now, scan)
         spare_count = usable_count - min(len(scan.pending), RUN_BLOCK_COUNT)
         if scan.waiters:
@@ -154,7 +158,7 @@ class RunTable:
         is_abandoned = next(iter(scan.pending.values()))[1].callback is None and now > scan.expiry_time
         if is_abandoned or usable_count < min(len(scan.pending), _MIN_BLOCK_COUNT):
             return math.inf
-        return scan.compute_slack(now) - MIN_LEAD_TIME - spare_count * _BLOCK_TIME
+        return scan.compute_slack(now) - _compute_lead_time(spare_count)
 
     def start_run(self, now: float, scan: Scan) -> DiskOperation:
         """Assign slots to the next blocks of a due scan. Without slots, its reads go through the page cache."""
@@ -190,7 +194,7 @@ class RunTable:
         priority = scan.account.get_priority(now)
 
         def estimate_last_use(other: Scan) -> float:
-            number, block = next(reversed(other.held.items()))
+            block = next(reversed(other.held.values()))
             other_priority = other.account.get_priority(now)
             if block.waiters is not None or other_priority < priority:
                 return 0.0

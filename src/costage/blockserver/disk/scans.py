@@ -10,7 +10,7 @@ from costage.blockserver.disk.operations import Callback, DiskAccount
 from costage.blockserver.disk.piece import SLOT_SIZE, PieceFile
 
 _CONTINUATION_TIME = 0.25
-"""How much later than the end of a scan a load may be due, or a read arrive, and still continue it."""
+"""How much later than the end of a scan a load may be due, and still continue it."""
 
 
 @dataclass(slots=True, eq=False)
@@ -73,6 +73,11 @@ class Scan:
         """Return the time until a held block is read. A reader that is late is expected to take as long again."""
         return abs(self.read_time - now) + held_index * self.block_interval
 
+    def estimate_read_time(self, number: int) -> float:
+        if number in self.held:
+            return self.read_time + list(self.held).index(number) * self.block_interval
+        return self.pending[number][0] if number in self.pending else self.read_time
+
     def list_next_blocks(self) -> list[int]:
         """Return the first pending load's blocks, and unless it is urgent, those of the next loads that fit a run."""
         numbers: list[int] = []
@@ -92,13 +97,9 @@ class Scan:
         return is_timely and self.piece.blocks[number][0] == self.end_offset
 
 
-def find_reading_scan(now: float, scans: Sequence[Scan], number: int) -> Scan | None:
-    """Return the scan that a read of block `number` belongs to. `scans` are those of one piece, the oldest first."""
-    holding = (scan for scan in scans if number in scan.held)
-    repeating = (
-        scan for scan in scans if number == scan.last_read_number and now < scan.read_time + _CONTINUATION_TIME
+def find_reading_scan(read_time: float, scans: Sequence[Scan], number: int) -> Scan | None:
+    """Return the scan, among those of one piece, that expects to read block `number` nearest to `read_time`."""
+    matches = (
+        scan for scan in scans if number in scan.held or number in scan.pending or number == scan.last_read_number
     )
-    pending = (scan for scan in scans if number in scan.pending)
-    return next(itertools.chain(holding, repeating), None) or min(
-        pending, key=lambda scan: now > scan.expiry_time, default=None
-    )
+    return min(matches, key=lambda scan: abs(scan.estimate_read_time(number) - read_time), default=None)

@@ -58,7 +58,7 @@ class Loader:
         disk, now, scans = self._disk, time.monotonic(), self._scans.get(reply.key, ())
 
         def wait_for_block(piece: PieceFile, number: int) -> bool:
-            scan = find_reading_scan(now, scans, number)
+            scan = find_reading_scan(max(now, reply.deadline), scans, number)
             return disk.runs.wait_for_block(now, scan, piece, number, reply.deadline, callback)
 
         def finish_read(error: Exception | None) -> None:
@@ -84,7 +84,7 @@ class Loader:
         if reply.is_finished and (scans := self._scans.get(reply.key)):
             now, runs = time.monotonic(), self._disk.runs
             for number in reply.list_block_numbers():
-                scan = find_reading_scan(now, scans, number)
+                scan = find_reading_scan(max(now, reply.deadline), scans, number)
                 if scan and runs.record_read(now, scan, number, is_whole=not reply.extents):
                     self._disk.schedule_dispatch()
 
