@@ -240,11 +240,15 @@ def test_brief_delay_of_the_other_site_does_not_return_a_reader_to_a_congested_l
     assert [server.sent_bytes for server in simulator.servers.values() if server.site == "west"] == sent_bytes
 
 
-@pytest.mark.parametrize(("slack", "fault", "expected_factor"), [(0.3, None, 1), (0.0, None, 8), (0.3, "mute", 8)])
-def test_slow_server_serves_the_pages_that_it_can_deliver_in_time(slack, fault, expected_factor):
+@pytest.mark.parametrize(
+    ("slack", "ping_time", "fault", "expected_factor"),
+    [(0.3, 0, None, 1), (0, 0, None, 8), (0.3, 0.5, None, 8), (0.3, 0, "mute", 8)],
+)
+def test_slow_server_serves_the_pages_that_it_can_deliver_in_time(slack, ping_time, fault, expected_factor):
     simulator = ReadSimulator({"east": 12})
     (server := simulator.get_server(3)).rate *= 0.2
-    simulator.planner.routes.get_health(server).rate, server.fault = server.rate, fault
+    health = simulator.planner.routes.get_health(server)
+    health.rate, health.pinged_at, health.ping_ended_at, server.fault = server.rate, -ping_time, 0.0, fault
     read, delivered = simulator.create_read()
     simulator.planner.request_parts(0.0, read, [(PAGES, slack)])
     assert simulator.run_until(lambda: delivered, slack + 0.1)

@@ -163,7 +163,15 @@ class BrokerCore:
         probe_servers = self._servers.record_probes(now, report)
         self._progress.handle_agent_report(now, report)
         self.scheduler.handle_agent_report(now, report)
-        return AgentReply(self.context.state.epoch, self.context.state.sequence, probe_servers, deputy_sites)
+        observed_rates = {
+            server.name: server.observed_rate
+            for site, other in self.context.agent_reports.items()
+            if site != report.site and self.context.is_storage_managed(now, site)
+            for server in other.servers
+            if server.observed_rate
+        }
+        state = self.context.state
+        return AgentReply(state.epoch, state.sequence, probe_servers, deputy_sites, observed_rates)
 
     def _set_user_policy(self, now: float, identity: Identity, request: SetUserPolicy) -> None:
         identity.require_admin()

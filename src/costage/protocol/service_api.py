@@ -79,6 +79,8 @@ class AgentReply(msgspec.Struct, frozen=True):
     """Servers of other sites to probe directly, because their own agent does not report them."""
     deputy_sites: tuple[str, ...] = ()
     """The sites whose block servers this agent is to manage, because their own agent is silent."""
+    observed_rates: dict[str, float] = msgspec.field(default_factory=dict)
+    """The rates of the other sites' slow servers."""
 
 
 class AgentReport(ChangeRequest[AgentReply], frozen=True):

@@ -127,7 +127,7 @@ class Locations(msgspec.Struct, frozen=True):
     capability: Capability
     """Of the reserved class for the token of a running job; otherwise best effort."""
     observed_rates: dict[str, float] = msgspec.field(default_factory=dict)
-    """The rates of the slow servers at the agent's site, and 0 for the unreachable ones."""
+    """The rates of the slow servers, and 0 for the unreachable ones of the agent's site."""
     layout_digests: dict[int, int] = msgspec.field(default_factory=dict)
     """By the id of each layout in `cluster_map`."""
     link_shares: dict[str, tuple[float, float]] = msgspec.field(default_factory=dict)

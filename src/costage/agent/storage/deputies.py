@@ -10,6 +10,8 @@ from costage.model.config import ClusterConfig
 from costage.model.state import ClusterState
 from costage.protocol.service_api import AgentReply, AgentReport
 
+_REMOTE_RATE_LIFETIME = 10.0
+
 
 class MultiSiteReconciler(StorageReconciler):
     """The reconciler of the agent's own site, with a deputy for each site that the broker assigns to it.
@@ -21,6 +23,8 @@ class MultiSiteReconciler(StorageReconciler):
     def __init__(self, config: ClusterConfig, site: str, state: ClusterState) -> None:
         self._deputies: dict[str, StorageReconciler] = {}
         self._final_commands: list[StartCall | CancelCall] = []
+        self._remote_rates: dict[str, float] = {}
+        self._remote_rates_at = 0.0
         super().__init__(config, site, state)
 
     @property
@@ -36,6 +40,7 @@ class MultiSiteReconciler(StorageReconciler):
     def handle_broker_reply(self, requested_at: float, reply: AgentReply) -> None:
         """`reply` answers the report that was sent at `requested_at`."""
         self.handle_broker_sequence(requested_at, reply.sequence)
+        self._remote_rates, self._remote_rates_at = reply.observed_rates, requested_at
         for site in [site for site in self._deputies if site not in reply.deputy_sites]:
             self._final_commands += self._deputies.pop(site).close()
         for site in reply.deputy_sites if self._surplus.is_synchronized else ():
@@ -45,12 +50,17 @@ class MultiSiteReconciler(StorageReconciler):
                 self._deputies[site].handle_synchronized()
             self._deputies[site].handle_broker_sequence(requested_at, reply.sequence)
 
+    def get_observed_rates(self) -> dict[str, float]:
+        return self._remote_rates | super().get_observed_rates()
+
     def handle_reply(self, now: float, call_id: int, reply: Any) -> None:
         super().handle_reply(now, call_id, reply)
         for deputy in self._deputies.values():
             deputy.handle_reply(now, call_id, reply)
 
     def take_commands(self, now: float) -> list[StartCall | CancelCall]:
+        if now > self._remote_rates_at + _REMOTE_RATE_LIFETIME:
+            self._remote_rates = {}
         commands, self._final_commands = self._final_commands + super().take_commands(now), []
         return commands + [command for deputy in self._deputies.values() for command in deputy.take_commands(now)]
 

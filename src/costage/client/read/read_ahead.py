@@ -229,7 +229,14 @@ class Stream:
         fetch_distance = scan.compute_fetch_distance(rate, bool(reserved_rate))
         distances = fetch_distance, scan.compute_load_distance(rate, bool(reserved_rate))
         target = Target(
-            now, offset, scan.position, rate, *distances, scan.needs_span, scan.span, monitor.compute_slack(0)
+            now,
+            offset,
+            scan.position,
+            rate,
+            *distances,
+            scan.needs_span,
+            scan.span,
+            monitor.compute_slack(scan.position - offset),
         )
         if scan.is_from_beginning:
             self._read_ahead.file_order.record_scan(self._file.path, offset, scan.position, self._file.source.size)

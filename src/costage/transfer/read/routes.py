@@ -18,6 +18,7 @@ _LINK_OPERANDS_COST = 5.0
 _MAX_BACKLOG_COST = 3.0
 _LATE_LOAD_COST = 0.75
 _SLOW_SEEK_TIME = 0.06
+_MAX_PING_AGE = 1.0
 
 
 def find_source(file: SourceFile, replica: ReplicaDescription, number: int) -> Source:
@@ -68,12 +69,16 @@ class RouteFinder:
         if (server := file.servers.get(name)) is None or (name, number) in file.block_failures:
             return None
         health = self.get_health(server)
-        service_time = health.site.round_trip + _SLOW_SEEK_TIME + part.length / health.rate
-        arrival_time = now if part.route == route else max(health.idle_at, now) + service_time
-        if health.get_cost(now, is_loaded=True) or arrival_time >= part.needed_at:
+        if health.get_cost(now, is_loaded=True) or health.pinged_at < now - _MAX_PING_AGE:
             return None
-        if part.route != route:
-            health.idle_at = max(health.idle_at, now) + part.length / health.rate
+        deadline = part.needed_at - health.site.round_trip - _SLOW_SEEK_TIME
+        if part.route == route:
+            return route if now < deadline else None
+        # Only a ping shows a queue on the way to the server.
+        idle_at = max(health.idle_at, now + max(health.get_ping_delay(now), 0.0)) + part.length / health.rate
+        if idle_at >= deadline or health.ping_ended_at > now:
+            return None
+        health.idle_at = idle_at
         return route
 
     def describe_sources(self, file: SourceFile, number: int) -> list[str]:
