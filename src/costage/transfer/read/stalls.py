@@ -56,10 +56,10 @@ class StallDetector:
                 self._attribute_delay(now, request, delay)
         self._ping_server(now, request.server, now - 2 * interval)
         request.review_at = now + min(interval, _PROBE_INTERVAL)
-        if isinstance(request, Load) and not request.is_late:
+        if (load := _find_load(request)) and not load.is_late:
             request.review_at = min(request.review_at, now + max(slack / 4, _LOAD_TOLERANCE / 2))
-            request.is_late = _is_behind_row(now, request)
-            if request.is_late:
+            load.is_late = _is_behind_row(now, request)
+            if load.is_late:
                 return True
         return health.get_cost(now) != old_cost
 
@@ -116,10 +116,23 @@ class StallDetector:
                 site.avoided_until = now + _MAX_AVOIDANCE_TIME
 
 
-def _is_behind_row(now: float, load: Load) -> bool:
+def _find_load(request: Load | Fetch) -> Load | None:
+    if isinstance(request, Load):
+        return request
+    plan = request.read.plan
+    route = plan.routes.get(request.parts[-1].block_number)
+    return plan.loads[route.sources[0]] if route and route.sources[0].server_name == request.server.name else None
+
+
+def _is_behind_row(now: float, request: Load | Fetch) -> bool:
     """With the rest of the row in memory, parity replaces a load for a single disk operation."""
-    end_times = sorted(each.completed_at for each in load.row_loads)[:-MAX_PARITY_COUNT]
-    return bool(end_times) and now - end_times[-1] > max(_LOAD_TOLERANCE, load.needed_at - now)
+    limit = now - max(_LOAD_TOLERANCE + 3 * request.health.site.round_trip, request.needed_at - now)
+    if isinstance(request, Load):
+        end_times = sorted(each.completed_at for each in request.row_loads)[:-MAX_PARITY_COUNT]
+        return bool(end_times) and end_times[-1] < limit
+    # A server that is short of memory answers a load after its first blocks, so only a fetch shows a later delay.
+    fetches = (fetch for part in request.read.parts.values() for fetch in part.fetches if fetch.sent_at < limit)
+    return request.sent_at < limit and len({fetch.server.name for fetch in fetches}) <= MAX_PARITY_COUNT
 
 
 def _get_operands_delay(request: Load | Fetch) -> float:
