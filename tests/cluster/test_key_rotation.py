@@ -16,6 +16,7 @@ import os, pathlib, time, costage
 from costage.testbed.tape_content import generate_content
 paths = pathlib.Path(os.environ["COSTAGE_FILE_LIST"]).read_text().split()
 files = [costage.open(path) for path in paths]
+earlier_output, open_output = costage.open("/outputs/demo/earlier/1"), costage.open("/outputs/demo/open", "wb")
 for step, path, file in zip(("start", "prepare", "activate", "retire"), paths, files):
     while not os.path.exists(step):
         time.sleep(0.1)
@@ -24,6 +25,8 @@ for step, path, file in zip(("start", "prepare", "activate", "retire"), paths, f
         output.write(bytes(2**21))
     assert costage.open(f"/outputs/demo/{step}").read() == bytes(2**21)
     pathlib.Path(f"{step}.done").touch()
+with open_output:
+    open_output.write(earlier_output.read())
 """
 
 

@@ -77,13 +77,17 @@ class LeaseKeeper:
         """Lease the file until its reader's first renewal."""
         self._leases[file_id] = time.monotonic() + RENEWAL_TIMEOUT, [file_id]
 
-    async def renew_leases(self, identity: Identity, request: RenewLeases) -> None:
+    async def renew_leases(self, identity: Identity, request: RenewLeases) -> list[OutputLease]:
         if len(request.leases) > MAX_LEASE_COUNT:
             raise UsageError(f"{len(request.leases)} leases exceed the limit of {MAX_LEASE_COUNT} for one process")
         for lease in request.leases:
             self.check_lease(identity, lease)
         file_ids = [lease.file_id for lease in request.leases if self.list_replicas(lease)]
         self._leases[identity.user, request.holder_id] = time.monotonic() + LEASE_LIFETIME, file_ids
+        return [
+            OutputLease(lease.file_id, lease.content_id, self._authority.issue_grant(identity.user, lease.content_id))
+            for lease in request.leases
+        ]
 
     def list_replicas(self, lease: OutputLease) -> list[Replica]:
         return [each for each in self._state.files.list_replicas(lease.file_id) if each.content_id == lease.content_id]

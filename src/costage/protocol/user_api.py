@@ -88,8 +88,8 @@ class OutputLease(msgspec.Struct, frozen=True, array_like=True):
     grant: bytes
 
 
-class RenewLeases(Request[None], frozen=True):
-    """Replaces the leases of the process `holder_id`."""
+class RenewLeases(Request[list[OutputLease]], frozen=True):
+    """Replaces the leases of the process `holder_id`. The reply has them signed with the current key."""
 
     holder_id: int
     leases: list[OutputLease]

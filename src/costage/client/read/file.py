@@ -202,7 +202,7 @@ class InputFile(io.BufferedIOBase):
         file.announce_wait()
         self._context, self._file, self.content_id = context, file, file.source.content_id
         if file.lease:
-            context.leases.add_lease(id(self), file.lease)
+            context.leases.add_lease(id(self), file)
         self._stream = read_ahead.open_stream(context, file)
         self._state = _process_state
 
