@@ -33,6 +33,11 @@ DIGESTS_PREFIX = "digests."
 """Of the outputs in which a job lists the digests of its inputs."""
 
 
+def compute_link_rate(file_size):
+    """An undegraded link carries the largest file in at most 5 s."""
+    return max(40e6, file_size / 5)
+
+
 @dataclass
 class Scenario:
     seed: int

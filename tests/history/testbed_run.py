@@ -19,7 +19,7 @@ from tests.history.fault_schedule import Fault, get_added_server, run_schedule
 from tests.history.interfaces import COSTAGE_COMMAND, run_costage
 from tests.history.patches import disk_errors
 from tests.history.record import Recorder
-from tests.history.scenario import CORRUPT_PATH, DEFAULT_FILE_SIZE, Scenario
+from tests.history.scenario import CORRUPT_PATH, DEFAULT_FILE_SIZE, Scenario, compute_link_rate
 
 REPOSITORY = Path(__file__).parents[2]
 RECOVERY_TIMEOUT = 120.0
@@ -37,13 +37,13 @@ def configure_environment(history_directory, patch_names=()):
 def build_topology(has_gateways, disks_per_host, file_size):
     """The caches fill within minutes, and a degraded link carries less than one worker's rate."""
     capacity = (150 * 10**6 + 2 * max(0, file_size - DEFAULT_FILE_SIZE)) // disks_per_host
-    rate_scale = max(1, file_size / 200e6)
-    servers = (Server(4 * disks_per_host, capacity, rate_scale * 30e6 / disks_per_host, disks_per_host),)
+    link_rate = compute_link_rate(file_size)
+    servers = (Server(4 * disks_per_host, capacity, 0.75 * link_rate / disks_per_host, disks_per_host),)
     slots = {"archive": 0, "east": 5, "west": 5}
     return Topology(
         sites=tuple(Site(name, count, servers, gateway=has_gateways) for name, count in slots.items()),
-        default_link=LinkConditions(round_trip=0.03, rate=rate_scale * 40e6),
-        tape=Tape(rate=rate_scale * 20e6, mount_time=1.0, seek_time=0.1),
+        default_link=LinkConditions(round_trip=0.03, rate=link_rate),
+        tape=Tape(rate=link_rate / 2, mount_time=1.0, seek_time=0.1),
         recall_window=90.0,
         server_lost_timeout=30.0,
         upload_timeout=20.0,

@@ -9,12 +9,10 @@ from tests.history.checks.history import CLOCK_TOLERANCE, Violation
 from tests.history.content import is_fully_labelled
 from tests.history.fault_schedule import DISK_LOSS_KINDS
 from tests.history.record import Event
-from tests.history.scenario import CORRUPT_PATH, OUTPUT_DIRECTORY
+from tests.history.scenario import CORRUPT_PATH, OUTPUT_DIRECTORY, compute_link_rate
 
 MAX_DELAY = 30
 """The seconds for which a read may stay blocked while a disk copy is reachable."""
-SIZE_PER_DELAY = 250e6
-"""A read that returned more gets `MAX_DELAY` for each part of this size."""
 MIN_LEASE_TIME = 10.0
 """During a fault, an open output that is replaced stays readable for at least this long."""
 PUBLICATION_TIME = 5.0
@@ -113,7 +111,7 @@ def check_read_delays(history):
                 continue
         reachable_count, file_reads = 0, [Event(read, path=path) for path in read.paths or [read.path]]
         size = sum(int(digest.partition(":")[0]) for digest in read.digests or ())
-        max_delay = MAX_DELAY * max(1, math.ceil(size / SIZE_PER_DELAY))
+        max_delay = MAX_DELAY + int(size / compute_link_rate(history.scenario.file_size))
         for second in range(int(end - read.start)) if end - read.start > max_delay else ():
             is_reachable = all(_is_copy_reachable(history, each, read.start + second) for each in file_reads)
             reachable_count = reachable_count + 1 if is_reachable else 0
