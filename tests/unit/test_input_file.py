@@ -8,6 +8,7 @@ import random
 import threading
 import time
 import types
+import unittest.mock
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 
@@ -16,7 +17,9 @@ import pytest
 from hypothesis import given, settings, strategies
 from msgspec.structs import replace
 
-from costage.client.read.file import open_input
+from costage.client.read import file as file_module
+from costage.client.read.budget import WORKER_BUDGET, BlockBudget
+from costage.client.read.file import announce_files, open_input
 from costage.model.config import split_address
 from costage.model.errors import ConflictError, CostageTimeoutError, IntegrityError, PathNotFoundError, UnavailableError
 from costage.model.records import ClusterMap, FileLocation, ReplicaLocation, Server
@@ -25,6 +28,7 @@ from costage.model.striping.geometry import BLOCK_SIZE
 from costage.protocol import tls
 from costage.protocol.block import MAX_EXTENT_COUNT, MAX_READ_SIZE, PieceKey
 from costage.protocol.user_api import LocatedFile, Locations
+from costage.testbed import wait_until
 from tests.block_servers import BlockServers, write_piece
 from tests.striping import stripe_content
 
@@ -170,6 +174,60 @@ def test_vector_read_that_starts_before_the_scan_and_ends_after_it(session):
             file._stream.window.shrink_window(0)  # As the budget does for another file.
         offsets = 9 * BLOCK_SIZE, 39 * BLOCK_SIZE
         assert file.read_ranges((each, 10) for each in offsets) == [CONTENT[each : each + 10] for each in offsets]
+
+
+class EvictingSink:
+    """Accepts all blocks, and keeps none."""
+
+    def __init__(self, executor):
+        self.executor, self.end_offset = executor, 0
+
+    def store_block(self, scan, offset, data, lead, on_store):
+        self.end_offset = offset + len(data)
+        return bool(self.executor.submit(on_store))
+
+    def take_stored_size(self, start, end):
+        return 0
+
+
+@pytest.fixture
+def new_process(session, monkeypatch):
+    """The read context and the read-ahead of a process with a budget of 8 blocks."""
+    monkeypatch.setenv("COSTAGE_READ_AHEAD", "8MiB")
+    monkeypatch.setattr(file_module, "_process_state", file_module._ProcessState())
+    return file_module._process_state.get_context(session)
+
+
+def test_sink_extends_the_read_ahead_past_the_budget_and_may_lose_blocks(session, new_process):
+    with ThreadPoolExecutor(1) as executor, open_input(session, "/data/large", timeout=20) as file:
+        file.attach_sink(sink := EvictingSink(executor))
+        chunks = [file.read(3 * BLOCK_SIZE)]
+        wait_until(lambda: sink.end_offset >= 24 * BLOCK_SIZE)
+        assert new_process[1].budget.free_size >= 0
+        chunks += iter(lambda: file.read(100_000), b"")
+    assert b"".join(chunks) == CONTENT
+
+
+def test_first_read_of_a_task_and_of_a_third_pass_needs_no_server(session, new_process, monkeypatch):
+    def read_predicted_file():
+        window = wait_until(lambda: next(iter(read_ahead.predicted_windows.values()), None))
+        first_block = wait_until(lambda: window.find_block(0))
+        with open_input(session, "/data/large", timeout=20) as file:
+            assert file.pread_chunks(0, BLOCK_SIZE)[0] is first_block
+            assert b"".join(iter(lambda: file.read(BLOCK_SIZE), b"")) == CONTENT
+
+    context, read_ahead = new_process
+    read_ahead.budget = BlockBudget(WORKER_BUDGET)
+    monkeypatch.setitem(session.files, "/data/large", replace(session.files["/data/large"], is_reserved=True))
+    monkeypatch.setattr("costage.client.read.read_ahead.LOAD_AHEAD_TIME", 60.0)
+    context.monitor = unittest.mock.MagicMock(rate=50e6, round_trip=0.0, version=-1, compute_slack=lambda size: 0.0)
+    sink = types.SimpleNamespace(store_block=lambda *_: True, take_stored_size=lambda *_: 0)
+    sink.create_sink = lambda *_: sink
+    announce_files(session, ["/data/large"], [], sink.create_sink)
+    read_predicted_file()
+    with open_input(session, "/data/large") as file:
+        assert b"".join(iter(lambda: file.read(BLOCK_SIZE), b"")) == CONTENT
+    read_predicted_file()
 
 
 def test_threads_share_one_handle(session):

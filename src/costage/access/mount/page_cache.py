@@ -95,6 +95,7 @@ class PageCacheSink:
     def __init__(self, cache: PageCache, path: str, content_id: int, size: int) -> None:
         self._cache, self.path, self.content_id, self._size = cache, path, content_id, size
         self._lock = threading.Lock()
+        self._hole = range(size, size)
         self._stored_ranges: list[tuple[int, int]] = []
 
     def create_sink(self, path: str, content_id: int, size: int) -> "PageCacheSink":
@@ -105,11 +106,12 @@ class PageCacheSink:
     ) -> bool:
         # The first reads of an unknown program must reach the mount, so that it learns their pattern.
         position, mean_gap = (scan.position, scan.mean_gap) if scan else (MAX_MEAN_GAP, _ASSUMED_MEAN_GAP)
-        lead = max(lead, offset - position)
-        interval = 1 << max(lead // _MIN_HOLES_PER_WINDOW, 4 * PAGE_SIZE).bit_length() - 1
+        interval = max(lead // _MIN_HOLES_PER_WINDOW, 4 * PAGE_SIZE)
         # A sparse reader rarely skips twice its mean gap.
         hole_size = PAGE_SIZE * count_pages(min(int(2 * mean_gap) + 1, interval // 4))
-        start = max(hole_size - offset % interval, 0)
+        if not 0 <= offset - self._hole.start < interval:
+            self._hole = range(offset, offset + hole_size)
+        start = max(self._hole.stop - offset, 0)
         end = PAGE_SIZE * count_pages(len(data)) - hole_size * (offset + len(data) == self._size)
         if start >= end or offset < position:
             return False

@@ -63,7 +63,7 @@ class ReadAhead:
 
     def extend_predictions(self, context: ReadContext, window: Window, scan: Scan, target: Target) -> None:
         """Give `window` a chain of successors that reaches as far as the loads of `target`."""
-        open_file, remaining_size = window.file, target.position + target.load_distance
+        open_file, remaining_size = window.file, target.position + target.unseen_span + target.load_distance
         for _ in range(_MAX_SUCCESSOR_COUNT):
             window.releases_stored_blocks = target.time > self.sink_lost_block_at + _SINK_LOSS_TIME
             remaining_size -= window.file.source.size
@@ -242,18 +242,27 @@ class Stream:
             self._read_ahead.file_order.record_scan(self._file.path, offset, scan.position, self._file.source.size)
         self._target = target
         if delay:
-            self._context.loop.call_soon_threadsafe(self._context.loop.call_later, delay, self._move_later, target)
+            self._schedule_move(target, delay)
         else:
             self._move_windows(scan, target)
         lead = self.window.fetched_size - scan.position
         step = min(int(rate * _BATCH_TIME), lead // 4)
         self._advance_offset = min(scan.position + step, self._file.source.size - 1)
 
-    def _move_later(self, target: Target) -> None:
-        with self._read_ahead.lock:
-            if target is self._target and self.window.scan:
-                self._move_windows(self.window.scan, target)
+    def _schedule_move(self, target: Target, delay: float) -> None:
+        def move_unless_superseded() -> None:
+            with self._read_ahead.lock:
+                if target is self._target and self.window.scan:
+                    self._move_windows(self.window.scan, target)
+
+        self._context.loop.call_soon_threadsafe(self._context.loop.call_later, delay, move_unless_superseded)
 
     def _move_windows(self, scan: Scan, target: Target) -> None:
+        """Between the holes of a sink, a reader with a reservation is assumed to continue at its rate."""
+        if self.window.sink and self._context.monitor.rate:
+            unseen_span = min(int((time.monotonic() - target.time) * target.rate), target.fetch_distance)
+            if unseen_span < target.fetch_distance:
+                self._schedule_move(target, _BATCH_TIME)
+            target = target._replace(unseen_span=unseen_span)
         self._read_ahead.extend_predictions(self._context, self.window, scan, target)
         self.window.move_window(target)

@@ -63,6 +63,8 @@ class Target(NamedTuple):
     needs_span: bool
     span: int = 0
     deadline_shift: float = 0.0
+    unseen_span: int = 0
+    """How far the reader of a sink has probably come since `time`. It adds to both distances."""
 
     def get_deadline(self, offset: int) -> float:
         return self.time + (offset - self.position + 1) / self.rate
@@ -154,7 +156,7 @@ class Window:
         self._offer_blocks()
         if self.successor and self.successor.is_predicted:
             size = self.file.source.size
-            distance = target.fetch_distance * (self.fetched_size >= size)
+            distance = target.fetch_distance if self.fetched_size >= size else -target.unseen_span
             self.successor.move_window(
                 target._replace(offset=target.offset - size, position=target.position - size, fetch_distance=distance)
             )
@@ -194,7 +196,7 @@ class Window:
         # With whole stripes in the window, a reconstruction takes no extra bytes.
         if (stripe_start := self._stored_end - self._stored_end % width) > first:
             first, kept_count = stripe_start, 0
-        end = self._count_blocks(target.position + target.fetch_distance) * target.needs_span
+        end = self._count_blocks(target.position + target.unseen_span + target.fetch_distance) * target.needs_span
         stop = max(end, first, old_requested.stop)
         charged_stop = min(stop + -stop % width, self._block_count) if stop > first else first
         size = (charged_stop - first + kept_count + len(self._hole_blocks)) * block_size
@@ -215,7 +217,7 @@ class Window:
         """Return the deadlines of the blocks of each further load."""
         source, block_size, width = self.file.source, self.file.source.block_size, self.file.source.stripe_width
         first, loads = max(self._loaded_end, target.offset // block_size), []
-        end = self._count_blocks(target.position + target.load_distance, block_size)
+        end = self._count_blocks(target.position + target.unseen_span + target.load_distance, block_size)
         max_end, block_count = self._count_blocks(source.size, block_size), count_blocks(source.size)
         while first < end and block_count > MAX_DATA_COUNT:
             # A job's loads grow only as fast as the disks' spare time lets its workers get ahead.
@@ -260,7 +262,7 @@ class Window:
         if may_be_evicted:
             # A reader may evict the pages behind it, up to the end of its pass.
             end = _EARLY_OFFER_COUNT * (self._target.position > -MAX_MEAN_GAP)
-        lead = self._target.fetch_distance
+        lead = self._target.fetch_distance * (2 if self._context.monitor.rate else 1)
         if not self.releases_stored_blocks:
             lead = min(lead, len(self._charged) * self.block_size + self._budget.free_size)
         while (number := self._offered_end) < end and (data := self.find_block(number)):

@@ -110,7 +110,7 @@ class RouteFinder:
         if (server := file.servers.get(source.server_name)) is None or (failure and now < failure.retry_at):
             return math.inf
         health, load = self.get_health(server), read.plan.loads.get(source)
-        is_loaded = load is not None and load.completed_at <= now
+        is_loaded = load is not None and load.completed_at <= now and not load.is_late
         if cost := health.get_cost(now, is_loaded):
             self.avoided_servers[server.name] = server
         if balances_disks and not is_loaded:
