@@ -14,6 +14,7 @@ from urllib.parse import quote
 from aiohttp import web
 
 from costage.access.entries import get_modification_time
+from costage.access.gateway.batches import count_download, get_batch_size, is_sole_download, limit_readers
 from costage.access.gateway.context import CLIENT, IDENTITY, get_path, run_query
 from costage.access.gateway.digests import format_digest_headers
 from costage.access.gateway.listings import send_listing
@@ -29,9 +30,6 @@ from costage.protocol.tape_api import ARCHIVE_LOOKUP_LIFETIME
 from costage.protocol.user_api import Entry, LocateFiles
 
 CONTENT_TYPE = "application/octet-stream"
-_TOTAL_BATCH_SIZE = 128 * BLOCK_SIZE
-"""Divided among the downloads, each of which holds one batch while its client is slow."""
-_MIN_BATCH_SIZE = 1 << 16
 _VECTOR_BATCH_SIZE = 4 * BLOCK_SIZE
 _SCAN_BATCH_SIZE = 2 * BLOCK_SIZE
 _MAX_INLINE_SIZE = 1 << 16
@@ -44,7 +42,6 @@ _Batch = list[Buffer]
 _Batches = Generator[_Batch, None, None]
 
 _format_date = lru_cache(1)(email.utils.formatdate)
-_active_request_ids: set[int] = set()
 _archive_entries: dict[str, tuple[Entry, float]] = {}
 """By path, with the expiry time."""
 
@@ -53,16 +50,9 @@ def format_modification_time(entry: Entry) -> str:
     return _format_date(get_modification_time(entry), usegmt=True)
 
 
-def _get_batch_size(max_size: int) -> int:
-    return min(max(_TOTAL_BATCH_SIZE >> (len(_active_request_ids) - 1).bit_length(), _MIN_BATCH_SIZE), max_size)
-
-
 async def handle_get(request: web.Request) -> web.StreamResponse:
-    _active_request_ids.add(id(request))
-    try:
+    with count_download():
         return await _send_path(request)
-    finally:
-        _active_request_ids.remove(id(request))
 
 
 async def _send_path(request: web.Request) -> web.StreamResponse:
@@ -101,8 +91,14 @@ def _open_body(client: Client, entry: Entry, parts: list[_Part]) -> tuple[_Batch
     """Return the first batch and any later ones, or None if `entry`, which the headers describe, has been replaced."""
 
     def read_batches() -> _Batches:
+        batches = _iterate_batches(file, parts)
         with file:
-            yield from _iterate_batches(file, parts)
+            while True:
+                with limit_readers(is_job=client.session.job_id is not None):
+                    batch = next(batches, None)
+                if batch is None:
+                    return
+                yield batch
 
     file = client.open(entry.path)
     if file.content_id != entry.content_id:
@@ -118,7 +114,7 @@ def _iterate_chunks(batch: _Batch | None, later_batches: _Batches) -> Generator[
         with ThreadPoolExecutor(1) as executor:
             while batch is not None:
                 read_batch: Callable[[], _Batch | None] = partial(next, later_batches, None)
-                if len(_active_request_ids) == 1:
+                if is_sole_download():
                     read_batch = executor.submit(read_batch).result
                 while batch:
                     yield batch.pop(0)  # The handler keeps a reference to the first batch.
@@ -188,7 +184,7 @@ def _iterate_batches(file: InputFile, parts: list[_Part]) -> _Batches:
     index = 0
     while index < len(parts):
         batch, batch_size = [parts[index]], parts[index][1][1]
-        max_size = _get_batch_size(_VECTOR_BATCH_SIZE)
+        max_size = get_batch_size(_VECTOR_BATCH_SIZE)
         while (index := index + 1) < len(parts) and (batch_size := batch_size + parts[index][1][1]) <= max_size:
             batch.append(parts[index])
         headers, ranges = zip(*batch, strict=True)
@@ -197,7 +193,8 @@ def _iterate_batches(file: InputFile, parts: list[_Part]) -> _Batches:
             continue
         offset, end = ranges[0][0], sum(ranges[0])
         while offset < end:
-            length = min(_get_batch_size(_SCAN_BATCH_SIZE), end - offset)
+            batch_size = get_batch_size(_SCAN_BATCH_SIZE)
+            length = min(batch_size - offset % min(batch_size, BLOCK_SIZE), end - offset)
             # A view of a part of a block would keep the whole block in memory.
             is_copy = length < BLOCK_SIZE
             yield [*headers, *([file.pread(offset, length)] if is_copy else file.pread_chunks(offset, length))]
