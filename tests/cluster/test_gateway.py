@@ -294,3 +294,12 @@ def test_head_follows_a_catalog_correction_of_a_cached_file(testbed, run_request
     testbed.run_command("archive", command, user="admin", input=dump, check=True)
     headers = run_requests(lambda send: dict(send("HEAD", path).headers))
     assert (headers["Content-Length"], headers["Digest"]) == ("7", "adler32=01020304")
+
+
+def test_listing_of_several_pages_is_whole(testbed, run_requests):
+    paths = [f"/data/many/{index:05}" for index in range(20_000)]
+    dump = "path,size,adler32,cartridge,position\n" + "".join(f"{path},1,00000001,T1,{path[-5:]}\n" for path in paths)
+    testbed.run_command("east", ["costage", "admin", "catalog", "import", "-"], input=dump, user="admin", check=True)
+    replies = run_requests(lambda send: [send(method, "/data/many").body for method in ("HEAD", "GET", "PROPFIND")])
+    assert (replies[0], replies[1].count(b"<li>")) == (b"", len(paths))
+    assert [href.text for href in ElementTree.fromstring(replies[2]).iter("{DAV:}href")] == ["/data/many/", *paths]

@@ -141,3 +141,12 @@ def test_command_line_above_a_quarter_of_the_usual_stack_runs(testbed, run_costa
     testbed.archive_files(ArchiveFile(f"{directory}/{index}", 10) for index in range(20))
     command = ["sh", "-c", "echo $#", "sh", *["{files}"] * 60]
     assert run_costage("run", "/data/long", "--workers", 1, "--", *command) == "1200"
+
+
+def test_task_sees_no_change_of_an_earlier_task_in_its_directory(testbed, tmp_path, run_costage):
+    paths = archive_files(testbed, "/data/reuse", 20)
+    (tmp_path / "cuts").write_text("original")
+    script = f"[ $(cat cuts) = original ]; mkdir scratch; echo modified > cuts; {LIST_SCRIPT}"
+    options = ["--files-per-task", 1, "--workers", 1, "--output", "list"]
+    job_id = run_costage("submit", "/data/reuse", *options, "--", "sh", "-ec", script)
+    assert testbed.run_function("east", read_lists, job_id) == sorted(paths)

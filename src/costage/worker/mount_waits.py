@@ -1,8 +1,8 @@
 """Observes the waits that a mount cannot time: those before a request reaches its handler, and after it leaves it."""
 
-import contextlib
 from collections.abc import Sequence
-from pathlib import Path
+
+from costage.model.processes import list_process_directory, parse_stat_fields, read_process_file
 
 _WAIT_CHANNELS = b"request_wait_answer", b"fuse_", b"folio_wait_bit", b"wait_on_page_bit", b"__lock_page"
 """The prefixes of the kernel functions in which a thread sleeps for a FUSE request or for a page."""
@@ -13,18 +13,10 @@ def is_waiting_for_mount(caller_ids: Sequence[int], mount_id: int) -> bool:
     if min(caller_ids) < 0 or not any(map(_is_blocked, filter(None, caller_ids))):
         return False
     # If the whole mount sleeps, the page belongs to another file system.
-    with contextlib.suppress(OSError):
-        paths = Path(f"/proc/{mount_id}/task").iterdir()
-        return any(_read_file(path / "stat").rpartition(b") ")[2][:1] not in b"S" for path in paths)
-    return False
+    thread_ids = map(int, list_process_directory(mount_id, "task"))
+    lines = (read_process_file(mount_id, f"task/{thread_id}/stat") for thread_id in thread_ids)
+    return any(parse_stat_fields(line).get(3, b"S") != b"S" for line in lines)
 
 
 def _is_blocked(thread_id: int) -> bool:
-    return _read_file(Path(f"/proc/{thread_id}/wchan")).startswith(_WAIT_CHANNELS)
-
-
-def _read_file(path: Path) -> bytes:
-    try:
-        return path.read_bytes()
-    except OSError:
-        return b""
+    return read_process_file(thread_id, "wchan").startswith(_WAIT_CHANNELS)
