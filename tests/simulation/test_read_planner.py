@@ -123,6 +123,14 @@ def test_parity_replaces_only_a_load_that_is_far_behind_its_row(late_count, load
     assert sum(server.sent_bytes for server in simulator.servers.values() if server.load_time < 1) == 8 * BLOCK_SIZE
 
 
+def test_saturated_site_gets_no_additional_load():
+    simulator = ReadSimulator({"east": 10})
+    simulator.get_server(0).load_time = 0.99
+    simulator.planner.routes.servers["east0"].site.delay = 3.0
+    scan_blocks(simulator, ALL_BLOCKS[:8])
+    assert sum(len(server.loads) for server in simulator.servers.values()) == 8
+
+
 def test_scan_survives_the_loss_of_a_server_that_has_loaded_its_run():
     simulator = ReadSimulator({"east": 10})
     scan_blocks(simulator, ALL_BLOCKS, lambda: setattr(simulator.get_server(3), "fault", "killed"))

@@ -126,6 +126,10 @@ def _find_load(request: Load | Fetch) -> Load | None:
 
 def _is_behind_row(now: float, request: Load | Fetch) -> bool:
     """With the rest of the row in memory, parity replaces a load for a single disk operation."""
+    # Saturated disks have no time for it, and a healthy server may start a load shortly before its deadline.
+    is_at_risk = max(request.health.idle_at, now + _LOAD_TOLERANCE) > request.needed_at
+    if request.health.site.delay > 2 * _LOAD_TOLERANCE or not is_at_risk:
+        return False
     limit = now - max(_LOAD_TOLERANCE + 3 * request.health.site.round_trip, request.needed_at - now)
     if isinstance(request, Load):
         end_times = sorted(each.completed_at for each in request.row_loads)[:-MAX_PARITY_COUNT]
