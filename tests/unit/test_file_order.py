@@ -25,11 +25,13 @@ def test_first_pass_continues_into_the_next_task_unless_another_is_likely(order)
     assert (order.predict_repetition("/b", is_likely=True), order.predict_next_path("/b")) == ("/a", "/c")
 
 
-def test_second_pass_predicts_further_ones_also_in_later_tasks(order):
+def test_second_pass_predicts_further_ones_and_as_many_in_the_next_task(order):
     scan_files(order, "/a", "/b", "/a")
     assert (order.predict_next_path("/a"), order.predict_repetition("/b", is_likely=False)) == ("/b", "/a")
-    order.add_sequence(["/c"], [])
+    order.add_sequence(["/c"], ["/d"])
     assert order.predict_repetition("/c", is_likely=False) == "/c"
+    scan_files(order, "/c", "/c")
+    assert (order.predict_repetition("/c", is_likely=True), order.predict_next_path("/c")) == (None, "/d")
 
 
 def test_task_with_a_single_pass_ends_the_prediction_of_repetitions(order):

@@ -58,6 +58,11 @@ def test_scan_survives_reads_of_an_index_and_ends_with_random_reads():
     assert not any(record_reads(detector, [(offset, 10**6) for offset in offsets if offset])[20:])
 
 
+def test_large_random_reads_of_a_short_file_are_no_scan():
+    offsets = random.Random(0).sample(range(70 * 10**6), 500)
+    assert not any(record_reads(ScanDetector(75 * 10**6), [(offset, 2**22) for offset in offsets]))
+
+
 def test_reads_that_are_several_seeks_apart_are_no_scan():
     assert not any(record_reads(ScanDetector(FILE_SIZE), [(index * 10**7, 30_000) for index in range(100)]))
 

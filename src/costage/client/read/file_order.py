@@ -24,8 +24,9 @@ class FileOrder:
     def __init__(self) -> None:
         self.unclaimed_paths: set[str] = set()
         """The paths that no stream has started."""
-        self.has_several_passes: bool | None = None
-        """Whether the program scans its files repeatedly; None until it has done so, or has finished a task."""
+        self._pass_count = 1
+        self._previous_pass_count = 0
+        """The passes of the previous task over its files."""
         self._paths = _read_file_list()
         self._next_paths: dict[str, str | None] = {}
         self._first_paths: dict[str, str] = {}
@@ -33,10 +34,14 @@ class FileOrder:
         self._scanned_paths: set[str] = set()
         self.add_sequence(self._paths, [])
 
+    @property
+    def has_several_passes(self) -> bool:
+        return max(self._pass_count, self._previous_pass_count) > 1
+
     def add_sequence(self, paths: list[str], next_paths: list[str]) -> None:
         """Record the files of a worker's task, and of its next one. A known path gets no second predecessor."""
-        if self._scanned_paths and self.has_several_passes is None:
-            self.has_several_passes = False
+        if self._scanned_paths:
+            self._pass_count, self._previous_pass_count, self._scanned_paths = 1, self._pass_count, set()
         if paths and get_worker_thread_count() == 1:
             self._first_paths[paths[-1]] = paths[0]
         for previous_path, path in itertools.pairwise(["", *paths, *next_paths]):
@@ -49,13 +54,14 @@ class FileOrder:
     def record_scan(self, path: str, offset: int, end: int, file_size: int) -> None:
         """Record a read of a scan that started at the beginning of its file."""
         if path in self._scanned_paths and offset < file_size // 8:
-            self.has_several_passes = True
+            self._pass_count += 1
+            self._scanned_paths.clear()
         elif end > file_size // 2 and path in self._next_paths:
             self._scanned_paths.add(path)
 
     def predict_repetition(self, path: str, *, is_likely: bool) -> str | None:
         """Return the first path of the pass that may follow `path`. `is_likely` decides while nothing is known."""
-        is_expected = is_likely if self.has_several_passes is None else self.has_several_passes
+        is_expected = (is_likely or self.has_several_passes) and self._pass_count != self._previous_pass_count
         return self._first_paths.get(path) if is_expected else None
 
     def predict_next_path(self, path: str) -> str | None:

@@ -86,7 +86,9 @@ class Scan:
         if self.coverage >= _DENSE_COVERAGE and not self.start:
             return self.read_size >= first_read_size
         if self.coverage >= _DENSE_COVERAGE:
-            return self.call_count >= (2 if self.read_size >= 2 * BLOCK_SIZE else 16)
+            # Large random reads often come close to each other, but rarely adjoin.
+            min_count = 2 if self.read_size == self.span else 5
+            return self.call_count >= (min_count if self.read_size >= 2 * BLOCK_SIZE else 16)
         return self.gap_count >= 3 if self.is_from_beginning else self.gap_count >= 6 and self.call_count > 1
 
     def advance(self, now: float, access: Access, unseen_span: int = 0) -> None:
