@@ -74,6 +74,10 @@ class ReadAhead:
             if window.successor is None:
                 return
             window = window.successor
+            window.repeats_open_file = window.file is open_file
+            if self.file_order.has_several_passes:
+                size = window.file.source.size
+                window.max_size = min(self.budget.capacity, size) if window.repeats_open_file else size
             window.scan = dataclasses.replace(scan, start=-scan.span, position=0)
 
     def _create_successor(
@@ -90,9 +94,6 @@ class ReadAhead:
         successor = self._predict_window(context, file, LOAD_AHEAD_TIME if first_path else _PREDICTION_TIMEOUT)
         if first_path and not order.has_several_passes:
             successor.max_size = min(int(_UNCERTAIN_READ_AHEAD_TIME * rate), file.source.size - 1)
-        elif file is open_file:
-            successor.max_size = min(self.budget.capacity, file.source.size)
-        successor.repeats_open_file = file is open_file
         if window.sink:
             successor.sink = window.sink.create_sink(file.path, file.source.content_id, file.source.size)
         return successor
