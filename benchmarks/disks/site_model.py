@@ -31,13 +31,10 @@ CASES = {
     "5 very sparse, 71 slots": (20, 71, "5 vector 0.12"),
     "20 mixed, 949 slots": (20, 949, "5 vector 0.3, 5 window 0.3, 10 window 1"),
     "50 sequential, 154 slots": (20, 154, "50 window 1"),
-    "20 unpaced sequential, 280 slots": (10, 280, "20 window 1 unpaced"),
-    "20 unpaced sparse, 280 slots": (10, 280, "20 vector 0.35 unpaced"),
 }
 """The disks, the slots of each, and each job's workers, interface and coverage."""
 _STAGING_RATE = 300e6
 _TICK_INTERVAL = 0.02
-_FILE_SIZE = 952
 _REQUEST_SPAN = 29
 _RUN_SPAN = MAX_DATA_COUNT * MAX_RUN_LENGTH
 _BLOCKS = {number: (PAGE_SIZE + number // MAX_DATA_COUNT * SLOT_SIZE, BLOCK_SIZE) for number in range(20_000)}
@@ -133,14 +130,13 @@ class Disk:
 class Reader:
     """A worker that overlaps one vector read with its work, or else consumes a window of whole blocks in turn."""
 
-    def __init__(self, site: Site, job_id: int, has_window: bool, coverage: float, is_paced: bool) -> None:
-        self.wait_time, self.end_time = 0.0, math.inf
-        self._is_paced, self._coverage, self._size = is_paced, coverage, len(_BLOCKS) if is_paced else _FILE_SIZE
+    def __init__(self, site: Site, job_id: int, has_window: bool, coverage: float) -> None:
+        self.wait_time = 0.0
         self._site, self._has_window, self._rate = site, has_window, WORKER_RATE / coverage
         self._request_span = _REQUEST_SPAN if coverage < 1 else 2
         self._first_row = site.generator.randrange(len(site.rows))
         piece: Any = SimpleNamespace(serial_number=id(self), blocks=_BLOCKS)
-        claims = Claims("user", 0, RequestClass.RESERVED_READ if is_paced else RequestClass.BEST_EFFORT, job_id, job_id)
+        claims = Claims("user", 0, RequestClass.RESERVED_READ, job_id, job_id)
         self._scans = {disk: [Scan(disk.scheduler.get_account(claims), piece)] for disk in site.disks.values()}
         self._position = self._loaded_end = self._fetched_end = 0
         self._pending_numbers: set[int] = set()
@@ -156,13 +152,10 @@ class Reader:
         return groups
 
     def _start_request(self) -> None:
-        now, self._position = self._site.now, min(self._position + self._request_span, self._size)
-        if not self._is_paced and now > 0.25:
-            self._rate = self._position / now
-        distance = min(2.5 * self._rate, max(8 * self._position, 0.6 * self._rate), 160 / self._coverage, 512)
-        while (start := self._loaded_end) < min(self._position + distance, self._size):
-            length = MAX_DATA_COUNT * (3 + start // (32 if self._is_paced else 2))
-            run_end = min(start - start % _RUN_SPAN + _RUN_SPAN, self._size)
+        self._position += self._request_span
+        now, distance = self._site.now, min(2.5 * self._rate, max(8 * self._position, 0.6 * self._rate), 512)
+        while (start := self._loaded_end) < self._position + distance:
+            length, run_end = MAX_DATA_COUNT * (3 + start // 32), start - start % _RUN_SPAN + _RUN_SPAN
             self._loaded_end = run_end if start + 1.5 * length > run_end else start + length
             for disk, numbers in self._group_blocks(range(start, self._loaded_end)).items():
                 slack, duration = (numbers[0] - self._position) / self._rate, (numbers[-1] - numbers[0]) / self._rate
@@ -176,8 +169,7 @@ class Reader:
     def _continue_request(self, received_number: int = -1) -> None:
         self._pending_numbers.discard(received_number)
         now, position, rate = self._site.now, self._position, self._rate
-        limits = (0.3 * rate + position / 2, 100) if self._is_paced else (8 * position, 48)
-        end = min(position + int(min(1.5 * rate, *limits)) * self._has_window, self._size)
+        end = position + int(min(1.5 * rate, 0.3 * rate + position / 2, 100)) * self._has_window
         while (start := self._fetched_end) < (end if len(self._pending_numbers) < min(rate / 5, 32) else position):
             self._fetched_end = start + 1 if self._has_window else end
             deadline = now + max(start - position, 0) / rate if self._has_window else self._busy_until
@@ -188,33 +180,29 @@ class Reader:
         if self._is_waiting and min(self._pending_numbers, default=math.inf) >= position:
             self.wait_time += max(now - self._busy_until, 0)
             start_time, self._is_waiting = max(now, self._busy_until), False
-            self._busy_until = start_time + self._is_paced * self._request_span / rate
-            if position == self._size:
-                self.end_time = now
-                return
+            self._busy_until = start_time + self._request_span / rate
             self._site.call_at(self._busy_until if self._has_window else start_time, self._start_request)
 
 
 def simulate_case(disk_count: int, slot_count: int, jobs: str, stripes_per_row: int, seed_count: int) -> str:
-    waits, disks, rates = [], [], []
+    waits, disks = [], []
     for seed in range(seed_count):
         site = Site(disk_count, slot_count, stripes_per_row, seed)
         readers = [
-            Reader(site, job_id, interface == "window", float(coverage), not flags)
-            for job_id, (count, interface, coverage, *flags) in enumerate(map(str.split, jobs.split(",")))
+            Reader(site, job_id, interface == "window", float(coverage))
+            for job_id, (count, interface, coverage) in enumerate(map(str.split, jobs.split(",")))
             for _ in range(int(count))
         ]
         site.stage_run()
         site.run_events()
         waits.append([reader.wait_time / DURATION for reader in readers])
-        rates.append(len(readers) * _FILE_SIZE * BLOCK_SIZE / max(each.end_time for each in readers) / disk_count)
         disks += site.disks.values()
     busy_fraction = statistics.mean(disk.scheduler.meter.busy_time for disk in disks) / DURATION
     read_length = statistics.mean(length for disk in disks for length in disk.read_lengths)
-    figure = f"wait {statistics.mean(map(statistics.mean, waits)):.1%}, slowest {statistics.mean(map(max, waits)):.1%}"
-    if any(rates):
-        figure = f"{statistics.mean(rates) / 1e6:.0f} MB/s of span a disk"
-    return f"{figure}, disks {busy_fraction:.0%} busy, {read_length:.1f} MiB a read"
+    return (
+        f"wait {statistics.mean(map(statistics.mean, waits)):.1%}, slowest {statistics.mean(map(max, waits)):.1%}, "
+        f"disks {busy_fraction:.0%} busy, {read_length:.1f} MiB a read"
+    )
 
 
 def main() -> None:

@@ -10,7 +10,7 @@ _PR_SET_PDEATHSIG = 1
 _PR_SET_CHILD_SUBREAPER = 36
 _SYNC_FILE_RANGE_WRITE_AND_WAIT = 7
 _FALLOC_FL_KEEP_SIZE = 1
-_MADV_POPULATE_READ = 22
+_MADV_POPULATE_READ, _MADV_POPULATE_WRITE = 22, 23
 _AT_FDCWD = -100
 _AT_STATX_DONT_SYNC = 0x4000
 _STATX_INO = 0x100
@@ -69,6 +69,12 @@ def populate_page_cache(descriptor: int, offset: int, length: int) -> None:
         call_libc("madvise", *mapping, _MADV_POPULATE_READ)
     finally:
         call_libc("munmap", *mapping)
+
+
+def populate_memory(buffer: memoryview) -> None:
+    """Allocate the pages of a page-aligned `buffer`, without changing it or holding the GIL. It needs Linux 5.14."""
+    address = ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(buffer)))
+    call_libc("madvise", address, ctypes.c_size_t(len(buffer)), _MADV_POPULATE_WRITE)
 
 
 class PageCacheProbe:

@@ -1,6 +1,7 @@
 """Runs the disk scheduler's operations in threads, and owns the buffers of blocks on their way to and from the disk."""
 
 import asyncio
+import contextlib
 import functools
 import math
 import mmap
@@ -17,17 +18,23 @@ from costage.blockserver.disk.store import PieceStore
 from costage.blockserver.disk.threads import Outcome, ThreadPool
 from costage.blockserver.disk.writeback import Writeback
 from costage.model.errors import IntegrityError
+from costage.model.linux import populate_memory
 from costage.model.striping.geometry import BLOCK_SIZE
 from costage.protocol.block import PieceKey
 
 WRITE_BUFFER_COUNT = 16
 HUNG_DISK_TIMEOUT = 120.0
 MAX_RUN_MEMORY = 10**9
-_IDLE_MEMORY_TIMEOUT = 60.0
 _BACKLOG_LIFETIME = 0.05
 
 _Arguments = TypeVarTuple("_Arguments")
 _Result = TypeVar("_Result")
+
+
+def _populate_slots(slots: list[memoryview]) -> None:
+    with contextlib.suppress(OSError):  # On an older kernel, the first run in each slot faults its pages in.
+        for slot in slots:
+            populate_memory(slot)
 
 
 class Disk:
@@ -37,8 +44,7 @@ class Disk:
         self.scheduler = DiskScheduler(self.runs)
         self.writeback = Writeback(store, run_memory // 2, self.submit_operation)
         self.background_account = DiskAccount(SCRUB_PRIORITY)
-        self._memory = mmap.mmap(-1, self.runs.slot_count * SLOT_SIZE, mmap.MAP_PRIVATE)
-        self._slots = divide_slots(self._memory)
+        self._slots = divide_slots(mmap.mmap(-1, self.runs.slot_count * SLOT_SIZE, mmap.MAP_PRIVATE))
         # Scheduled operations have threads of their own, so they never queue behind an fsync.
         self._operation_pool = ThreadPool(MAX_RUNNING_COUNT, "disk-operation")
         self._call_pool = ThreadPool(32, "disk-call")
@@ -46,7 +52,8 @@ class Disk:
         self._free_buffers: list[memoryview] = []
         self._loop = asyncio.get_running_loop()
         self._is_dispatch_scheduled = self._is_closed = False
-        self._run_time = self._timer_time = math.inf
+        self._timer_time = math.inf
+        self._populated_count = 0
         self._open_callbacks: dict[tuple[DiskAccount, PieceKey], list[Callback]] = {}
         self._backlogs: dict[int, tuple[float, float]] = {}
 
@@ -117,12 +124,13 @@ class Disk:
             self._loop.call_soon(self._dispatch_operations)
 
     def handle_tick(self) -> None:
-        """Start the runs that time alone has made due, and return the memory of an idle server."""
-        self.runs.expire_scans(now := time.monotonic())
+        """Release the slots of abandoned scans, and allocate a hard disk's slots before its first readers need them."""
+        self.runs.expire_scans(time.monotonic())
         self._dispatch_operations()
-        if now - self._run_time > _IDLE_MEMORY_TIMEOUT and self.runs.clear_slots():
-            self._run_time = math.inf
-            self._memory.madvise(mmap.MADV_DONTNEED)
+        count = self.store.inventory.used_bytes // (4 * SLOT_SIZE) if self.scheduler.meter.run_rate else 0
+        if slots := self._slots[self._populated_count : count]:
+            self._populated_count = count
+            self.run(_populate_slots, slots)
 
     async def acquire_buffer(self) -> memoryview:
         await self._buffer_semaphore.acquire()
@@ -172,7 +180,6 @@ class Disk:
 
     def _read_run(self, slot_indexes: list[int], operation: DiskOperation) -> None:
         assert operation.piece is not None
-        self._run_time = time.monotonic()
         if not operation.piece.read_run(operation.segments, [self._slots[index] for index in slot_indexes]):
             raise self._diagnose_piece(operation.piece)
 

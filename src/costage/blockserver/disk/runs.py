@@ -131,12 +131,6 @@ class RunTable:
             if not scan.pending or scan.expiry_time + SCAN_TIMEOUT < now:
                 self.remove_scan(scan)
 
-    def clear_slots(self) -> bool:
-        """Forget all blocks and return True, unless one is held."""
-        while self._released_blocks and self.free_count == self.slot_count:
-            self._empty_slots.append(self._evict_block())
-        return self.free_count == self.slot_count
-
     def estimate_pending_time(self, now: float, priority: int) -> float:
         scans = (scan for scan in self.list_due_scans(now) if scan.account.get_priority(now) <= priority)
         return sum(estimate_service_time(map(scan.piece.blocks.__getitem__, scan.pending)) for scan in scans)
@@ -158,7 +152,12 @@ class RunTable:
         is_abandoned = next(iter(scan.pending.values()))[1].callback is None and now > scan.expiry_time
         if is_abandoned or usable_count < min(len(scan.pending), _MIN_BLOCK_COUNT):
             return math.inf
-        return scan.compute_slack(now) - _compute_lead_time(spare_count)
+        slack, lead_time = scan.compute_slack(now), _compute_lead_time(spare_count)
+        # A reader that is late is expected to take as long again, so its run waits for more slots or for its read.
+        return slack - lead_time if slack >= -lead_time else math.inf
+
+    def fits_whole_run(self, now: float, scan: Scan) -> bool:
+        return self._count_usable_slots(now, scan) >= min(len(scan.pending), RUN_BLOCK_COUNT)
 
     def start_run(self, now: float, scan: Scan) -> DiskOperation:
         """Assign slots to the next blocks of a due scan. Without slots, its reads go through the page cache."""

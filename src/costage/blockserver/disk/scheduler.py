@@ -152,6 +152,8 @@ class DiskScheduler:
 
     def _may_await_idle_disk(self, now: float, work: DiskOperation | Scan) -> bool:
         """An operation that is queued at the disk saves a millisecond, but delays the next urgent read by a run."""
+        if isinstance(work, Scan) and not self._runs.fits_whole_run(now, work):
+            return True  # More slots may be free by then.
         if (priority := work.account.get_priority(now)) == RequestClass.RESERVED_READ:
             return isinstance(work, Scan) and work.deadline > now
         return (priority == SCRUB_PRIORITY or now < self._reserved_time + ACTIVITY_TIMEOUT) and not _is_aged(now, work)
