@@ -153,8 +153,9 @@ class RunTable:
         if is_abandoned or usable_count < min(len(scan.pending), _MIN_BLOCK_COUNT):
             return math.inf
         slack, lead_time = scan.compute_slack(now), _compute_lead_time(spare_count)
-        # A reader that is late is expected to take as long again, so its run waits for more slots or for its read.
-        return slack - lead_time if slack >= -lead_time else math.inf
+        # The deadlines of a reader without a reservation are guesses. Once it is late, its run waits for its read.
+        is_reserved = scan.account.get_priority(now) == RequestClass.RESERVED_READ
+        return slack - lead_time if is_reserved or slack >= -lead_time else math.inf
 
     def fits_whole_run(self, now: float, scan: Scan) -> bool:
         return self._count_usable_slots(now, scan) >= min(len(scan.pending), RUN_BLOCK_COUNT)
