@@ -2,12 +2,13 @@
 
 import asyncio
 import contextlib
+import itertools
 import queue
 import select
 import socket
 import ssl
 import threading
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
@@ -16,6 +17,8 @@ if TYPE_CHECKING:
 _IDLE_TIMEOUT = 5.0
 """A connection that has sent nothing for this long has no thread."""
 _READ_RETRY_DELAY = 0.001
+_MAX_UNSENT_SIZE = 3 << 20
+_MAX_RECORD_SIZE = 1 << 14
 
 
 async def open_threaded_transport(
@@ -41,6 +44,8 @@ async def open_threaded_transport(
         connection.close()
         raise
     protocol.connection_made(_ThreadedTransport(connection, tls_socket, protocol))
+    # A write is never cancelled, so the kernel may take a whole block in one call.
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _MAX_UNSENT_SIZE)
 
 
 async def _connect_socket(host: str, port: int) -> socket.socket:
@@ -64,6 +69,13 @@ def _continue_handshake(connection: "TlsSocket") -> bool:
         connection.do_handshake()
         return True
     return False
+
+
+def _join_small_buffers(buffers: list[Any]) -> Iterator[memoryview]:
+    """After each call the thread competes for the GIL."""
+    for is_small, group in itertools.groupby(buffers, lambda buffer: len(buffer) < _MAX_RECORD_SIZE):
+        parts = list(group)
+        yield from map(memoryview, [b"".join(parts)] if is_small else parts)
 
 
 class _ThreadedTransport(asyncio.Transport):
@@ -157,8 +169,7 @@ class _ThreadedTransport(asyncio.Transport):
                     return
 
     def _send_buffers(self, buffers: list[Any]) -> None:
-        for buffer in buffers:
-            view = memoryview(buffer)
+        for view in _join_small_buffers(buffers):
             while view:
                 try:
                     with self._socket_lock:
