@@ -13,6 +13,9 @@ from costage.transfer.admin import ServerAdmin
 from costage.transfer.pool import ConnectionPool
 from costage.transfer.write.writer import cancel_tasks
 
+_STRAGGLER_MARGIN = 0.25
+"""The other pieces start once a fetch has taken this much longer than the fastest one."""
+
 
 class FetchPlan:
     def __init__(self, pool: ConnectionPool, request: CopyFile, missing_blocks: dict[str, list[int]]) -> None:
@@ -42,7 +45,8 @@ class FetchPlan:
 
     async def fetch_pieces(self, handle_readable: Callable[[], None] | None) -> None:
         """With `handle_readable`, the pieces that suffice for reading get the link first."""
-        request, has_result = self._request, asyncio.Event()
+        request, needs_deferred, loop = self._request, asyncio.Event(), asyncio.get_running_loop()
+        start_time = loop.time()
         key = PieceKey(request.content_id, request.destination.generation)
         runs = {
             name: self._find_runs(name, each) for name, each in self._missing_blocks.items() if name in self._servers
@@ -51,15 +55,17 @@ class FetchPlan:
 
         async def fetch_piece(name: str) -> None:
             if name in deferred_names:
-                await has_result.wait()
+                await needs_deferred.wait()
             with contextlib.suppress(UnavailableError):
                 # Without runs this only waits for an earlier fetch, which is cheaper than a repair beside it.
                 admin = ServerAdmin(self._pool, self._servers[name])
                 numbers = await admin.fetch_piece(FetchPiece(key, runs[name], request.request_class, request.record))
                 if remaining_numbers := set(self._missing_blocks.pop(name)).difference(numbers):
                     self._missing_blocks[name] = list(remaining_numbers)
-            has_result.set()
+            delay = 0 if name in self._missing_blocks else _STRAGGLER_MARGIN * (loop.time() - start_time)
+            loop.call_later(delay, needs_deferred.set)
             if handle_readable and self.is_readable():
+                needs_deferred.set()
                 handle_readable()
 
         tasks = [asyncio.create_task(fetch_piece(name)) for name in runs if runs[name] or not handle_readable]
