@@ -25,7 +25,8 @@ _logger = logging.getLogger(__name__)
 def _list_facts(report: AgentReport) -> list[set[object]]:
     servers = [(server.name, server.is_reconciled, server.write_error) for server in report.servers]
     jobs = [replace(job, read_size=None, usages=()) for job in report.jobs]
-    return [set(facts) for facts in (report.sealed, report.damaged, report.deleted, jobs, servers)]
+    probes = report.probe_results.items()
+    return [set(facts) for facts in (report.sealed, report.damaged, report.deleted, jobs, servers, probes)]
 
 
 class Reporter:
@@ -56,10 +57,9 @@ class Reporter:
         loop, is_connected = asyncio.get_running_loop(), True
         async with asyncio.TaskGroup() as tasks:
             while True:
-                report, sent_at = self._build_report(), loop.time()
+                report, sent_at = self._build_full_report(), loop.time()
                 try:
-                    request = replace(report, probe_results=self._probe_results)
-                    reply = await self._broker.call(request, timeout=REPORT_TIMEOUT)
+                    reply = await self._broker.call(report, timeout=REPORT_TIMEOUT)
                 except CostageError as error:
                     _logger.log(logging.WARNING if is_connected else logging.DEBUG, "%s", error)
                     is_connected = False
@@ -69,10 +69,13 @@ class Reporter:
                     self._update_probes(tasks, set(reply.probe_servers).intersection(self._state.servers))
                 await self._wait_for_facts(report, sent_at + REPORT_INTERVAL)
 
+    def _build_full_report(self) -> AgentReport:
+        return replace(self._build_report(), probe_results=dict(self._probe_results))
+
     async def _wait_for_facts(self, sent_report: AgentReport, deadline: float) -> None:
         loop, sent_facts = asyncio.get_running_loop(), _list_facts(sent_report)
         while loop.time() < deadline and await wait_for_event(self.may_have_facts, deadline - loop.time()):
-            if not all(map(set.issuperset, sent_facts, _list_facts(self._build_report()))):
+            if not all(map(set.issuperset, sent_facts, _list_facts(self._build_full_report()))):
                 return
             await asyncio.sleep(FACT_CHECK_INTERVAL)
 
@@ -91,4 +94,5 @@ class Reporter:
                 self._probe_results[name] = True
             except (CostageError, TimeoutError):
                 self._probe_results[name] = False
+            self.may_have_facts.set()
             await asyncio.sleep(REPORT_INTERVAL)

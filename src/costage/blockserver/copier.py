@@ -49,10 +49,12 @@ _BLOCK_SLACK = 1.0
 class _BlockSource:
     """Answers the writer's calls from one stream while they ascend, and with single reads when they repeat."""
 
-    def __init__(self, reader: BlockReader, file: SourceFile, block_numbers: list[int], window: int) -> None:
+    def __init__(
+        self, reader: BlockReader, file: SourceFile, block_numbers: list[int], window: int, slack: float
+    ) -> None:
         self._reader = reader
         self._file = file
-        self._stream = reader.iterate_blocks(file, block_numbers, window=window, slack=_BLOCK_SLACK)
+        self._stream = reader.iterate_blocks(file, block_numbers, window=window, slack=slack)
         self._next_number = 0
         self._lock = asyncio.Lock()
 
@@ -156,7 +158,7 @@ class Copier:
             window = max(self._window_size // file.block_size, 2)
             if request.combines_sources:
                 source_numbers, window = set(range(count_blocks(request.size))), max(window, DECODING_DISTANCE)
-            source = _BlockSource(reader, file, sorted(source_numbers), window)
+            source = _BlockSource(reader, file, sorted(source_numbers), window, 0.0 if is_rebuild else _BLOCK_SLACK)
             writer = ReplicaWriter(
                 reader.pool,
                 layout,

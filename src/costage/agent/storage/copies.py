@@ -23,9 +23,9 @@ from costage.transfer.token_bucket import TokenBucket
 
 MAX_COPIES_PER_COORDINATOR = 4
 FILLS_PER_SERVER = 2.0
-REPAIRS_PER_SERVER = 0.5
+REPAIRS_PER_SERVER = 1.0
 """With `FILLS_PER_SERVER`, the concurrency of one queue, in proportion to the site's size."""
-YIELDING_FRACTION = 0.2
+YIELDING_FRACTION = 0.1
 """Beside fills, for which jobs wait, local repairs of cached files get this fraction of their concurrency and rate."""
 LINK_BACKLOG_TIME = 1.0
 """A queue starts no further copy once its copies have requested what their link carries in this time."""

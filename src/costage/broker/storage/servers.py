@@ -1,5 +1,7 @@
 """Block server liveness."""
 
+import math
+
 from msgspec.structs import replace
 
 from costage.broker.context import SILENCE_TIMEOUT, BrokerContext
@@ -54,7 +56,11 @@ class ServerMonitor:
         # After a stall of the broker every heartbeat is old, which is no reason for all agents to probe all servers.
         due_at = min(now, self._report_times.get(report.site, self._context.started_at) + REPORT_INTERVAL)
         self._report_times[report.site] = now
+        reached_names = {heartbeat.name for heartbeat in report.servers}
         for name, server in self._context.state.servers.items():
+            # An agent that has just started reports no server at all.
+            if server.site == report.site and reached_names and name not in reached_names:
+                self._heartbeat_times[name] = -math.inf
             if due_at - self._heartbeat_times.get(name, self._context.started_at) < _PROBE_DELAY:
                 continue
             is_reached = report.probe_results.get(name)
