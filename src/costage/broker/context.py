@@ -28,13 +28,7 @@ Handlers = dict[type, Callable[[float, Identity, Any], Any]]
 class SpaceRequest(NamedTuple):
     file: Upload | Replica
     is_urgent: bool
-    """The repair of an output, or a save that has waited for long. Retained files are evicted too."""
-
-
-class BlockedSave(NamedTuple):
-    started_at: float
-    refused_at: float
-    full_sites: list[str]
+    """The repair of an output, for which retained files are evicted too."""
 
 
 class BrokerContext:
@@ -65,8 +59,6 @@ class BrokerContext:
         """By layout id, the outputs that found no space. The scheduler evicts for them and removes the entry."""
         self.save_wait_times: dict[int, float] = {}
         """By job id, when the job last waited for a save. The scheduler removes the entries of ended jobs."""
-        self.blocked_saves: dict[int, BlockedSave] = {}
-        """By job id, the saves that lack only space. The scheduler removes the entries that are no longer retried."""
         self.output_scan_cursors: dict[int, str] = {}
         """By the id of a requeued job, the last path that was searched for the files of earlier attempts."""
         self.changes: list[Change] = []
@@ -114,7 +106,7 @@ class BrokerContext:
         """Have the scheduler evict for `file`, unless the pending deletions free enough space in `layout`."""
         if not self.space.has_space(layout, [file], after_deletions=True, for_output=True):
             requests = self.space_requests.setdefault(layout.layout_id, [])
-            is_new = all(other.file.content_id != file.content_id or other.is_urgent < is_urgent for other in requests)
+            is_new = all(other.file.content_id != file.content_id for other in requests)
             if is_new and len(requests) < _MAX_SPACE_REQUEST_COUNT:
                 requests.append(SpaceRequest(file, is_urgent))
 

@@ -79,7 +79,6 @@ class PlanningRound:
                 self._supervisor.supervise_booking(self._booker, booking)
                 yield _estimate_work(booking.job) / 4
         self._supervisor.relieve_links(self.timeline)
-        self._supervisor.resolve_space_deadlocks(self.timeline.now)
         job_ids = [*lifecycle.queued_ids, *filter(self._is_planned, bookings)]
         job_ids = lifecycle.fair_share.advance_queue(self.timeline.now, job_ids, lifecycle.assessments)
         claimant_ids = sorted({claim.job_id for claim in self._space.claims.values()})

@@ -39,7 +39,6 @@ STARVATION_FRACTION = 0.5
 """Jobs that share a link starve when it delivers less than this fraction of their bookings."""
 CONGESTION_TIMEOUT = 6.0
 """How long a link stays that slow before a revocation: beyond one observation's lifetime, within the workers' 10 s."""
-_SAVE_RETRY_TIMEOUT = 15.0
 _EVICTION_TIMEOUT = 10 * SILENCE_TIMEOUT
 """In an idle cluster, evictions free a booking's space within this time or never."""
 
@@ -200,30 +199,6 @@ class Supervisor:
                 f"to jobs that booked {format_rate(sum(rates.values()))}"
             )
             self._lifecycle.revoke_job(now, job_id, Reason("link", text))
-
-    def resolve_space_deadlocks(self, now: float) -> None:
-        """After a loss of disks, inputs can fill a site while each job that pins them waits for space to save."""
-        saves, bookings = self._context.blocked_saves, self._lifecycle.table.bookings
-        for job_id, save in list(saves.items()):
-            if job_id not in bookings or now - save.refused_at > _SAVE_RETRY_TIMEOUT:
-                del saves[job_id]
-        # Retained files are evicted during the second half of the wait.
-        timeout = 2 * self._context.config.server_lost_timeout
-        for save in [save for save in saves.values() if save.refused_at - save.started_at > timeout]:
-            mask = self._index.build_mask(save.full_sites)
-            holders = {key: each for key, each in bookings.items() if (each.proposal.sources & mask).any()}
-            is_ending = any(map(self._lifecycle.is_stopping, holders.values()))
-            if holders and holders.keys() <= saves.keys() and not is_ending:
-                text = (
-                    f"saves found no space for {format_duration(timeout)}: "
-                    f"the inputs of {len(holders)} waiting jobs fill {' and '.join(save.full_sites)}"
-                )
-                job_id = max(holders, key=lambda key: holders[key].plan.admission_order)
-                self._lifecycle.revoke_job(now, job_id, reason := Reason("output_space", text))
-                if holders[job_id].job.spec.on_revoke is RevokePolicy.CONTINUE:
-                    self._lifecycle.end_job(now, job_id, JobState.REVOKED, reason)
-                return saves.clear()
-        return None
 
     def enforce_deadline(self, booker: Booker, booking: Booking, decision: Decision) -> None:
         """A late job is told so. It is revoked only if its staging has stopped or its resources are gone."""

@@ -4,7 +4,7 @@ from collections import Counter
 
 from msgspec.structs import replace
 
-from costage.broker.context import BlockedSave, BrokerContext, Handlers
+from costage.broker.context import BrokerContext, Handlers
 from costage.broker.request_guard import RECEIPT_RETENTION
 from costage.broker.storage.durability import choose_output_layouts, get_output_allowance
 from costage.broker.storage.outputs import OutputNames
@@ -24,7 +24,6 @@ from costage.model.records import (
     Upload,
     UploadState,
 )
-from costage.model.striping.geometry import Layout
 from costage.model.units import format_size
 from costage.protocol.upload_api import (
     MAX_PROVISIONAL_UPLOAD_SIZE,
@@ -170,28 +169,15 @@ class UploadManager:
             if not existing:
                 self._check_site_limits(upload)
             self._record_wait(upload.updated_at, upload)
-            if len(kept) + len(candidates) >= OUTPUT_SITE_COUNT:
-                self._record_shortage(upload, [layout for layout in candidates if layout not in layouts])
             raise UnavailableError(
                 f"{upload.path}: an output needs {OUTPUT_SITE_COUNT} reachable sites with "
                 f"{format_size(upload.size)} free, found {site_count}"
             )
-        context.blocked_saves.pop(upload.job_id or 0, None)
         self._put_upload(upload)
         for replica in existing:
             if replica not in kept:
                 context.set_replica_state(replica, ReplicaState.DELETING)
         return kept + [context.create_replica(upload, layout, is_durable=True) for layout in layouts]
-
-    def _record_shortage(self, upload: Upload, layouts: list[Layout]) -> None:
-        """A job holds its slots while it waits, so after `server_lost_timeout` its save outranks retained files."""
-        context, now = self._context, upload.updated_at
-        layouts = [layout for layout in layouts if upload.size <= get_output_allowance(context, layout.site)]
-        if upload.job_id is not None and layouts:
-            started_at = save.started_at if (save := context.blocked_saves.get(upload.job_id)) else now
-            context.blocked_saves[upload.job_id] = BlockedSave(started_at, now, [layout.site for layout in layouts])
-            for layout in layouts if now - started_at > context.config.server_lost_timeout else ():
-                context.request_space(layout, upload, is_urgent=True)
 
     def _check_site_limits(self, upload: Upload) -> None:
         """Refuse an output that neither an eviction nor the return of a lost server can make space for."""
