@@ -5,7 +5,7 @@ import itertools
 import pytest
 
 from costage.model.striping.geometry import BLOCK_SIZE
-from costage.protocol.admin_api import GetClusterStatus
+from costage.protocol.admin_api import GetClusterStatus, SetDraining
 from costage.protocol.block import PieceKey
 from costage.protocol.stage_api import StageFiles
 from tests.simulation.scenarios import (
@@ -135,6 +135,23 @@ def test_scattered_archive_file_is_not_recalled_again(create_cluster, lose_serve
         read_file(cluster, "east", file.path)
         cluster.kernel.advance_time(0.5)
     assert list_safe_sites(cluster, file)
+    assert cluster.event_counts["tape read"] == FILE_SIZE // BLOCK_SIZE
+
+
+@pytest.mark.parametrize("second_loss_delay", [0.0, 2 * LOST_TIMEOUT])
+def test_file_whose_last_blocks_are_on_a_former_server_is_not_recalled_again(create_cluster, second_loss_delay):
+    cluster = create_cluster(archive=2, east=2)
+    read_file(cluster, "east", "/data/0")
+    cluster.add_server("east")
+    cluster.wait_for_convergence()
+    cluster.kernel.advance_time(5.0)
+    former_server, other_server, spare_server = cluster.list_servers("east")
+    call_broker(cluster, SetDraining((former_server.name,), True))
+    destroy_server(cluster, spare_server)
+    cluster.kernel.advance_time(second_loss_delay)
+    destroy_server(cluster, other_server)
+    cluster.kernel.advance_time(3 * LOST_TIMEOUT)
+    read_file(cluster, "east", "/data/0")
     assert cluster.event_counts["tape read"] == FILE_SIZE // BLOCK_SIZE
 
 

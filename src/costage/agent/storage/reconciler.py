@@ -217,6 +217,8 @@ class StorageReconciler:
                         CopyServer(record.name, record.site, record.address), record.rate, record.host
                     )
                 self._copies.handle_server_change()
+                if record.site == self._site and record.name in self._servers.lost:
+                    self._inspect_unreadable_layouts(record.name)
             case Layout() if isinstance(old, Layout):
                 self._copies.handle_server_change()
                 pairs = zip(old.rows, record.rows, strict=False)
@@ -228,6 +230,13 @@ class StorageReconciler:
                 if file_ids := self._index.layout_file_ids.get(record.layout_id):
                     self._moved_replicas.append((file_ids.copy(), holder_names))
                     self._queue_moved_replicas()
+
+    def _inspect_unreadable_layouts(self, lost_name: str) -> None:
+        """The broker waits to hear whether former servers still hold the blocks that the lost ones had."""
+        for layout_id, file_ids in self._index.layout_file_ids.items():
+            layout = self._state.layouts.get(layout_id)
+            if file_ids and layout and lost_name in layout.servers and not layout.tolerates_loss(self._servers.lost):
+                self._moved_replicas.append((file_ids.copy(), []))
 
     def _inspect_destination(self, recall: Recall) -> None:
         """A mover may be lost after its last write and before its report. Sealing its copy prevents a second recall."""

@@ -115,6 +115,10 @@ class OutputRepairer:
         for file_id in list(itertools.islice(self._damaged_file_ids, _REPAIR_BATCH_SIZE)):
             del self._damaged_file_ids[file_id]
             self._repair_cached_file(now, file_id)
+        for replica in self._tracker.stalled_replicas[:_REPAIR_BATCH_SIZE]:
+            replicas = self._context.state.files.list_replicas(replica.file_id)
+            if not any(each.state is ReplicaState.FILLING and self._is_progressing(now, each) for each in replicas):
+                self._add_replica(now, [replica], [], is_durable=False)
 
     def list_endangered_outputs(self) -> list[EndangeredOutput]:
         context, shortfalls = self._context, self.under_replicated_file_ids

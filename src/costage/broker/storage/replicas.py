@@ -21,8 +21,11 @@ class ReplicaTracker:
     def __init__(self, context: BrokerContext, restripes: RestripeManager) -> None:
         self._context = context
         self._restripes = restripes
-        self._recovering: dict[tuple[int, str], float] = {}
-        """By file id and site, since when a replica on lost servers has stayed sealed, awaiting its restripe."""
+        self._recovering: defaultdict[str, dict[int, float]] = defaultdict(dict)
+        """By site and file id, since when a replica on lost servers has stayed sealed."""
+        self._displaced: defaultdict[str, set[ReplicaKey]] = defaultdict(set)
+        self.stalled_replicas: list[Replica] = []
+        """From the latest tick: last replicas that their site cannot restripe, so that another must copy them."""
         self._scans: dict[str, Iterator[Replica]] = {}
         """By site, the replicas not yet compared with the lost servers."""
         self._unsealable: defaultdict[str, dict[int, None]] = defaultdict(dict)
@@ -81,6 +84,7 @@ class ReplicaTracker:
 
     def handle_agent_report(self, report: AgentReport) -> None:
         context = self._context
+        self._displaced[report.site] = set(report.displaced)
         unsealed_states = ReplicaState.FILLING, ReplicaState.DAMAGED, ReplicaState.UNRECOVERABLE
         for replica in self._find_replicas(report.site, report.sealed, *unsealed_states):
             if self._is_sealable(replica):
@@ -99,7 +103,9 @@ class ReplicaTracker:
             # A new leader first hears which replicas are displaced.
             if site in self._context.agent_reports or now - self._context.started_at >= SILENCE_TIMEOUT:
                 self._continue_scan(now, site)
-        self._continue_recoveries(now)
+        self.stalled_replicas.clear()
+        for site in [site for site, start_times in self._recovering.items() if start_times]:
+            self._continue_recoveries(now, site)
         for site, state in list(self._selections):
             self._continue_selection(site, state)
         for site, file_ids in self._unsealable.items():
@@ -119,30 +125,40 @@ class ReplicaTracker:
         replicas = list(itertools.islice(self._scans[site], _SCAN_BATCH_SIZE)) if may_be_damaged else []
         if len(replicas) < _SCAN_BATCH_SIZE:
             del self._scans[site]
-        displaced = set(context.agent_reports[site].displaced if site in context.agent_reports else ())
         for replica in replicas:
-            if replica.state is not ReplicaState.SEALED or self._is_sealable(replica):
-                continue
-            if ReplicaKey(replica.file_id, replica.generation) in displaced:
-                self._recovering.setdefault((replica.file_id, site), now)
-            elif (replica.file_id, site) not in self._recovering:
-                context.set_replica_state(replica, ReplicaState.DAMAGED)
+            if replica.state is ReplicaState.SEALED and not self._is_sealable(replica):
+                self._recovering[site].setdefault(replica.file_id, now)
 
-    def _continue_recoveries(self, now: float) -> None:
-        """Restripe the displaced replicas. Readers wait for them, so they count as damaged once progress stops."""
-        context = self._context
-        replicas: defaultdict[str, list[Replica]] = defaultdict(list)
-        for (file_id, site), started_at in list(self._recovering.items()):
-            replica = context.state.files.get_replica(file_id, site)
-            progressed_at = max(started_at, self._restripes.completion_times.get(site, started_at))
+    def _continue_recoveries(self, now: float, site: str) -> None:
+        """Wait for the agent's verdict on each replica, and restripe those that are readable with former servers."""
+        context, start_times = self._context, self._recovering[site]
+        is_managed = context.is_storage_managed(now, site) and any(
+            server.site == site and server.name not in context.servers.lost for server in context.state.servers.values()
+        )
+        displaced_replicas = []
+        for file_id in list(itertools.islice(start_times, _SCAN_BATCH_SIZE)):
+            started_at, replica = start_times.pop(file_id), context.state.files.get_replica(file_id, site)
             if replica is None or replica.state is not ReplicaState.SEALED or self._is_sealable(replica):
-                del self._recovering[file_id, site]
-            elif now - progressed_at >= context.config.server_lost_timeout:
+                continue
+            is_displaced = ReplicaKey(file_id, replica.generation) in self._displaced[site]
+            progressed_at = max(started_at, self._restripes.completion_times.get(site, started_at))
+            is_stalled = now - progressed_at >= context.config.server_lost_timeout
+            if not is_managed or (is_stalled and not (is_displaced and self._prevents_second_recall(now, replica))):
                 context.set_replica_state(replica, ReplicaState.DAMAGED)
-            else:
-                replicas[site].append(replica)
-        for site in replicas:
-            self._restripes.start_restripes(site, replicas[site])
+                continue
+            start_times[file_id] = started_at
+            if is_displaced:
+                displaced_replicas.append(replica)
+            if is_stalled:
+                self.stalled_replicas.append(replica)
+        if displaced_replicas:
+            self._restripes.start_restripes(site, displaced_replicas)
+
+    def _prevents_second_recall(self, now: float, replica: Replica) -> bool:
+        files = self._context.state.files
+        sealed_count = sum(each.state is ReplicaState.SEALED for each in files.list_replicas(replica.file_id))
+        recalled_at = files.get_recall_time(replica.file_id)
+        return sealed_count == 1 and recalled_at is not None and now < recalled_at + self._context.config.recall_window
 
     def _discard_unsealable(self, file_id: int, site: str) -> None:
         """Tombstone a replica that its servers refuse. Whatever requested it then places it in another layout."""

@@ -93,15 +93,6 @@ class CopyChecker:
             self._cluster.durability.record_site_failure(site, key.content_id)
         return copy in self.lost
 
-    def _accept_loss_of_assigned_servers(self, replica, copy):
-        """Two lost servers in a stripe lose the copy, even if a former server of the stripe still has a block."""
-        state = self._cluster.state
-        lost_names = {name for name, server in state.servers.items() if server.state is ServerState.LOST}
-        layout = state.layouts[replica.layout_id]
-        if copy in self.impaired and not layout.is_readable(replica.content_id, replica.size, lost_names):
-            self.lost.add(copy)
-            self._cluster.durability.record_site_failure(replica.site, replica.content_id)
-
     def _observe_change(self, old, new):
         if isinstance(new, Server) and new.state is ServerState.LOST and old.state is not ServerState.LOST:
             self._cluster.event_counts["lost server"] += 1
@@ -128,8 +119,13 @@ class CopyChecker:
                 for server in self._cluster.list_servers(new.site):
                     if copy[1] in server.disk.pieces and not self.is_counted(server):
                         self.impaired[copy] = None
-                self._accept_loss_of_assigned_servers(new, copy)
-                if not self.detect_loss(*copy) and self.is_stored(*copy):
+                # Readers cannot use blocks on former servers. That permits no recall while those blocks exist.
+                servers = self._cluster.state.servers
+                lost_names = {name for name, server in servers.items() if server.state is ServerState.LOST}
+                is_readable = self._cluster.state.layouts[new.layout_id].is_readable(
+                    new.content_id, new.size, lost_names
+                )
+                if not self.detect_loss(*copy) and self.is_stored(*copy) and is_readable:
                     raise InvariantError("false damage", f"the disks hold all blocks of {new}")
                 if copy in self.lost:
                     self._cluster.recalls.permit_repeat(new.content_id)
