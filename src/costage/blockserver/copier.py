@@ -92,7 +92,7 @@ class Copier:
         }
         self._stragglers = StragglerSet()
         self._window_size = min(int(server.rate * _WINDOW_DURATION), _MAX_WINDOW_SIZE)
-        self._pacer = SendPacer(_START_RATE_FRACTION * server.rate)
+        self._pacer = SendPacer(_START_RATE_FRACTION * server.rate, is_local=True)
         self._start_bucket = TokenBucket(_START_RATE_FRACTION * server.rate, 0.0)
         self._fetcher = PieceFetcher(disk, server.rate)
         self._free_memory = MEMORY_BUDGET

@@ -17,19 +17,26 @@ _RATE_CHECK_INTERVAL = 0.1
 MAX_SERVER_QUEUE_DELAY = 0.06
 """The excess of one server's round trip over its site's median, from which writes to it slow down."""
 _HALVING_DELAY = 0.02
+_MAX_HALVING_COUNT = 12
+_DOUBLING_TIME = 1.5
+"""The round trip shows a queue late, so a sender that returned to its full rate at once would fill it again."""
 MIN_CONGESTED_RATE = 100e3
 
 
 class SendPacer:
     """Starts blocks at `rate`, which may change at any time. The kernel spreads the packets of each block."""
 
-    def __init__(self, rate: float = math.inf) -> None:
+    def __init__(self, rate: float = math.inf, *, is_local: bool = False) -> None:
+        """`is_local` says that no link delays the servers. A repair may write to no other server to compare with."""
         self.rate = rate
+        self._is_local = is_local
         self.server_rates: Mapping[str, float] = {}
         """By name, the rate at which a destination server receives."""
         self._bucket = TokenBucket(rate, _BURST_TIME)
         self._lock = asyncio.Lock()
         self._round_trips: dict[str, float] = {}
+        self._recovery_times: dict[str, float] = {}
+        """By server, when its rate is the full one again."""
         self._watched_connections: set[BlockConnection] = set()
 
     async def acquire_bytes(self, connection: BlockConnection, length: int) -> None:
@@ -46,9 +53,12 @@ class SendPacer:
         rate = min(max(self.rate, _MIN_SOCKET_RATE), _SERVER_RATE_FRACTION * self.server_rates.get(name, math.inf))
         if round_trip := connection.measure_round_trip():
             self._round_trips[name] = round_trip
-            excess = round_trip - statistics.median(self._round_trips.values()) - MAX_SERVER_QUEUE_DELAY
-            if excess > 0:
-                rate = max(rate / 2 ** min(excess / _HALVING_DELAY, 64), min(rate, MIN_CONGESTED_RATE))
+            link_delay = 0.0 if self._is_local else statistics.median(self._round_trips.values())
+            excess = round_trip - link_delay - MAX_SERVER_QUEUE_DELAY
+            now, max_halving_count = time.monotonic(), min(math.log2(rate / MIN_CONGESTED_RATE), _MAX_HALVING_COUNT)
+            recovery_time = now + _DOUBLING_TIME * min(excess / _HALVING_DELAY, max_halving_count)
+            self._recovery_times[name] = max(self._recovery_times.get(name, now), recovery_time, now)
+            rate = max(rate / 2 ** ((self._recovery_times[name] - now) / _DOUBLING_TIME), min(rate, MIN_CONGESTED_RATE))
         connection.set_pacing_rate(rate)
         if not self._watched_connections:
             asyncio.get_running_loop().call_later(_RATE_CHECK_INTERVAL, self._pace_busy_connections)
