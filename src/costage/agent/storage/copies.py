@@ -20,6 +20,7 @@ from costage.model.striping.geometry import Layout
 from costage.protocol.block_admin import MAX_UNDIVIDED_COPY_SIZE, CopyFile, CopyReplica, CopyResult
 from costage.protocol.capabilities import RequestClass
 from costage.transfer.token_bucket import TokenBucket
+from costage.transfer.write.pacer import MAX_SERVER_QUEUE_DELAY
 
 MAX_COPIES_PER_COORDINATOR = 4
 FILLS_PER_SERVER = 2.0
@@ -166,6 +167,7 @@ class CopyScheduler:
             self._classify_copy(now, self._unclassified.popitem(last=False)[0])
         if now >= self._hedge_check_time:
             self._hedge_check_time = now + HEDGE_CHECK_INTERVAL
+            self._penalize_congested_servers(now)
             self._hedge_copies(now)
         queues = [queue for queue in self._queues.values() if queue.waiting]
         repairs = self._queues.get((self._index.site, RequestClass.REPAIR, False))
@@ -309,6 +311,14 @@ class CopyScheduler:
             combines_sources=combines_sources,
             max_part_count=len(self._poller.servers) // (copy.queue.active_count + len(copy.queue.waiting)),
         )
+
+    def _penalize_congested_servers(self, now: float) -> None:
+        """A coordinator receives whole files. A server measures only the rate at which it sends."""
+        if self._source_layouts:
+            delays = {name: server.poll_delay for name, server in self._poller.servers.items()}
+            max_delay = statistics.median(delays.values() or [0]) + MAX_SERVER_QUEUE_DELAY
+            for name in [name for name, delay in delays.items() if delay > max_delay]:
+                self._penalty_deadlines[name] = now + PENALTY_TIME
 
     def _hedge_copies(self, now: float) -> None:
         servers = self._poller.servers

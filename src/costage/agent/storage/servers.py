@@ -30,6 +30,8 @@ class SiteServer:
     damage_cursor: int = 0
     unanswered_round_count: int = 0
     is_reconciled: bool = False
+    poll_delay: float = 0.0
+    """The latest poll's round trip, which includes the queue in front of the server."""
 
     @property
     def is_writable(self) -> bool:
@@ -70,12 +72,14 @@ class ServerPoller:
             if server.unanswered_round_count >= POLL_TIMEOUT_ROUNDS:
                 self._calls.fail_calls(now, name, UnavailableError(f"block server {name} does not answer"))
             if not server.unanswered_round_count:
-                handle_reply = functools.partial(self._handle_status, server)
+                handle_reply = functools.partial(self._handle_status, server, now)
                 self._calls.start_call(server.endpoint, GetStatus(server.damage_cursor, limits), handle_reply)
             server.unanswered_round_count += 1
 
-    def _handle_status(self, server: SiteServer, now: float, status: ServerStatus | CostageError) -> None:
-        server.unanswered_round_count = 0
+    def _handle_status(
+        self, server: SiteServer, sent_at: float, now: float, status: ServerStatus | CostageError
+    ) -> None:
+        server.unanswered_round_count, server.poll_delay = 0, now - sent_at
         server.disk_error = str(status) if isinstance(status, DiskError) else ""
         if isinstance(status, CostageError):
             server.status, server.is_reconciled = None, False
