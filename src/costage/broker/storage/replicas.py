@@ -130,7 +130,7 @@ class ReplicaTracker:
                 self._recovering[site].setdefault(replica.file_id, now)
 
     def _continue_recoveries(self, now: float, site: str) -> None:
-        """Wait for the agent's verdict on each replica, and restripe those that are readable with former servers."""
+        """Restripe the replicas that are readable with former servers. A retained one awaits its agent's verdict."""
         context, start_times = self._context, self._recovering[site]
         is_managed = context.is_storage_managed(now, site) and any(
             server.site == site and server.name not in context.servers.lost for server in context.state.servers.values()
@@ -143,7 +143,8 @@ class ReplicaTracker:
             is_displaced = ReplicaKey(file_id, replica.generation) in self._displaced[site]
             progressed_at = max(started_at, self._restripes.completion_times.get(site, started_at))
             is_stalled = now - progressed_at >= context.config.server_lost_timeout
-            if not is_managed or (is_stalled and not (is_displaced and self._prevents_second_recall(now, replica))):
+            is_needed = is_managed and self._prevents_second_recall(now, replica)
+            if not (is_displaced and is_needed if is_stalled else is_displaced or is_needed):
                 context.set_replica_state(replica, ReplicaState.DAMAGED)
                 continue
             start_times[file_id] = started_at
