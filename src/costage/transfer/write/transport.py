@@ -75,7 +75,7 @@ def _join_small_buffers(buffers: list[Any]) -> Iterator[memoryview]:
     """After each call the thread competes for the GIL."""
     for is_small, group in itertools.groupby(buffers, lambda buffer: len(buffer) < _MAX_RECORD_SIZE):
         parts = list(group)
-        yield from map(memoryview, [b"".join(parts)] if is_small else parts)
+        yield from (memoryview(part) for part in ([b"".join(parts)] if is_small else parts))
 
 
 class _ThreadedTransport(asyncio.Transport):
