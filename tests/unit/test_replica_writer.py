@@ -65,6 +65,12 @@ async def test_blocks_and_parity_are_stored_where_the_layout_says(cluster, size)
     assert reconstruct_block(KEY.content_id, 0, length, others) == create_block(KEY, 0, length)
 
 
+async def test_paced_writer_loads_each_block_once(cluster):
+    async with create_writer(cluster, 6 * BLOCK_SIZE, pacer=SendPacer(30e6)) as writer:
+        assert await writer.wait_until_finished() == {}
+    assert set(cluster.read_counts.values()) == {1}
+
+
 async def test_paused_server_does_not_delay_the_seal_and_is_completed_later(cluster):
     resumed, finished, stragglers = asyncio.Event(), asyncio.Event(), StragglerSet()
     async with start_paused_proxy(cluster.servers["a"], resumed) as proxy:

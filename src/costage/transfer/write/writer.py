@@ -247,14 +247,15 @@ class ReplicaWriter:
 
     def _may_release(self, stripe_index: int) -> bool:
         """Return whether only stragglers still need the stripe. A backlog of more servers is that of the link."""
-        if not (lagging := self._unsent_blocks[stripe_index].keys() & self._pieces.keys()):
+        if not (waiting := self._unsent_blocks[stripe_index].keys() & self._pieces.keys()):
             return True
         names = set(map(self._get_server, self._stripes[stripe_index]))
-        lagging |= names & self.errors.keys()
+        lagging = names & self.errors.keys()
         for name in names & self._pieces.keys():
             if any(window.has_backlog for window in self._pieces[name].windows):
                 lagging.add(name)
-        return len(lagging) <= self._layout.parity_count and lagging != names
+        # A block that waits only for the pacer would have to be loaded again, by a fill over the link.
+        return waiting <= lagging and len(lagging) <= self._layout.parity_count and lagging != names
 
     async def _write_piece(self, server: str, piece: _Piece, numbers: list[int]) -> None:
         is_whole_piece = len(numbers) == 1 and not self._record and self._may_commit is None
