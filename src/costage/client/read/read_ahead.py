@@ -237,7 +237,7 @@ class Stream:
             *distances,
             scan.needs_span,
             scan.span,
-            monitor.compute_slack(scan.position - offset),
+            monitor.compute_slack(0),
         )
         if scan.is_from_beginning:
             self._read_ahead.file_order.record_scan(self._file.path, offset, scan.position, self._file.source.size)

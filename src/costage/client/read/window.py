@@ -19,6 +19,8 @@ _MIN_BLOCK_SIZE = 1 << 16
 """A job's workers start together, so each waits for one block of all others. A slow one gets smaller blocks."""
 _IN_FLIGHT_TIME = 0.2
 _MAX_IN_FLIGHT_COUNT = 32
+_MIN_DEFERRAL_RATE = 1e9
+"""A faster reader waits for the I/O thread, and so verifies its blocks itself."""
 _FIRST_LOAD_LENGTH = 3
 """In stripes. All workers of a job start together, and whole runs would make the last of them wait for a second."""
 _EARLY_OFFER_COUNT = 32
@@ -67,7 +69,8 @@ class Target(NamedTuple):
     """How far the reader of a sink has probably come since `time`. It adds to both distances."""
 
     def get_deadline(self, offset: int) -> float:
-        return self.time + (offset - self.position + 1) / self.rate
+        """The worker processes this read before it needs anything past it."""
+        return self.time + (offset >= self.position) * (offset - self.offset + 1) / self.rate
 
 
 class Window:
@@ -132,7 +135,7 @@ class Window:
 
     def find_block(self, number: int) -> Buffer | None:
         part = self.read.parts.get(self._get_key(number))
-        return part.data if part is not None and part.data else self._hole_blocks.get(number)
+        return (part and part.get_verified_data()) or self._hole_blocks.get(number)
 
     def wait_for_block(self, call: ReadCall, number: int, unpredicted_size: int) -> Buffer | None:
         """Return None if the block is not in the window, or leaves it meanwhile."""
@@ -206,6 +209,7 @@ class Window:
         start = first - (kept_count if allowed_size == size else min(kept_count, allowed_count // 4))
         self._set_ranges(range(start, stop), range(start, start + allowed_count))
         self._offered_end = max(self._offered_end, first)
+        self.read.defers_verification = target.rate > _MIN_DEFERRAL_RATE and not self.sink
         self.read.plan.is_dense = target.needs_span
         self.read.in_flight_limit = min(max(_IN_FLIGHT_TIME * target.rate / block_size, 1), _MAX_IN_FLIGHT_COUNT)
         return [
@@ -243,15 +247,18 @@ class Window:
         stored_numbers = range(self._charged.start // count, -(-self._charged.stop // count))
         self._context.loop.call_soon_threadsafe(reader.request_parts, self.read, stored_numbers, requests, loads)
 
+    def _has_reply(self, number: int) -> bool:
+        """It stays true if another thread finds the reply corrupt, so that no waiting one misses its arrival."""
+        part = self.read.parts.get(self._get_key(number))
+        return bool(part and (part.data or not part.may_defer)) or number in self._hole_blocks
+
     def _poll_block(self, number: int, timeout: float) -> bool:
         with self._has_changed:
-            return self._has_changed.wait_for(
-                lambda: number not in self._requested or self.find_block(number) is not None, timeout
-            )
+            return self._has_changed.wait_for(lambda: number not in self._requested or self._has_reply(number), timeout)
 
     def _handle_part(self, part: Part) -> None:
         with self._has_changed:
-            if any(map(self.find_block, self._awaited_numbers.copy())):
+            if any(map(self._has_reply, self._awaited_numbers.copy())):
                 self._has_changed.notify_all()
             self._offer_blocks()
 

@@ -51,11 +51,14 @@ class ServerHealth:
         """Return 0 for a healthy server. A slow disk does not matter for a block that `is_loaded` in memory."""
         if self.error is not None:
             return math.inf
+        is_slow = self.rate < SLOW_RATE_FRACTION * self.configured_rate and not is_loaded
+        if not (is_slow or self.is_silent or now < self.avoided_until or now < self.site.avoided_until):
+            return 0.0
         return (
             _SILENT_COST * self.is_silent
             + _AVOIDED_SITE_COST * (now < self.site.avoided_until)
             + _AVOIDED_SERVER_COST * (now < self.avoided_until)
-            + _SLOW_COST * (self.is_slow and not is_loaded)
+            + _SLOW_COST * is_slow
         )
 
     def get_ping_delay(self, now: float) -> float:

@@ -56,7 +56,7 @@ class Read:
 
     file: SourceFile
     on_part: Callable[["Part"], None]
-    """Receives each requested part once it is verified. It must not call the planner."""
+    """Receives each requested part once it is verified, or has a `deferred_reply`. It must not call the planner."""
     plan: LoadPlan = field(default_factory=LoadPlan)
     parts: dict[PartKey, "Part"] = field(default_factory=dict)
     window: range = range(0)
@@ -70,6 +70,8 @@ class Read:
     queued_parts: deque["Part"] = field(default_factory=deque)
     deadline_shift: float = 0.0
     """Added to the deadlines that servers see, but not to those that trigger a failover."""
+    defers_verification: bool = False
+    """Whether the owner calls `Part.get_verified_data` in its own thread, because the I/O thread limits its rate."""
 
     @property
     def fetches_whole_stripes(self) -> bool:
@@ -88,6 +90,10 @@ class Part:
     data: Buffer = b""
     """Empty until the part is verified. Parity pages are verified only through the reconstruction that uses them."""
     tags: bytes = b""
+    deferred_reply: tuple[Buffer, bytes] | None = None
+    """Data and tags that are not verified yet."""
+    may_defer: bool = True
+    """Only the first reply is deferred, so the planner sees the corruption when it fetches the part again."""
     is_requested: bool = False
     """Whether the owner waits for it; otherwise it is only an operand."""
     needs_own_fetch: bool = False
@@ -101,6 +107,14 @@ class Part:
     @property
     def is_needed(self) -> bool:
         return not self.data and (self.is_requested or bool(self.dependents))
+
+    def get_verified_data(self) -> Buffer:
+        """Return `data`, after verifying a deferred reply or dropping a corrupt one. Any thread may call this."""
+        if reply := self.deferred_reply:
+            if self.verify_reply(*reply):
+                self.tags, self.data = reply[1], reply[0]
+            self.deferred_reply = None
+        return self.data
 
     def list_extents(self) -> list[Extent]:
         return [(self.block_number, offset, length) for offset, length in self.runs]

@@ -66,7 +66,10 @@ class ReadPlanner:
         """When the parts without a healthy route are planned again."""
 
     def take_commands(self) -> Commands:
-        commands, self._commands = self._commands, Commands()
+        commands = self._commands
+        if not (commands.requests or commands.cancellations or commands.corruption_reports):
+            return commands
+        self._commands = Commands()
         self._open_fetches.clear()
         if commands.cancellations:
             commands.requests = [each for each in commands.requests if isinstance(each, Ping) or each in self._requests]
@@ -84,7 +87,7 @@ class ReadPlanner:
         for (block_number, runs), needed_at in requests:
             part = self._get_part(read, block_number, runs)
             part.needed_at = min(part.needed_at, needed_at)
-            if part.data:
+            if part.data or part.deferred_reply:
                 read.on_part(part)
             elif part in self._started_parts:
                 for fetch in [fetch for each in (part, *part.operands) for fetch in each.fetches]:
@@ -100,8 +103,11 @@ class ReadPlanner:
     def set_window(self, read: Read, window: range) -> None:
         """Release the parts of all blocks outside `window`, and the loads of those before it."""
         read.window = window
-        for part in [part for part in read.parts.values() if part.block_number not in window]:
-            self._withdraw_part(part)
+        for key in [key for key in read.parts if key[0] not in window]:
+            if (part := read.parts.get(key)) and part.data and not (part.dependents or part.fetches):
+                del read.parts[key]
+            elif part:
+                self._withdraw_part(part)
         self._forget_loads(read, window.start)
 
     def close_read(self, read: Read) -> None:
@@ -210,7 +216,7 @@ class ReadPlanner:
 
     def _replan_loads(self, now: float, read: Read) -> None:
         """Move the loads of unhealthy servers to others, for the blocks that the reader has yet to receive."""
-        received_numbers = {part.block_number for part in read.parts.values() if part.data}
+        received_numbers = {part.block_number for part in read.parts.values() if part.data or part.deferred_reply}
         deadlines = read.plan.deadlines
         self._plan_loads(
             now, read, {number: deadlines[number] for number in deadlines if number not in received_numbers}
@@ -243,10 +249,11 @@ class ReadPlanner:
 
     def _start_queued_parts(self, now: float, read: Read) -> None:
         # Requests that leave together wake each server once.
-        if read.in_flight_count <= max(read.in_flight_limit / 2, _MIN_PIPELINE_DEPTH):
+        if read.queued_parts and read.in_flight_count <= max(read.in_flight_limit / 2, _MIN_PIPELINE_DEPTH):
             while read.queued_parts and read.in_flight_count < read.in_flight_limit:
                 self._start_part(now, read.queued_parts.popleft())
-        self._stalls.ping_avoided_servers(now)
+        if self.routes.avoided_servers:
+            self._stalls.ping_avoided_servers(now)
 
     def _start_part(self, now: float, part: Part) -> None:
         if part.is_requested and part not in self._started_parts:
@@ -302,7 +309,9 @@ class ReadPlanner:
         self._finish_reconstruction(now, part)
 
     def _fetch_part(self, now: float, part: Part, source: Source, needed_at: float) -> None:
-        if part.data or (part.fetches and any(fetch.server.name == source.server_name for fetch in part.fetches)):
+        if part.get_verified_data():
+            return
+        if part.fetches and any(fetch.server.name == source.server_name for fetch in part.fetches):
             return
         key, can_share = (part.read, *source[:2]), bool(part.runs) and not part.needs_own_fetch
         fetch = self._open_fetches.get(key) if can_share else None
@@ -354,7 +363,11 @@ class ReadPlanner:
             if not part.is_needed:
                 continue
             part_data, part_tags = data[data_start:data_end], tags[tags_start:tags_end]
-            if part.verify_reply(part_data, part_tags):
+            if fetch.read.defers_verification and part.may_defer and not part.dependents:
+                part.deferred_reply, part.may_defer = (part_data, part_tags), False
+                fetch.read.on_part(part)
+                self._withdraw_part(part)
+            elif part.verify_reply(part_data, part_tags):
                 self._complete_part(now, part, part_data, part_tags)
             else:
                 self._record_corruption(now, part.read.file, fetch.server.name, fetch.generation, part.block_number)
