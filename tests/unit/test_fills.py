@@ -7,9 +7,12 @@ from msgspec.structs import replace
 
 from costage.model.errors import CostageError
 from costage.model.striping.geometry import BLOCK_SIZE, Layout
+from costage.model.striping.health import DECODING_DISTANCE, build_holding, is_recoverable
 from costage.protocol.block import PieceKey
 from costage.protocol.block_admin import MAX_UNDIVIDED_COPY_SIZE, CopyFile, CopyReplica, CopyServer
 from costage.transfer.connection import PieceWrite
+from costage.transfer.read.reader import BlockReader
+from costage.transfer.read.sources import SourceFile
 from costage.transfer.write.writer import ReplicaWriter
 from tests.block_servers import BlockServers, create_block, flip_byte, start_paused_proxy
 
@@ -105,6 +108,43 @@ async def test_servers_share_the_encoding_for_another_stripe_width(cluster):
     await copy_file(cluster, destination=destination, max_part_count=3)
     assert len(cluster.writing_capabilities) == 3
     await check_pieces(cluster, destination)
+
+
+@pytest.mark.parametrize(
+    ("shapes", "rows"),
+    [
+        ([(3, 1), (2, 1)], [["012P", "-12P", "012P", "012P"], ["01P", "0-P", "-1-", "01P", "01P", "01P"]]),
+        ([(3, 1), (2, 1)], [["01-P", "--2P", "012P", "012P"], ["01P", "--P", "-1-", "01P", "01P", "01P"]]),
+        ([(3, 1), (2, 1)], [["-1-P", "012P", "012P", "012P"], ["-1-", "-1P", "01P", "01P", "01P", "01P"]]),
+        ([(2, 2), (2, 2)], [["--2-"], ["---P"]]),
+    ],
+    ids=["one step", "ascending chain", "descending chain", "one parity block at each site"],
+)
+async def test_blocks_are_decoded_from_any_recoverable_combination_of_replicas(cluster, shapes, rows):
+    """A row has "-" for each cell whose server is lost."""
+
+    async def read_source(number):
+        return get_block(PieceKey(0, 0), number)
+
+    size, replicas, holdings = 36 * BLOCK_SIZE, [], []
+    for generation, (site, shape, texts) in enumerate(zip(("east", "west"), shapes, rows, strict=True)):
+        cells = [[f"{'lost' if cell == '-' else site}-{index}" for index, cell in enumerate(text)] for text in texts]
+        layout = Layout(generation, site, *shape, tuple(map(tuple, cells)))
+        holdings.append(build_holding(layout, 0, size, set(layout.servers) - cluster.servers.keys()))
+        numbers = set().union(*layout.map_blocks(0, size).values()) - holdings[-1].missing_numbers
+        arguments = cluster.pool, layout, cluster.servers, PieceKey(0, generation), size, read_source
+        async with ReplicaWriter(*arguments, block_numbers=numbers) as writer:
+            await writer.wait_until_finished()
+        replicas.append(CopyReplica(generation, layout))
+    assert is_recoverable(size, holdings)
+    file = SourceFile(0, size, b"", replicas, cluster.servers)
+    blocks = [
+        block
+        async for block in BlockReader(cluster.pool).iterate_blocks(
+            file, range(36), window=DECODING_DISTANCE, timeout=10
+        )
+    ]
+    assert blocks == [await read_source(number) for number in range(36)]
 
 
 async def test_cancelled_fill_leaves_no_incoming_file_and_a_deleted_replica_is_not_filled(cluster):
