@@ -267,7 +267,7 @@ class ReadPlanner:
             return
         read, number = part.read, part.block_number
         current = read.plan.routes.get(number) or (part.route if keeps_route else None)
-        route, is_healthy = self.routes.choose_route(now, read, number, current)
+        route, is_healthy = self.routes.choose_route(now, read, number, current, reuses_blocks=not part.runs)
         # The operands of a reconstruction multiply the bytes, unless the reader needs them too.
         is_detour = route and route.detour_cost and route != current and not read.fetches_whole_stripes
         if is_detour and (direct_route := self.routes.find_timely_route(now, part)):

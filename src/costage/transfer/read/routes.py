@@ -6,7 +6,7 @@ from collections.abc import Iterator, Mapping
 
 from costage.transfer.connection import ServerEndpoint
 from costage.transfer.read.health import ServerHealth, SiteHealth
-from costage.transfer.read.parts import Part, Read, Route, Source
+from costage.transfer.read.parts import WHOLE_BLOCK, Part, Read, Route, Source
 from costage.transfer.read.sources import ReplicaDescription, SourceFile
 
 _PARITY_COST = 0.25
@@ -47,9 +47,19 @@ class RouteFinder:
         return site.round_trip if site else 0.0
 
     def choose_route(
-        self, now: float, read: Read, number: int, current: Route | None, *, balances_disks: bool = False
+        self,
+        now: float,
+        read: Read,
+        number: int,
+        current: Route | None,
+        *,
+        balances_disks: bool = False,
+        reuses_blocks: bool = False,
     ) -> tuple[Route | None, bool]:
-        """Return the cheapest route, and whether all of its servers are healthy. A healthy `current` route is kept."""
+        """Return the cheapest route, and whether all of its servers are healthy. A healthy `current` route is kept.
+
+        With `reuses_blocks`, a whole block that `read` has decoded is an operand although no server has it.
+        """
         if not read.file.replicas:
             return None, False
         route = current or self._find_direct_route(read.file, number)
@@ -57,7 +67,7 @@ class RouteFinder:
         for source in route.sources:
             cost = max(cost, self._get_cost(now, read, source, balances_disks))
         if cost > _PARITY_COST:
-            for other_cost, other in self._iterate_routes(now, read, number, balances_disks):
+            for other_cost, other in self._iterate_routes(now, read, number, balances_disks, reuses_blocks):
                 if other_cost + other.detour_cost < cost + route.detour_cost:
                     cost, route = other_cost, other
         return route if cost < math.inf else None, cost <= _MAX_BACKLOG_COST
@@ -118,7 +128,7 @@ class RouteFinder:
         return cost + _LATE_LOAD_COST if load and load.is_late else cost
 
     def _iterate_routes(
-        self, now: float, read: Read, number: int, balances_disks: bool
+        self, now: float, read: Read, number: int, balances_disks: bool, reuses_blocks: bool
     ) -> Iterator[tuple[float, Route]]:
         """Yield each route with the cost of its worst source."""
         file = read.file
@@ -127,20 +137,29 @@ class RouteFinder:
             source = find_source(file, replica, number)
             return self._get_cost(now, read, source, balances_disks), source
 
+        def rate_operand(replica: ReplicaDescription, number: int) -> tuple[float, Source]:
+            """Damaged replicas complete each other: data blocks are equal in all, and parity at equal widths."""
+            if (operand := rate_source(replica, number))[0] == math.inf:
+                width = replica.layout.data_count
+                others = [each for each in file.replicas if number >= 0 or each.layout.data_count == width]
+                others = [each for each in others if each.layout.get_column(number) < len(each.layout.rows[0])]
+                operand = min(rate_source(other, number) for other in others)
+            part = read.parts.get((number, WHOLE_BLOCK)) if reuses_blocks and operand[0] == math.inf else None
+            return (0.0, operand[1]) if part and part.data else operand
+
         for replica_index, replica in enumerate(file.replicas):
             layout, detour_cost = replica.layout, _UNPLANNED_SITE_COST * bool(replica_index)
             cost, source = rate_source(replica, number)
             yield cost, Route((source,), detour_cost)
             if self.get_round_trip(replica) and not read.fetches_whole_stripes:
                 detour_cost += _LINK_OPERANDS_COST
-            stripe_index, siblings = layout.get_stripe_index(number), []
-            for other_number in layout.get_data_blocks(file.size, stripe_index):
-                if other_number != number:
-                    if (sibling := rate_source(replica, other_number))[0] == math.inf:
-                        # Data blocks are equal in all replicas, so two damaged replicas can complete each other.
-                        sibling = min(rate_source(other, other_number) for other in file.replicas)
-                    siblings.append(sibling)
-            parities = [rate_source(replica, each) for each in layout.list_parity_blocks(stripe_index)]
+            stripe_index = layout.get_stripe_index(number)
+            siblings = [
+                rate_operand(replica, each)
+                for each in layout.get_data_blocks(file.size, stripe_index)
+                if each != number
+            ]
+            parities = [rate_operand(replica, each) for each in layout.list_parity_blocks(stripe_index)]
             for parity in parities:
                 costs, sources = zip(*siblings, parity, strict=True)
                 yield max(costs), Route(sources, detour_cost + _PARITY_COST)
