@@ -17,9 +17,6 @@ _RATE_CHECK_INTERVAL = 0.1
 MAX_SERVER_QUEUE_DELAY = 0.06
 """The excess of one server's round trip over its site's median, from which writes to it slow down."""
 _HALVING_DELAY = 0.02
-_MAX_HALVING_COUNT = 12
-_DOUBLING_TIME = 1.5
-"""The round trip shows a queue late, so a sender that returned to its full rate at once would fill it again."""
 MIN_CONGESTED_RATE = 100e3
 
 
@@ -35,8 +32,6 @@ class SendPacer:
         self._bucket = TokenBucket(rate, _BURST_TIME)
         self._lock = asyncio.Lock()
         self._round_trips: dict[str, float] = {}
-        self._recovery_times: dict[str, float] = {}
-        """By server, when its rate is the full one again."""
         self._watched_connections: set[BlockConnection] = set()
 
     async def acquire_bytes(self, connection: BlockConnection, length: int) -> None:
@@ -55,10 +50,8 @@ class SendPacer:
             self._round_trips[name] = round_trip
             link_delay = 0.0 if self._is_local else statistics.median(self._round_trips.values())
             excess = round_trip - link_delay - MAX_SERVER_QUEUE_DELAY
-            now, max_halving_count = time.monotonic(), min(math.log2(rate / MIN_CONGESTED_RATE), _MAX_HALVING_COUNT)
-            recovery_time = now + _DOUBLING_TIME * min(excess / _HALVING_DELAY, max_halving_count)
-            self._recovery_times[name] = max(self._recovery_times.get(name, now), recovery_time, now)
-            rate = max(rate / 2 ** ((self._recovery_times[name] - now) / _DOUBLING_TIME), min(rate, MIN_CONGESTED_RATE))
+            if excess > 0:
+                rate = max(rate / 2 ** min(excess / _HALVING_DELAY, 64), min(rate, MIN_CONGESTED_RATE))
         connection.set_pacing_rate(rate)
         if not self._watched_connections:
             asyncio.get_running_loop().call_later(_RATE_CHECK_INTERVAL, self._pace_busy_connections)
