@@ -21,6 +21,7 @@ from costage.blockserver.disk.operations import DiskAccount, DiskOperation
 from costage.blockserver.disk.piece import SLOT_SIZE, divide_slots
 from costage.blockserver.disk.store import PendingWrite, PieceStore
 from costage.model.linux import allocate_range, write_back_range
+from costage.model.striping.geometry import BLOCK_SIZE
 from costage.model.striping.tags import TaggedBlock
 
 _MAX_SLOT_COUNT = 4 * RUN_BLOCK_COUNT
@@ -42,17 +43,15 @@ class _Progress:
 
 
 class Writeback:
-    """It only orders the disk's work: the commit's fsync alone makes a piece durable."""
+    """`finish_write` must precede the commit, whose fsync alone makes a piece durable."""
 
     def __init__(
         self, store: PieceStore, max_dirty_size: int, submit_operation: Callable[[DiskOperation], None]
     ) -> None:
         self._max_dirty_size = max(max_dirty_size, 2 * RUN_SIZE)
         self._store = store
-        self._memory = mmap.mmap(
-            -1, min(self._max_dirty_size // SLOT_SIZE, _MAX_SLOT_COUNT) * SLOT_SIZE, mmap.MAP_PRIVATE
-        )
-        self._free_slots = divide_slots(self._memory)
+        slot_count = min(self._max_dirty_size // 2 // BLOCK_SIZE, _MAX_SLOT_COUNT)
+        self._free_slots = divide_slots(mmap.mmap(-1, slot_count * SLOT_SIZE, mmap.MAP_PRIVATE))
         self._submit_operation = submit_operation
         self._writes: dict[PendingWrite, _Progress] = {}
         self._unsubmitted_size = self._submitted_size = 0
