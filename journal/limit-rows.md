@@ -5,7 +5,7 @@ row hid whatever it permitted. A model that wrote none of the code compared ever
 
 ## Rows that were bugs
 
-All are fixed except the drain's, which is [open](open-faults.md).
+All are fixed.
 
 | Row | What it permitted |
 | --- | --- |

@@ -3,9 +3,6 @@
 ## Wrong results and failed reads
 
 - Detection of workers that overwrite a file of the submit directory is an inference; see [worker results](worker-results.md).
-- The limit "Failures during a drain" permits a second recall although every block is on a disk. The site has no space to restripe
-  the file, but another site could copy it. `is_scattered` needs two replicas, so a lone damaged one is never surveyed. The
-  simulator excuses this in `_accept_loss_of_assigned_servers`.
 
 ## Checks
 

@@ -44,3 +44,11 @@ It cannot be inferred from a missing replica, since a loss permits the recall at
 - Keeping damaged replicas broke the scheduler's assumption that an incomplete replica is on its way. One seed in 200 left a
   job queued for good, because its site never counted as settled.
 - A restripe that cannot finish at first blocked the repair at any other site. An existing scenario found that.
+
+## Blocks that existed but were not used
+
+- **A lone replica with blocks on a former server** was marked damaged, and so recalled again, if its site could not restripe it or
+  its agent had not searched yet. Surveying every lone damaged replica would delay all recalls after a large loss. So only
+  a file's last sealed replica within its recall window awaits the agent's verdict. It stays sealed until another site has copied it.
+- **The rewritten read planner** used neither a decoded block nor another site's parity as an operand, while the health check
+  counted on both. Such a repair never ended. The cluster test met that only for some content ids; a unit test now fixes the cells.

@@ -94,3 +94,20 @@ We expected the second row to do the work. A straggler at the destination still 
 
 The shorter delays cause more hedges on a busy link. Beside a remote job, link bytes a byte rose from 1.11-1.12 to 1.13-1.17, and
 that job's slowest wait from 0.36-0.37 s to 0.38-0.41 s (two runs each).
+
+## Small files beside a slow interface
+
+Six drives recall files of 2 MB into ten servers of 12 MB/s, one at 20%, and a second such site then fills them. Single runs on
+a busy 8-core machine; the delay is that of a TCP connection to the slow server, whose queue holds 0.42 s.
+
+| Change, each added to those above | Median delay during recalls | Fill |
+| --- | --- | --- |
+| Before | 0.34 s | 120 files in 41 s |
+| A repair compares its round trip with 0, not with the median of the only server that it writes to | 0.30 s | 49 s |
+| A server whose status poll is late coordinates no copy | 0.15 to 0.22 s | 34 to 40 s; 60 files in 17.0 s |
+| A block that waits only for the pacer is kept | not measured | 60 files in 5.7 s |
+
+The last two blocks of every paced stripe had counted as those of stragglers and were loaded again, with or without a fault:
+282 repeated reads for 480 blocks. A rate that doubles every 1.5 s after a queue, instead of returning at once, gave 0.15 against
+0.22 s at the median and 0.35 against 0.31 s at the third quartile. It was active in the last two rows, and was not kept.
+Fifteen senders at the minimum of 100 kB/s still take most of such a server.
