@@ -3,6 +3,7 @@
 import pytest
 
 from benchmarks.simulation.tape import MountPolicy
+from costage.model.errors import JobRefusedError
 from costage.model.jobs import JobKind
 from costage.protocol.job_api import CancelJob
 from costage.testbed.topology import Server, Site, Tape
@@ -138,3 +139,15 @@ def test_uncertain_part_of_a_cost_may_use_the_reserve_for_a_host(disk_model):
     job_id = submit_reader(disk_model, 1, user="other")
     disk_model.advance(2)
     assert disk_model.get_job(job_id).state == "running"
+
+
+def test_job_beyond_the_streaming_rate_of_the_disks_is_refused_unless_it_has_tasks(create_model):
+    hosts = (Server(count=10, capacity=10**10, rate=400e6, disks_per_host=2),)
+    model = create_model({"a": 200}, sites=(Site("archive", 0, (Server(capacity=10**6),)), Site("east", 100, hosts)))
+    model.sites["east"].disk_rate = 175e6
+    model.advance(1)
+    with pytest.raises(JobRefusedError, match=r"needs 1.3 GB/s .* 1.26 GB/s from east"):
+        model.submit("/data/a", worker_count=26, rate=50e6)
+    model.submit("/data/a", worker_count=26, rate=50e6, files_per_task=1)
+    model.submit("/data/a/00*", worker_count=26, rate=50e6)
+    model.run_job("/data/a", worker_count=25, rate=50e6)

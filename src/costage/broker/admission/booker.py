@@ -164,7 +164,7 @@ class Booker:
     def launch_job(self, booking: Booking, decision: Decision) -> None:
         job, now = booking.job, self.timeline.now
         if (rate := self.costs.compute_deliverable_rate(decision.staging.proposal)) < job.rate:
-            text = f"its reads starved before, and the disks give each worker at most {format_rate(rate)}"
+            text = f"at its command's measured cost, the disks give each worker at most {format_rate(rate)}"
             self.lifecycle.add_notices(
                 now, job.job_id, [Notice(NoticeKind.RATE_REDUCED, str(Wait.DISK_TIME), text, rate)]
             )

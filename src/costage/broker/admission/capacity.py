@@ -16,6 +16,9 @@ from costage.protocol.service_api import AgentReport
 
 _UNCONFIGURED_LINK_RATE = 1e13
 _MAX_WRITE_FRACTION = 0.25
+_MIN_HEALTHY_DISK_RATE = 175e6
+"""That of the block servers' reference disk. A lower measurement may be temporary, so it refuses no job."""
+_RUN_MEMORY = 1e9
 OBSERVATION_LIFETIME = 5.0
 """Rates are observed only under a backlog. Without a new observation, the forecast returns to the ceiling."""
 
@@ -97,6 +100,13 @@ class CapacityForecast:
         # Writes take the time that reads leave, so only a bounded part of it is set aside for them.
         write_count = min(report.writing_disk_count if report else 0, _MAX_WRITE_FRACTION * count)
         return count - max(self._context.config.headroom * count, write_count)
+
+    def get_streaming_ceiling(self, site: str, dataset_size: int) -> float:
+        """Return the rate that the site's hard disks give sequential readers, unless its memory holds the dataset."""
+        disk_count = self._count_disks(site)[1]
+        if site not in self.disk_rates or dataset_size <= disk_count * _RUN_MEMORY:
+            return math.inf
+        return (1 - self._context.config.headroom) * disk_count * max(self.disk_rates[site], _MIN_HEALTHY_DISK_RATE)
 
     def get_disk_rate(self, site: str) -> float:
         """Flash, and a hard disk that is not yet measured, count at the server's configured rate."""

@@ -76,6 +76,9 @@ class CostModel:
     def has_hard_disks(self, site: str) -> bool:
         return site in self._forecast.disk_rates
 
+    def get_streaming_ceiling(self, job: Job, site: str) -> float:
+        return self._forecast.get_streaming_ceiling(site, job.total_size)
+
     def get_measured_cost(self, job: Job) -> ReadCost | None:
         return self._costs.get(_get_job_key(job.job_id))
 
@@ -157,13 +160,15 @@ class CostModel:
         return {site: total_rate * use.size / total_size / get_disk_rate(site) for site, use in proposal.uses.items()}
 
     def compute_deliverable_rate(self, proposal: Proposal) -> float:
-        """Return less than the job's rate if its command has starved before, and needs more than all disks give."""
+        """Return a lower rate if the job exceeds all disks, and its command has starved or would get under half."""
         job = proposal.job
-        if not self._has_starved(_list_keys(job)[0]) or job.spec.files_per_task:
+        if (key := _list_keys(job)[0]) not in self._costs or job.spec.files_per_task:
             return job.rate
         counts = self._compute_disk_counts(proposal, proposal.job_input.worker_count, job.rate)
         fractions = (self._forecast.forecast_disk_count(site) / count for site, count in counts.items() if count)
-        return job.rate * min([1, *fractions])
+        fraction = min([1, *fractions])
+        own_fraction = fraction * self.get_cost(job).disk_factor / self._costs[key].disk_factor
+        return job.rate * (fraction if self._has_starved(key) or 2 * own_fraction < 1 else 1)
 
     def _compute_start_count(self, job: Job, site: str, disk_count: float) -> float:
         """What the job's own earlier runs do not confirm may take the reserve for a host's failure."""

@@ -74,9 +74,13 @@ class FeasibilityCheck:
         """Return the job's plan in an idle cluster, for each site that could run it."""
         return [build_proposal(self._index, job_input, *item) for item in self._find_sources(job_input).items()]
 
+    def _get_source_ceiling(self, source: str, site: str, dataset_size: int) -> float:
+        network_rate = get_source_capacity(self._forecast.get_ceilings().__getitem__, source, site)
+        return min(network_rate, self._forecast.get_streaming_ceiling(source, dataset_size))
+
     def _place_in_empty_cache(self, job_input: JobInput, site: str) -> Proposal | None:
         def get_reader_limit(source: str) -> float:
-            return get_source_capacity(self._forecast.get_ceilings().__getitem__, source, site) / job_input.job.rate
+            return self._get_source_ceiling(source, site, job_input.job.total_size) / job_input.job.rate
 
         sizes = {name: self._space.get_input_capacity(name) for name in self._index.site_bits}
         attempts = [{name: math.inf if size and name == site else 0 for name, size in sizes.items()}]
@@ -107,8 +111,7 @@ class FeasibilityCheck:
 
     def get_total_rate(self, site: str, total_size: int) -> float:
         """Return a total rate with which a job is feasible at `site`, if any rate is."""
-        get_ceiling = self._forecast.get_ceilings().__getitem__
-        rates = {source: get_source_capacity(get_ceiling, source, site) for source in self._index.site_bits}
+        rates = {source: self._get_source_ceiling(source, site, total_size) for source in self._index.site_bits}
         if rates[site] and total_size <= self._space.cache.estimate_capacity(site):
             return rates[site]
         return min(filter(None, rates.values()), default=math.inf)
@@ -152,7 +155,7 @@ class FeasibilityCheck:
         sources = sites if is_stage else list(self._index.site_bits)
         sizes = {name: self._space.get_input_capacity(name) for name in sources}
         size_text = ", ".join(f"{format_size(max(size, 0))} at {name}" for name, size in sizes.items())
-        rates = {name: get_source_capacity(self._forecast.get_ceilings().__getitem__, name, site) for name in sources}
+        rates = {name: self._get_source_ceiling(name, site, job.total_size) for name in sources}
         rate_text = ", ".join(f"{format_rate(rate)} from {name}" for name, rate in rates.items())
         total_rate = format_rate(_count_required_workers(job_input) * job.rate)
         if is_stage or required_size > sum(sizes.values()):

@@ -51,7 +51,8 @@ class Proposer:
 
         must_be_remote = job.total_size > self._space.get_input_capacity(site)
         link_factor = 1 if must_be_remote else self._costs.get_cost(job).link_factor
-        return get_source_capacity(get_usable_rate, source, site) / job.rate
+        disk_rate = self._costs.get_streaming_ceiling(job, source)
+        return min(get_source_capacity(get_usable_rate, source, site), disk_rate) / job.rate
 
     def _iterate_budgets(
         self, now: float, job_input: JobInput, allowance: Allowance
