@@ -18,9 +18,8 @@ from costage.broker.jobs.reasons import Wait
 from costage.model.jobs import Job, JobKind
 from costage.model.records import MeasuredCost
 
-_WARMUP_TIME = 0.75
-"""From the first reported read. While a worker fills its read-ahead, the servers deliver more than it is given."""
-_MAX_AVERAGING_TIME = 8.0
+_MIN_AVERAGING_TIME, _MAX_AVERAGING_TIME = 1.75, 8.0
+"""From the first reported read. Early samples decay fast, because workers then also fill their read-ahead."""
 _RISE_WEIGHT, _FALL_WEIGHT = 1.5, 0.5
 """The weight, in the mean of similar jobs, of one that runs for its whole time limit."""
 _UNMEASURED_DISK_FACTOR = 4.0
@@ -49,9 +48,10 @@ class _Meter:
     """The decayed sums of the bytes read and of the increments."""
 
     def add_sample(self, now: float, read_size: float) -> None:
-        if (age := self.sampled_at - self.started_at) >= _WARMUP_TIME:
-            decay = math.exp((self.sampled_at - now) / min(age, _MAX_AVERAGING_TIME))
-            self.totals = decay * self.totals + (max(read_size - self.read_size, 0), *self.increments)
+        decay = math.exp(
+            (self.sampled_at - now) / min(max(now - self.started_at, _MIN_AVERAGING_TIME), _MAX_AVERAGING_TIME)
+        )
+        self.totals = decay * self.totals + (max(read_size - self.read_size, 0), *self.increments)
         self.sampled_at, self.read_size, self.increments = now, read_size, np.zeros(2)
 
 
@@ -107,7 +107,7 @@ class CostModel:
         if (size := meter.read_size + meter.increments[0] if read_size is None else read_size) == meter.read_size:
             return
         meter.add_sample(now, size)
-        if loads and meter.totals[0] > job.rate * _WARMUP_TIME:
+        if loads and now >= meter.started_at + _MIN_AVERAGING_TIME and meter.totals[0] > job.rate:
             _, link_factor, disk_factor = np.maximum(meter.totals / meter.totals[0], 1).tolist()
             cost, (own_key, *group_keys) = ReadCost(disk_factor, link_factor), _list_keys(job)
             self._ended_keys.discard(_get_job_key(job_id))
