@@ -42,6 +42,8 @@ class ReadAhead:
         self.closed_streams: dict[RemoteFile, Stream] = {}
         self.predicted_windows: dict[RemoteFile, Window] = {}
         self.sink_lost_block_at = -math.inf
+        self._scan_rate = 0.0
+        """Of the latest scan."""
 
     def open_stream(self, context: ReadContext, file: RemoteFile) -> "Stream":
         with self.lock:
@@ -55,17 +57,25 @@ class ReadAhead:
         rate = context.monitor.rate
         with self.lock:
             if rate and file.is_reserved and file.path in self.file_order.unclaimed_paths:
-                distance, start_time = int(READ_AHEAD_TIME * rate), time.monotonic() + _PROGRAM_START_TIME
+                distance = int(max(READ_AHEAD_TIME * rate, 2 * _UNCERTAIN_READ_AHEAD_TIME * self._scan_rate))
+                # Servers load by deadline, and a sparse reader passes these blocks many times as fast as a dense one.
+                if distance > MAX_DATA_COUNT * BLOCK_SIZE:
+                    rate = distance / _UNCERTAIN_READ_AHEAD_TIME
                 window = self._predict_window(context, file, _PREDICTION_TIMEOUT if sink else LOAD_AHEAD_TIME)
-                window.sink = sink
-                window.max_size = min(distance, self.budget.capacity, window.max_size)
-                window.move_window(Target(start_time, 0, 0, rate, distance, distance, sink is not None))
+                window.sink, window.max_size = sink, min(distance, window.max_size)
+                target = Target(time.monotonic() + _PROGRAM_START_TIME, 0, 0, rate, distance, distance, bool(sink))
+                window.releases_stored_blocks = self._is_sink_reliable(target.time)
+                window.move_window(target)
+
+    def _is_sink_reliable(self, now: float) -> bool:
+        return now > self.sink_lost_block_at + _SINK_LOSS_TIME
 
     def extend_predictions(self, context: ReadContext, window: Window, scan: Scan, target: Target) -> None:
         """Give `window` a chain of successors that reaches as far as the loads of `target`."""
         open_file, remaining_size = window.file, target.position + target.unseen_span + target.load_distance
+        self._scan_rate = target.rate
         for _ in range(_MAX_SUCCESSOR_COUNT):
-            window.releases_stored_blocks = target.time > self.sink_lost_block_at + _SINK_LOSS_TIME
+            window.releases_stored_blocks = self._is_sink_reliable(target.time)
             remaining_size -= window.file.source.size
             if remaining_size <= 0 or (window.is_predicted and window.file is open_file):
                 return
