@@ -100,6 +100,9 @@ class JobRun:
             is_revoked = any(notice.kind is NoticeKind.REVOKED for notice in status.notices)
             self.state, self.running = JobState.REVOKED if is_revoked else status.state, {}
             return
+        if job.job_id in self._outputs.errors:
+            self.state, self.running = JobState.FAILED, {}
+            return
         if self.plan is not state.job_plans[job.job_id]:
             self.plan = state.job_plans[job.job_id]
             for index, task in self.running.items():
@@ -145,6 +148,7 @@ class JobRun:
             self.plan.job_id,
             self.plan.attempt,
             self.state,
+            reason=self._outputs.errors.get(self.plan.job_id, ""),
             notices=self._notices,
             finished_tasks=encode_task_set(self._finished),
             exited_tasks=encode_task_set(self.exited),

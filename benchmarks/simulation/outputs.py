@@ -23,6 +23,8 @@ class OutputModel:
         self._config, self._state, self._network, self._call = config, state, network, call
         self.uses_space = True
         """Without it, outputs take only link and disk time."""
+        self.errors: dict[int, str] = {}
+        """By job id, why a save was refused."""
         self._upload_ids = map(str, itertools.count())
         self._waiting_saves: list[tuple[JobPlan, int, Callable[[], None]]] = []
         self._paths: defaultdict[int, list[str]] = defaultdict(list)
@@ -46,7 +48,10 @@ class OutputModel:
         for plan, size, on_completion in saves:
             try:
                 first_site, second_site = self._reserve_sites(plan, size)
-            except (QuotaExceededError, UnavailableError, UploadExpiredError):
+            except QuotaExceededError as error:
+                self.errors[plan.job_id] = str(error)
+                continue
+            except (UnavailableError, UploadExpiredError):
                 self.save_output(plan, size, on_completion)
                 continue
             self._network.writes[plan.site, first_site].append(Transfer(size, lambda: None))

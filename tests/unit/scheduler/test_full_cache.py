@@ -6,6 +6,7 @@ import pytest
 
 from costage.model.jobs import JobKind, RevokePolicy
 from costage.model.records import Replica, ReplicaState
+from costage.protocol.job_api import CancelJob
 from costage.testbed.topology import Server, Site, Tape
 
 ONE_CACHE_SITES = (Site("archive", 0, (Server(capacity=10**6),)), Site("east", 20, (Server(count=5, capacity=10**9),)))
@@ -84,11 +85,55 @@ def test_job_does_not_pin_the_space_that_its_own_outputs_need(pinning_model):
 
 
 @pytest.mark.parametrize("fields", [{"kind": JobKind.RESERVE}, {"on_revoke": RevokePolicy.CONTINUE}])
-def test_output_waits_for_pinned_space_only_for_the_lost_timeout(pinning_model, fields):
+def test_output_waits_for_pinned_space_only_for_three_lost_timeouts(pinning_model, fields):
     model, saved_times = pinning_model, []
     job_id = model.submit("/data/a", runtime=10**6, **fields)
     started_at = model.wait_for_state(job_id, "running").started_at
     model.outputs.save_output(model.state.job_plans[job_id], 5 * 10**8, lambda: saved_times.append(model.now))
-    model.advance_until(lambda: saved_times, timeout=model.config.server_lost_timeout + 10)
-    assert saved_times[0] > started_at + model.config.server_lost_timeout
+    model.advance_until(lambda: saved_times, timeout=3 * model.config.server_lost_timeout + 10)
+    assert saved_times[0] > started_at + 3 * model.config.server_lost_timeout
     assert model.wait_for_state(job_id, "revoked").reason_code == "cache"
+
+
+@pytest.fixture
+def buffering_model(create_model):
+    """Job 1 pins the whole cache, so the drive has read the files of jobs 2 and 3 into the spool."""
+    model = create_model({"a": 74, "b": 20, "c": 20}, sites=ONE_CACHE_SITES, tape=Tape(drives=1), recall_window=86400)
+    model.wait_for_state(model.submit("/data/a", runtime=40), "running")
+    for digits in ("01234", "56789"):
+        model.submit(f"/data/[bc]/*[{digits}]")
+    model.advance(20)
+    assert model.summarize_tape().distinct_size == 114 * 50e6 and len(model.state.recalls) > 30
+    return model
+
+
+@pytest.mark.parametrize("has_failover", [False, True])
+def test_buffered_files_reach_their_jobs_without_a_second_read(buffering_model, has_failover):
+    if has_failover:
+        buffering_model.restart_broker(1)
+    assert run_jobs(buffering_model, [1, 2, 3], max_idle_time=2) < 2
+    assert buffering_model.summarize_tape().amplification == 1
+
+
+def test_buffered_files_of_a_cancelled_job_leave_the_spool_and_keep_their_recall_window(buffering_model):
+    for job_id in "23":
+        buffering_model.call(CancelJob(job_id))
+    buffering_model.advance_until(lambda: not buffering_model.state.recalls, timeout=40)
+    job_id = buffering_model.submit(("/data/b", "/data/c"))
+    buffering_model.advance(40)
+    assert buffering_model.get_job(job_id).reason_code == "recall_window"
+    assert buffering_model.summarize_tape().amplification == 1
+
+
+def test_queue_of_twice_the_cache_keeps_drives_or_slots_busy(create_model):
+    names = "abcdefgh"
+    model = create_model(dict.fromkeys(names, 20), sites=ONE_CACHE_SITES, tape=Tape(drives=1), recall_window=150)
+    job_ids, start_time = [model.submit(f"/data/{name}", user=name, runtime=10) for name in names], model.now
+    assert run_jobs(model, job_ids, max_idle_time=2) < 0.02 * (model.now - start_time)
+
+
+def test_first_of_many_scattered_datasets_starts_before_two_thirds_of_them_are_staged(create_model):
+    model = create_model(dict.fromkeys("abcd", 40), tape=Tape(drives=1, rate=50e6))
+    job_ids = [model.submit(f"/data/*/*[{digit}{digit + 1}]", user=f"user{digit}") for digit in range(9)]
+    model.advance_until(lambda: any(model.state.job_statuses[job_id].started_at for job_id in job_ids))
+    assert model.summarize_tape().distinct_size < 2 / 3 * 160 * 50e6

@@ -45,8 +45,10 @@ class BestEffortStager:
         is_tombstone = (
             isinstance(new, Replica) and new.state is ReplicaState.DELETING and self._index.is_recalling[new.file_id]
         )
-        is_damaged = isinstance(new, Recall) and self._index.damaged[new.file_id]
-        if is_tombstone or is_damaged or isinstance(new, Server | Layout):
+        is_unplaced = isinstance(new, Recall) and (
+            self._index.damaged[new.file_id] or not self._stager.get_destination(new)
+        )
+        if is_tombstone or is_unplaced or isinstance(new, Server | Layout):
             self._may_lack_destinations = True
 
     def stage_files(self, now: float, identity: Identity, request: StageFiles) -> list[StagingEstimate]:
@@ -192,7 +194,7 @@ class BestEffortStager:
         recalls = [recall for recall in state.recalls.values() if not self._stager.has_usable_destination(recall)]
         files = self._context.namespace.get_files(recall.file_id for recall in recalls)
         self._may_lack_destinations = bool(recalls)
-        for recall in recalls:
+        for recall in (each for each in recalls if each.file_id not in self._stager.buffered_ids):
             if self._stager.redirect_to_existing_replica(recall) or self._index.pending[recall.file_id]:
                 continue
             index, file_id = self._index, recall.file_id

@@ -13,6 +13,7 @@ from costage.broker.cache.replica_index import ReplicaIndex
 from costage.broker.cache.staging import Stager
 from costage.broker.context import BrokerContext
 from costage.broker.jobs.bookings import Proposal, SourceUse
+from costage.broker.storage.space import Integers
 from costage.broker.tape.queue import TapeQueue
 from costage.broker.tape.quotas import RecallQuotas
 from costage.broker.tape.read_plan import ReadModel, ReadPlanSearch
@@ -23,8 +24,10 @@ _LEAD_TIME = 3.0
 """A drive's orders must last this long, which covers an eviction, a commit and the mover's next report."""
 _MAX_JOB_COUNT = 96
 _MAX_FILE_COUNT = 40_000
-_MAX_JOB_FRACTION = 0.6
-"""A job that needs more of all caches could be blocked by its own misplaced replicas."""
+_BUFFER_TIME = 30.0
+"""The spools hold this much of each drive's streaming before it has cache space."""
+_DELIVERY_LEAD_TIME = 20.0
+"""A buffered file gets its space this long before its planned use."""
 _USABLE_FRACTION = 0.85
 """The part of all caches that the plan counts on. Uneven servers, outputs and second replicas take the rest."""
 _MAX_WAIT_FACTOR = 3
@@ -68,8 +71,8 @@ class Prefetcher:
         """That of the first jobs. A file counts once for each job."""
         self.has_requests = False
         """False until a round of this term has seen the whole queue."""
-        self._chunks: dict[str, dict[int, int]] = {}
-        """By mover, the sizes of the requested files that wait for evictions, and so have no recall yet."""
+        self._positions: dict[str, int] = {}
+        """By cartridge, that of the latest request."""
         self._first_job = 0, math.inf
         """The id of the first job with cold files, and since when none has been requested for it."""
         self._unserved_id: int | None = None
@@ -83,12 +86,12 @@ class Prefetcher:
 
     def serves_job(self, job: Job) -> bool:
         """Any other job is admitted with all of its recalls, and claims space for them."""
-        is_too_large = not job.spec.files_per_task and job.total_size > _MAX_JOB_FRACTION * self.sum_capacities()
-        return not (is_too_large or job.spec.kind is JobKind.STAGE or job.job_id == self._unserved_id)
+        return job.spec.kind is not JobKind.STAGE and job.job_id != self._unserved_id
 
     def set_requests(self, now: float, requests: list[PrefetchRequest]) -> None:
         """`requests` has the waiting jobs in queue order, and then the running ones."""
         self._all_requests, self._requests, self._cartridges, self.has_requests = requests, [], {}, True
+        self._limit_buffer()
         file_count = cartridge_count = self.cold_size = 0
         for request in requests[:_MAX_JOB_COUNT]:
             if file_count < _MAX_FILE_COUNT and cartridge_count < _MAX_CARTRIDGE_COUNT:
@@ -108,6 +111,26 @@ class Prefetcher:
             self._first_job = first_id, now
         elif first_id and now > self._first_job[1] + _MAX_WAIT_FACTOR * self._tape.max_wait_time:
             self._unserved_id, self._first_job = first_id, (first_id, now)
+
+    def _get_buffer_capacity(self) -> float:
+        """Each spool keeps the space for any file that is on order."""
+        config, queues = self._context.config, self._tape.list_queues()
+        capacity = min((mover.spool_capacity for mover in config.movers), default=0)
+        sizes = (queue.max_file_size for queue in queues if queue.unread_movers)
+        return min(_BUFFER_TIME * config.tape.drive_rate * len(config.movers), capacity - max([capacity / 2, *sizes]))
+
+    def _get_buffered_sizes(self) -> dict[int, int]:
+        file_ids, queues = self.stager.buffered_ids, self._tape.list_queues()
+        return {key: queue.files[key].size for queue in queues for key in sorted(queue.files.keys() & file_ids)}
+
+    def _limit_buffer(self) -> None:
+        """The other files get any destination, like recalls that have lost theirs."""
+        sizes = self._get_buffered_sizes()
+        file_ids = np.array(list(sizes), np.int64)
+        is_kept = self._space.cache.order.get_urgencies(file_ids) > 0
+        if is_kept.any():
+            is_kept &= (np.array(list(sizes.values())) * is_kept).cumsum() <= self._get_buffer_capacity()
+        self.stager.buffered_ids = set(file_ids[is_kept].tolist())
 
     def _start_search(self, now: float) -> None:
         """Continue the search on a model of the present state."""
@@ -143,6 +166,7 @@ class Prefetcher:
             list(map(self._get_latest_cartridge, movers)),
             site_times,
             capacity,
+            _USABLE_FRACTION * self._get_buffer_capacity(),
             tape.drive_rate,
             tape.mount_time,
             tape.seek_time,
@@ -162,7 +186,7 @@ class Prefetcher:
             self._start_search(now)
         elif self._search and self._slice_count:
             self._slice_count, item_count = self._slice_count - 1, len(self._groups) + len(self._requests)
-            for _ in range(min(_SLICE_WORK // item_count, 4 * sum(map(len, self._search.best_mounts)))):
+            for _ in range(min(_SLICE_WORK // item_count, 3 * sum(map(len, self._search.best_mounts)))):
                 self._search.try_move(self._generator)
 
     def feed_drives(self, now: float) -> None:
@@ -172,6 +196,8 @@ class Prefetcher:
         for mover in self._tape.get_drives(now):
             if (size := _LEAD_TIME * self._context.config.tape.drive_rate - self._sum_ordered_size(mover)) > 0:
                 self._feed_drive(now, mover, math.inf if self._tape.queue_depth else size)
+        if self.stager.buffered_ids:
+            self._deliver_files(now, [])
         if self.is_short_of_space and not (self._space.is_active or self.stager.count_pending_replicas()):
             self._unserved_id = self._unserved_id or self._first_job[0]
 
@@ -179,12 +205,13 @@ class Prefetcher:
         return self._tape.latest_cartridges.get(mover, ("", 0))[0]
 
     def _sum_ordered_size(self, mover: str) -> float:
-        chunk = self._chunks[mover] = {
-            key: size for key, size in self._chunks.get(mover, {}).items() if self._index.pending[key]
-        }
         latest = self._get_latest_cartridge(mover)
-        queues = (queue for queue in self._tape.list_queues() if queue.file_counts[mover] or queue.name == latest)
-        return sum(chunk.values()) + sum(queue.load.size for queue in queues)
+        queues = self._tape.list_queues()
+        return sum(
+            queue.load.size
+            for queue in queues
+            if queue.name == latest or (queue.file_counts[mover] and mover in queue.unread_movers.values())
+        )
 
     def _feed_drive(self, now: float, mover: str, size: float) -> None:
         cartridge, queues = self._get_latest_cartridge(mover), self._tape.list_queues()
@@ -192,7 +219,7 @@ class Prefetcher:
         taken = {
             *others.values(),
             *map(self._get_latest_cartridge, others),
-            *(each.name for each in queues if others.keys() & each.list_movers()),
+            *(each.name for each in queues if others.keys() & each.list_readers()),
         }
         waiting = [queue for queue in queues if queue.file_counts[None] and queue.name not in {cartridge, *taken}]
         if waiting and now > waiting[0].requested_at + self._tape.max_wait_time:
@@ -207,23 +234,10 @@ class Prefetcher:
         )
         if not mount or (waiting and mount[0].model.cartridge != cartridge):
             return
-        if not (self._leaves_space(mount, size) and self._request_chunk(now, mover, size, mount)):
+        if not self._request_chunk(now, size, mount):
             self.is_short_of_space = True
         elif mount[0].model.cartridge != cartridge:
             self._tape.latest_cartridges[mover] = mount[0].model.cartridge, now
-
-    def _leaves_space(self, mount: list[FileGroup], size: float) -> bool:
-        """The plan gives space to one mount after another, so a later one may not take what the earlier ones need."""
-        earlier = list(
-            itertools.takewhile(
-                lambda each: all(group.model is not mount[0].model for group in each), self._list_mounts()
-            )
-        )
-        if not (cold_size := _sum_sizes(self._select_cold_files(list(itertools.chain(*earlier))))):
-            return True
-        held = [group for group in self._groups if group.model.holder_indexes]
-        held_size = _sum_sizes(held) - _sum_sizes(self._select_cold_files(held))
-        return held_size + cold_size + min(size, _sum_sizes(mount)) <= _USABLE_FRACTION * self.sum_capacities()
 
     def _select_cold_files(self, mount: list[FileGroup]) -> list[FileGroup]:
         index, statuses = self._index, self._context.state.job_statuses
@@ -237,20 +251,68 @@ class Prefetcher:
             )
         ]
 
-    def _request_chunk(self, now: float, mover: str, size: float, mount: list[FileGroup]) -> bool:
-        """Request the next `size` bytes of `mount` by position, and return whether any fit."""
+    def _request_chunk(self, now: float, size: float, mount: list[FileGroup]) -> bool:
+        """Request the next `size` bytes of `mount` in the direction of the tape, and return whether any fit."""
+        cartridge, index = mount[0].model.cartridge, self._index
+        is_mounted = any(name == cartridge for name, _ in self._tape.latest_cartridges.values())
+        head = self._positions.get(cartridge, 0) * is_mounted
         files = sorted(
-            (group.request.job_input.positions.item(index), group_index, index)
+            (position < head, position, group_index, file_index)
             for group_index, group in enumerate(mount)
-            for index in group.indexes.tolist()
+            for file_index in group.indexes.tolist()
+            for position in [group.request.job_input.positions.item(file_index)]
         )
-        chunk: defaultdict[int, list[int]] = defaultdict(list)
-        for _, group_index, index in files:
+        indexes: defaultdict[int, list[int]] = defaultdict(list)
+        for _, position, group_index, file_index in files:
             if size > 0:
-                size -= mount[group_index].request.job_input.sizes.item(index)
-                chunk[group_index].append(index)
-        results = (self._request_files(now, mover, mount[key].request, indexes) for key, indexes in chunk.items())
-        return bool(list(itertools.takewhile(bool, results)))
+                size, head = size - mount[group_index].request.job_input.sizes.item(file_index), position
+                indexes[group_index].append(file_index)
+        chunk = [mount[key]._replace(indexes=np.array(members)) for key, members in indexes.items()]
+        excess_size = self._deliver_files(now, chunk)
+        has_requested = False
+        for group in chunk:
+            job_input, is_cold = group.request.job_input, index.find_cold_files(group.file_ids)
+            if excess_size <= 0:
+                self.stager.buffer_files(now, group.request.site, group.file_ids[is_cold].tolist())
+                self._positions[cartridge] = head
+            if (is_requested := ~index.find_cold_files(group.file_ids)).any():
+                has_requested = True
+                self._quotas.charge_recall(
+                    now, job_input.job.user, int(job_input.sizes[group.indexes[is_requested]].sum())
+                )
+        if has_requested and cartridge in self._cartridges.get(self._first_job[0], ()):
+            self._first_job = self._first_job[0], now
+        return has_requested
+
+    def _deliver_files(self, now: float, chunk: list[FileGroup]) -> float:
+        """Give space to the files of the buffer and of `chunk` that are used first; return the buffer's excess then."""
+        assert self._search
+        sizes, groups = self._get_buffered_sizes(), chunk.copy()
+        excess_size = sum(sizes.values()) + _sum_sizes(chunk) - self._get_buffer_capacity()
+        for group in self._groups if sizes else ():
+            if any(is_buffered := [file_id in sizes for file_id in group.file_ids.tolist()]):
+                groups.append(group._replace(indexes=group.indexes[is_buffered]))
+        use_times = {
+            id(group.model): time
+            for group, time in zip(self._groups, self._search.best_schedule.entry_times, strict=True)
+        }
+        full_sites: set[str] = set()
+        groups.sort(key=lambda group: use_times[id(group.model)])
+        for is_local in (True, False):
+            for group in groups:
+                if excess_size <= 0 and not (is_local and use_times[id(group.model)] < _DELIVERY_LEAD_TIME):
+                    break
+                sites = [site for site in self._index.site_bits if (site == group.request.site) == is_local]
+                for site in sites:
+                    file_ids = group.file_ids
+                    filling = self._index.get_filling(file_ids) * self._index.is_recalling[file_ids]
+                    indexes = group.indexes[filling | self._index.pending[file_ids] == 0]
+                    if len(indexes) and site not in full_sites and self._is_near(group.request, site):
+                        size = self._request_files(now, group.request, indexes, site)
+                        excess_size -= size
+                        if size < group.request.job_input.sizes[indexes].sum():
+                            full_sites.add(site)
+        return excess_size
 
     def _is_near(self, request: PrefetchRequest, site: str) -> bool:
         """Return whether the job gets files from `site` at least half as fast as directly from a mover."""
@@ -258,23 +320,16 @@ class Prefetcher:
         link, tape_link = (config.get_link(source, request.site) for source in (site, config.movers[0].site))
         return not link or 2 * link.rate >= min(tape_link.rate if tape_link else math.inf, job.worker_count * job.rate)
 
-    def _request_files(self, now: float, mover: str, request: PrefetchRequest, indexes: list[int]) -> bool:
-        job_input, space, index = request.job_input, self._space, self._index
-        sizes = dict(zip(job_input.file_ids[indexes].tolist(), job_input.sizes[indexes].tolist(), strict=True))
-        sites = [site for site in index.site_bits if self._is_near(request, site)]
+    def _request_files(self, now: float, request: PrefetchRequest, indexes: Integers, site: str) -> int:
+        """Request replicas of as many of the files as fit, and return their size."""
+        job_input, space, size = request.job_input, self._space, int(request.job_input.sizes[indexes].sum())
+        sources = np.zeros(len(job_input.sizes), self._index.mask_type)
+        sources[indexes] = self._index.site_bits[site]
+        proposal = Proposal(job_input, request.site, sources, {site: SourceUse(size, 0)})
         for allowance in space.allowances:
-            budgets = {site: space.estimate_budget(now, job_input, allowance, site) for site in sites}
-            for site in sorted(sites, key=lambda site: (site != request.site, -budgets[site])):
-                sources = np.zeros(len(job_input.sizes), index.mask_type)
-                sources[indexes] = index.site_bits[site]
-                proposal = Proposal(job_input, request.site, sources, {site: SourceUse(sum(sizes.values()), 0)})
-                if budgets[site] >= sum(sizes.values()) and space.has_space(now, proposal, allowance):
-                    space.request_replicas(now, proposal, allowance)
-                    self._quotas.charge_recall(now, job_input.job.user, sum(sizes.values()))
-                    self._chunks[mover] |= sizes
-                    if not self._cartridges.get(self._first_job[0], set()).isdisjoint(
-                        job_input.sum_by_cartridge(sources > 0)
-                    ):
-                        self._first_job = self._first_job[0], now
-                    return True
-        return len(indexes) > 1 and self._request_files(now, mover, request, indexes[: len(indexes) // 2])
+            if space.estimate_budget(now, job_input, allowance, site) >= size and space.has_space(
+                now, proposal, allowance
+            ):
+                space.request_replicas(now, proposal, allowance)
+                return size
+        return self._request_files(now, request, indexes[: len(indexes) // 2], site) if len(indexes) > 1 else 0

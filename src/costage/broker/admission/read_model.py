@@ -13,11 +13,13 @@ from costage.broker.storage.space import Integers
 from costage.broker.tape.read_plan import ModelGroup, ModelJob
 from costage.model.tasks import count_tasks
 
-_MAX_GROUP_FRACTION = 0.08
+_MAX_GROUP_FRACTION = 0.16
 """The part of all caches that one group may take, since the model reserves and releases whole groups."""
 _TASK_FRACTION = 0.3
 """The same for the tasks of one job, if each has several files."""
-_TURNAROUND_WEIGHT = 0.3
+_COPY_FRACTION = 0.35
+"""The part of the time for which a file that two sites read is cached at both."""
+_TURNAROUND_WEIGHT = 1.5
 """The weight of the mean end time, relative to that of the last."""
 
 
@@ -79,7 +81,8 @@ def group_files(
     bits[order] = np.diff(positions[order], prepend=0).clip(1, 2).cumsum()
     bits[order] -= bits[order][cartridge_codes[order].searchsorted(cartridge_codes[order])]
     # A sum of random numbers identifies the set of jobs that need a file.
-    keys = 2 * cartridge_codes + index.is_deferred[file_ids]
+    is_cached = index.sealed[file_ids] | index.incomplete[file_ids] | index.pending[file_ids] > 0
+    keys = 4 * cartridge_codes + 2 * is_cached + index.is_deferred[file_ids]
     np.add.at(keys, file_indexes, np.random.default_rng(0).integers(1 << 54, size=len(requests))[job_indexes])
     order, entry_order = np.lexsort((positions, keys)), file_indexes.argsort(kind="stable")
     entry_bounds, input_indexes = (
@@ -99,6 +102,8 @@ def group_files(
             model = ModelGroup(
                 cartridge=names[cartridge_codes[rows[0]]],
                 size=int(sizes[rows].sum()),
+                cache_size=int(sizes[rows].sum()) * (1 + _COPY_FRACTION * (len(set(sites)) > 1)),
+                is_cached=bool(is_cached[rows[0]]),
                 position_mask=int.from_bytes(
                     np.packbits(np.bincount(bits[rows]), bitorder="little").tobytes(), "little"
                 ),

@@ -152,7 +152,7 @@ class EvictionOrder:
         deferrals = np.maximum(self._index.retention_ends[file_ids] - now, 0) * is_last
         use_times, urgencies = self._index.use_times[file_ids], self.get_urgencies(file_ids)
         # The files of a dataset share their use time and have adjacent ids, so whole datasets leave together.
-        order = np.lexsort((use_times, deferrals, use_times > now, urgencies, tiers))
+        order = np.lexsort((use_times, deferrals, use_times > now, urgencies, deferrals > 0, tiers))
         return Candidates(file_ids[order], np.where(tiers == Tier.QUEUED_LAST, urgencies, -1)[order], deferrals[order])
 
     def list_candidates(self, now: float, site: str, is_urgent: bool = False) -> Candidates:

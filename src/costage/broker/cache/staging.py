@@ -1,15 +1,14 @@
 """Creates replicas once their space is free, and gives each one a source: a sealed replica or a recall."""
 
-import math
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from functools import partial
 from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 
-from costage.broker.cache.eviction import UNPINNED, UNRETAINED, Allowance
+from costage.broker.cache.eviction import UNNEEDED, UNPINNED, UNRETAINED, Allowance
 from costage.broker.cache.replica_index import ReplicaIndex
 from costage.broker.cache.space import CacheSpace, Contents
 from costage.broker.context import BrokerContext, SpaceRequest
@@ -66,6 +65,8 @@ class Stager:
         """By site, the widest allowance of its pending replicas."""
         self._abandoned_ids: set[int] = set()
         """Files in transfer that an ended job needed."""
+        self.buffered_ids = {file_id for file_id in context.state.recalls if not index.incomplete[file_id]}
+        """Recalls that may stay in the movers' spools, without a destination, until their jobs are about to start."""
         self.withdrawn_ids: set[int] = set()
         """Those of them whose recall is cancelled once its mover returns it."""
 
@@ -103,6 +104,7 @@ class Stager:
         )
         for file in files:
             self._abandoned_ids.discard(file.file_id)
+            self.buffered_ids.discard(file.file_id)
             has_failed = file.file_id in self._context.state.file_failures and not self._index.sealed[file.file_id]
             if has_failed or self._index.is_deferred[file.file_id]:
                 continue
@@ -116,6 +118,12 @@ class Stager:
                 self._provide_source(now, file, site, now)
         self._create_replicas(now, site)
         self._evict_for_pending(now, site)
+
+    def buffer_files(self, now: float, site: str, file_ids: list[int]) -> None:
+        """Recall cold files, none of them deferred, before they have space."""
+        for file in self._context.namespace.get_files(file_ids).values():
+            self._provide_source(now, file, site, now)
+        self.buffered_ids.update(self._context.state.recalls.keys() & file_ids)
 
     def _discard_unrepairable(self, now: float, replica: Replica) -> bool:
         """Tombstone a damaged replica that keeps its site from holding the file, and return whether it did."""
@@ -212,8 +220,9 @@ class Stager:
         is_in_transfer = (index.pending[file_ids] | index.incomplete[file_ids] > 0) | index.is_recalling[file_ids]
         self._abandoned_ids.update(file_ids[is_in_transfer].tolist())
 
-    def keep_transfers(self, file_ids: Iterable[int]) -> None:
+    def keep_transfers(self, file_ids: Collection[int]) -> None:
         self._abandoned_ids.difference_update(file_ids)
+        self.buffered_ids.difference_update(file_ids)
 
     def cancel_abandoned_transfers(self) -> None:
         """Call this when the pins and the eviction order's queue are current."""
@@ -256,17 +265,26 @@ class Stager:
             victims = select_victims(self.compute_pending_demand(site), allows_shortfall=True)
         self._evict_batch(now, site, victims or [])
 
-    def get_overdue_demand(self, now: float, site: str) -> Counter[str]:
-        """Return the space for which an output has waited for `server_lost_timeout`. It outranks all cached data."""
+    def get_overdue_demand(self, now: float, site: str, timeout_count: int = 1) -> Counter[str]:
+        """Return the space for which an output has waited for `timeout_count` times `server_lost_timeout`."""
         start_time, end_time, demand = self._shortages.get(site, (now, now, Counter[str]()))
-        is_overdue = start_time + self._context.config.server_lost_timeout < end_time > now - _SHORTAGE_LIFETIME
+        is_overdue = (
+            start_time + timeout_count * self._context.config.server_lost_timeout < end_time > now - _SHORTAGE_LIFETIME
+        )
         return demand if is_overdue else Counter()
 
     def _evict_for_outputs(self, now: float) -> None:
         """Make space for each request in one of its layouts. Retained files go only where no layout has other data."""
         context, served_ids = self._context, set[int]()
         all_requests, context.space_requests = context.space_requests, {}
-        steps = [(Allowance(math.inf, self._space.order.short_deferral), False), (UNPINNED, False)]
+        steps = [(Allowance(0, self._space.order.short_deferral), False), (UNRETAINED, False), (UNNEEDED, False)]
+        # A save waits a little for a job's end before it costs a queued job the rest of a recall window.
+        steps += [(UNPINNED, False)] * (
+            any(
+                each.start_time + _SHORTAGE_LIFETIME < now < each.end_time + _SHORTAGE_LIFETIME
+                for each in self._shortages.values()
+            )
+        )
         for allowance, is_urgent in steps + [(UNPINNED, True)] * (now >= self._next_urgent_eviction_time):
             for layout_id, requests in all_requests.items():
                 layout = context.state.layouts.get(layout_id)
@@ -278,8 +296,11 @@ class Stager:
                     if is_urgent:
                         self._next_urgent_eviction_time = now + _URGENT_EVICTION_INTERVAL
         for layout_id, requests in all_requests.items():
-            if layout_id in context.state.layouts and served_ids.issuperset(each.file.content_id for each in requests):
-                self._shortages.pop(context.state.layouts[layout_id].site, None)
+            if layout := context.state.layouts.get(layout_id):
+                if served_ids.issuperset(each.file.content_id for each in requests):
+                    self._shortages.pop(layout.site, None)
+                else:
+                    self.full_sites.add(layout.site)
 
     def _evict_for_requests(
         self, now: float, layout: Layout, requests: list[SpaceRequest], allowance: Allowance, is_urgent: bool
@@ -293,7 +314,6 @@ class Stager:
             if victims is not None:
                 self._space.evict_replicas(now, layout.site, victims)
                 break
-            self.full_sites.add(layout.site)
             del files[len(files) // 2 :]
         if not files:
             start_time = shortage.start_time if shortage and now < shortage.end_time + _SHORTAGE_LIFETIME else now

@@ -138,7 +138,7 @@ class RecallDispatcher:
         drives = self._tape.get_drives(now)
         planned = {name: cartridge for name, (cartridge, _) in self._tape.latest_cartridges.items()}
         owners = {cartridge: name for name, cartridge in [*planned.items(), *drives.items()] if name in drives}
-        owners |= {queue.name: name for queue in queues for name in queue.list_movers() if name in drives}
+        owners |= {queue.name: name for queue in queues for name in queue.list_readers() if name in drives}
         free_queues = [queue for queue in queues if queue.name not in owners and queue.file_counts[None]]
         latest_cartridge, assigned_at = self._tape.latest_cartridges.setdefault(
             mover, (report.mounted_cartridge or "", now)
@@ -211,10 +211,11 @@ class RecallDispatcher:
     def awaits_working_drive(self, now: float, file_ids: set[int]) -> bool:
         """A file that is read but has no destination may block its mover's spool until other recalls are given up."""
         queues = self._tape.list_queues()
-        read_ids = (file_id for queue in queues for file_id in queue.files.keys() - queue.unread_ids)
+        read_ids = {file_id for queue in queues for file_id in queue.files.keys() - queue.unread_movers}
+        read_ids -= self._stager.buffered_ids
         return (
             bool(self._tape.get_drives(now))
-            and not all(file_ids.isdisjoint(queue.unread_ids) for queue in queues)
+            and not all(file_ids.isdisjoint(queue.unread_movers) for queue in queues)
             and all(self._stager.has_usable_destination(self._recalls[file_id]) for file_id in read_ids)
         )
 

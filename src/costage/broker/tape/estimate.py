@@ -14,9 +14,9 @@ class TapeEstimate:
         self._free_times = dict.fromkeys(drives, now) or {"": math.inf}
         self._reads = {cartridge: (mover, now) for mover, cartridge in drives.items() if cartridge}
         """By cartridge, its mover and the end of its reads."""
-        for queue in sorted(queues, key=lambda queue: (queue.name not in self._reads, not queue.list_movers())):
-            if queue.unread_ids:
-                movers = [mover for mover in queue.list_movers() if mover in drives]
+        for queue in sorted(queues, key=lambda queue: (queue.name not in self._reads, not queue.list_readers())):
+            if queue.unread_movers:
+                movers = [mover for mover in queue.list_readers() if mover in drives]
                 self._reads[queue.name] = self._schedule_load(queue.name, queue.load, self._free_times, movers)
 
     def _schedule_load(

@@ -40,17 +40,25 @@ class CartridgeQueue:
     files: dict[int, FileInfo] = field(default_factory=dict)
     file_counts: Counter[str | None] = field(default_factory=Counter)
     """By assigned mover; None counts the unassigned files."""
-    unread_ids: set[int] = field(default_factory=set)
+    unread_movers: dict[int, str | None] = field(default_factory=dict)
+    """By the id of each file whose read has not begun."""
     load: CartridgeLoad = field(default=CartridgeLoad(0, 0))
-    """That of `unread_ids`. The other files only wait for the link."""
+    """That of the unread files. The others only wait for the link, or for cache space."""
+    max_file_size: int = 0
     _positions: Counter[int] = field(default_factory=Counter)
 
     def list_movers(self) -> list[str]:
         return [mover for mover, file_count in self.file_counts.items() if mover and file_count]
 
-    def set_unread(self, file: FileInfo, is_unread: bool) -> None:
-        if is_unread != (file.file_id in self.unread_ids):
-            self.unread_ids ^= {file.file_id}
+    def list_readers(self) -> list[str]:
+        """Return the movers that still need the cartridge."""
+        return sorted(filter(None, set(self.unread_movers.values())))
+
+    def set_unread(self, file: FileInfo, is_unread: bool, mover: str | None = None) -> None:
+        was_unread = self.unread_movers.pop(file.file_id, "") != ""
+        if is_unread:
+            self.unread_movers[file.file_id], self.max_file_size = mover, max(self.max_file_size, file.size)
+        if is_unread != was_unread:
             positions, sign = self._positions, 1 if is_unread else -1
             positions[file.position] += sign
             run_count = 1 - bool(positions[file.position - 1]) - bool(positions[file.position + 1])
@@ -93,7 +101,7 @@ class TapeQueue:
             if isinstance(new, Recall):
                 queue.file_counts[new.mover] += 1
                 if old.mover != new.mover:
-                    queue.set_unread(queue.files[old.file_id], True)
+                    queue.set_unread(queue.files[old.file_id], True, new.mover)
                 return
             queue.set_unread(queue.files.pop(old.file_id), False)
             del self._queues_by_file[old.file_id]
@@ -127,7 +135,7 @@ class TapeQueue:
 
     def measure_progress(self, now: float) -> None:
         elapsed_time, self._measured_at = max(now - self._measured_at, 0), now
-        movers = {mover for queue in self.list_queues() if queue.unread_ids for mover in queue.list_movers()}
+        movers = {mover for queue in self.list_queues() for mover in queue.list_readers()}
         decay = math.exp(-elapsed_time / (_MEMORY_MOUNTS * max(self.positioning_time, 1)))
         self._busy_time = decay * self._busy_time + elapsed_time * len(movers & self.get_drives(now).keys())
         self._nominal_time *= decay
@@ -147,7 +155,9 @@ class TapeQueue:
                     self._queues[name] = CartridgeQueue(name, recall.requested_at)
                 queue = self._queues_by_file[file_id] = self._queues[name]
                 queue.files[file_id] = file
-                queue.set_unread(file, True)
+                if not queue.unread_movers:
+                    queue.requested_at = recall.requested_at
+                queue.set_unread(file, True, recall.mover)
                 queue.file_counts[recall.mover] += 1
         return sorted(self._queues.values(), key=lambda queue: (queue.requested_at, -len(queue.files)))
 
