@@ -121,9 +121,9 @@ async def test_writeback_of_a_run_starts_before_the_commit(cluster, monkeypatch)
     write = cluster.get_connection("a").start_write(KEY._replace(generation=2))
     await asyncio.gather(*map(write.write_block, BLOCKS))
     async with asyncio.timeout(20):
-        while not lengths:
+        while len(lengths) < 2:
             await asyncio.sleep(0.01)
-    assert lengths == [16 * SLOT_SIZE]
+    assert lengths == [3 * SLOT_SIZE, 16 * SLOT_SIZE]
     await write.commit()
 
 

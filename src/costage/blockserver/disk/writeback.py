@@ -126,13 +126,19 @@ def _write_run(
         # One allocation keeps the run contiguous for its readers, also if it is written in parts or beside another.
         with contextlib.suppress(OSError):
             allocate_range(file.fileno(), offset, size + padding_size)
-        # The kernel reports a writeback error once to each open file, so the commit still gets it.
-        with contextlib.suppress(OSError):
-            write_back_range(file.fileno(), offset, size)
         with contextlib.suppress(OSError):  # Some file systems have only buffered writes.
             fcntl.fcntl(file, fcntl.F_SETFL, os.O_DIRECT)
         for _, group in itertools.groupby(enumerate(slots), lambda pair: pair[1] - pair[0] * SLOT_SIZE):
             offsets = [slot_offset for _, slot_offset in group]
+            _write_dirty_pages(file.fileno(), offset, offsets[0] - offset)
             length = os.pwritev(file.fileno(), [slots[each] for each in offsets], offsets[0])
             if length != len(offsets) * SLOT_SIZE:
                 raise OSError(errno.ENOSPC, f"wrote {length} of {len(offsets) * SLOT_SIZE} bytes")
+        _write_dirty_pages(file.fileno(), offset, size)
+
+
+def _write_dirty_pages(descriptor: int, offset: int, size: int) -> None:
+    # The kernel reports a writeback error once to each open file, so the commit still gets it.
+    with contextlib.suppress(OSError):
+        if size:
+            write_back_range(descriptor, offset, size)
