@@ -107,8 +107,8 @@ class PageCacheSink:
         # The first reads of an unknown program must reach the mount, so that it learns their pattern.
         position, mean_gap = (scan.position, scan.mean_gap) if scan else (MAX_MEAN_GAP, _ASSUMED_MEAN_GAP)
         interval = max(lead // _MIN_HOLES_PER_WINDOW, 4 * PAGE_SIZE)
-        # A sparse reader rarely skips twice its mean gap.
-        hole_size = PAGE_SIZE * count_pages(min(int(2 * mean_gap) + 1, interval // 4))
+        # A sparse reader rarely skips three times its mean gap.
+        hole_size = PAGE_SIZE * count_pages(min(int(3 * mean_gap) + 1, interval // 4))
         if not 0 <= offset - self._hole.start < interval:
             self._hole = range(offset, offset + hole_size)
         start = max(self._hole.stop - offset, 0)

@@ -28,8 +28,8 @@ _REOPEN_TIME = 1.0
 """A closed file's scan can continue for this long, because uproot and fsspec open a file for each group of reads."""
 _SINK_DELAY = 0.015
 """Planning would otherwise take the GIL from the replies that the reader of a sink is waiting for."""
-_SINK_LOSS_TIME = 60.0
-"""After a sink has lost a block before its read, blocks stay in the buffer too for this long."""
+_MAX_LOSS_COUNT, _SINK_LOSS_TIME = 8, 60.0
+"""After a sink has lost the data of this many consecutive reads, blocks stay in the buffer too for this long."""
 
 
 class ReadAhead:
@@ -140,6 +140,7 @@ class Stream:
         self._read_ahead, self._context, self._file = read_ahead, context, file
         self._detector = ScanDetector(file.source.size)
         self._target: Target | None = None
+        self._loss_count = 0
         self._advance_offset = 0
         """The window moves again when a read passes this offset."""
         self._sequential_end = -1
@@ -171,8 +172,10 @@ class Stream:
             if window.sink and (scan := old_scan or detector.candidate) and access.offset >= scan.position:
                 unseen_span = window.sink.take_stored_size(scan.position, access.offset)
                 unseen_size = round(unseen_span * scan.coverage)
-                if window.has_released_block(number):
-                    self._read_ahead.sink_lost_block_at, is_buffered = now, True
+                self._loss_count = (self._loss_count + 1) * window.has_released_block(number)
+                is_buffered |= bool(self._loss_count)
+                if self._loss_count > _MAX_LOSS_COUNT:
+                    self._read_ahead.sink_lost_block_at = now
                     window.shrink_window(0)
             if not window.has_block(number):
                 self._unpredicted_end, self._advance_offset = access.end, 0
@@ -225,7 +228,7 @@ class Stream:
     def _claim_prediction(self, access: Access) -> None:
         """Replace the window by the predicted one if `access` starts a pass over the file."""
         window, scan = self._read_ahead.predicted_windows[self._file], self._detector.scan
-        is_near_start = access.offset < max(window.fetched_size, MAX_DATA_COUNT * BLOCK_SIZE)
+        is_near_start = access.offset < window.fetched_size + MAX_DATA_COUNT * BLOCK_SIZE
         if is_near_start and (scan is None or access.offset < scan.position // 8):
             self._read_ahead.claim_window(self._file)
             if (sink := self.window.sink) and not window.sink:
