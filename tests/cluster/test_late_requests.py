@@ -130,6 +130,28 @@ def test_writers_that_gave_up_at_an_isolated_site_undo_nothing(testbed, tmp_path
         assert testbed.run_function("west", lambda: list(map(read_file, paths))) == [b"2"] * len(paths)
 
 
+@require_programs("fusermount3")
+def test_writer_that_is_killed_inside_its_open_saves_nothing(testbed, tmp_path):
+    path = "/outputs/demo/interrupted"
+    # The link in /proc needs no lookup, so the OPEN blocks. `sleep` releases the file's last handle afterwards.
+    script = 'exec 3< "$0"; sleep 2 & echo; read line; exec 4> /proc/self/fd/3'
+    testbed.run_function("east", save_file, path, b"1")
+    with run_mount(testbed, "east", tmp_path / "mount"):
+        command = ["sh", "-c", script, f"{tmp_path}/mount{path}"]
+        with contextlib.ExitStack() as stack:
+            writer = testbed.start_command("east", command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+            stack.enter_context(writer).stdout.readline()
+            for agent in testbed.list_processes("agent"):
+                stack.enter_context(pause_process(agent.pid))
+            print(file=writer.stdin, flush=True)
+            with pytest.raises(subprocess.TimeoutExpired):
+                writer.wait(0.5)
+            writer.kill()
+            writer.wait(30)
+        time.sleep(2 + DELIVERY_TIME)
+        assert testbed.run_function("west", read_file, path) == b"1"
+
+
 def test_gateway_detects_a_client_that_closed_behind_a_partition(testbed, tmp_path):
     def send_and_close(gateway_id):
         os.environ["COSTAGE_SITE"] = "east"

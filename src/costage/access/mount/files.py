@@ -48,6 +48,8 @@ class OpenFiles:
         self._nodes = nodes
         self._tree = tree
         self._handles: dict[int, _Handle] = {}
+        self._unflushed_nodes: dict[int, Node] = {}
+        """By the id of a writable handle. One that ends without a FLUSH belongs to an interrupted open."""
         self._stale_paths: dict[int, str] = {}
         """By thread id, the path whose open for reading the kernel is about to repeat."""
         self._reopened_sources: dict[int, InputFile] = {}
@@ -72,6 +74,7 @@ class OpenFiles:
         try:
             if is_writable:
                 self._prepare_spool(node, flags).writers.record_open(request.thread_id)
+                self._unflushed_nodes[request.id] = node
                 self._record_copy(request.thread_id, node)
             else:
                 if node.spool is None:
@@ -201,13 +204,13 @@ class OpenFiles:
 
     def flush_file(self, request: Request) -> Reply:
         """Save here and not in RELEASE, whose result the kernel discards."""
+        self._unflushed_nodes.pop(handle_id := abi.UINT64_IN.unpack_from(request.body)[0], None)
         if spool := self._find_spool(request):
             try:
                 spool.handle_close(request.thread_id, (self.device_id, request.node_id))
             except CostageError as error:
                 # Shells ignore the result of `close`, and an exiting process cannot receive it.
-                worker_id = self._handles[abi.UINT64_IN.unpack_from(request.body)[0]].worker_id
-                record_incident("output_failed", str(error), get_task_index(worker_id))
+                record_incident("output_failed", str(error), get_task_index(self._handles[handle_id].worker_id))
                 raise
         return []
 
@@ -222,7 +225,10 @@ class OpenFiles:
             handle.source.close()
         with handle.node.lock:
             handle.node.handle_count -= 1
-            if handle.node.handle_count or (spool := handle.node.spool) is None:
+            spool, node = handle.node.spool, self._unflushed_nodes.pop(handle_id, None)
+            if spool and node and not any(each.is_writable and each.node is node for each in [*self._handles.values()]):
+                spool.is_discarded |= spool.is_unfinished
+            if handle.node.handle_count or spool is None:
                 return
             try:
                 # A shared mapping can write after its descriptor is closed. Nothing reports how that writer ended.
