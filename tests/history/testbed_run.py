@@ -11,7 +11,7 @@ from pathlib import Path
 
 from costage.testbed import ArchiveFile, LinkConditions, Server, Site, Tape, Testbed, Topology, wait_until
 from tests.history import final_faults
-from tests.history.checks.durability import check_final_disks
+from tests.history.checks.durability import LEASE_LIFETIME, check_final_disks
 from tests.history.checks.history import History
 from tests.history.content import get_size
 from tests.history.disk_observer import DiskObserver
@@ -145,7 +145,10 @@ class TestbedRun:
         deadline = time.monotonic() + RECOVERY_TIMEOUT
         while True:
             self._recorder.record_event("disk_audit", failed_servers=failed_servers)
-            if not any(check_final_disks(History.load(self._directory))) or time.monotonic() > deadline:
+            rules = {violation.rule for violation in check_final_disks(History.load(self._directory))}
+            # A reader that turns to another agent leaves its lease at the first one.
+            may_be_leased = rules == {"not_collected"} and time.time() < self._scenario.end + LEASE_LIFETIME + 20
+            if not rules or (time.monotonic() > deadline and not may_be_leased):
                 return
             time.sleep(3)
 
