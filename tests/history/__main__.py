@@ -31,7 +31,7 @@ def main():
     parser.add_argument(
         "--low-thresholds",
         action="store_true",
-        help="checkpoint and archive the control state every few seconds",
+        help="checkpoint and archive the control state every few seconds, and verify blocks as fast readers do",
     )
     parser.add_argument("--directory", type=Path, help="a new directory for the history and the logs")
     parser.add_argument("--check", type=Path, metavar="HISTORY_DIRECTORY", help="only check a recorded history")
@@ -43,7 +43,7 @@ def main():
     history = run_on_testbed(
         directory,
         lambda scenario: build_schedule(scenario, options.fault_interval, options.faults),
-        ["checkpoints", "segments", "file-pages"] if options.low_thresholds else [],
+        ["checkpoints", "segments", "file-pages", "fast-readers"] if options.low_thresholds else [],
         final_fault_names=options.final_faults,
         disks_per_host=options.disks_per_host,
         file_size=options.file_size,

@@ -106,6 +106,7 @@ PATCHES = {
     "checkpoints": ("costage.store.log", checkpoint_often),
     "segments": ("costage.broker.archiver", archive_often),
     "file-pages": ("costage.store.pages", move_file_pages_to_segments),
+    "fast-readers": ("costage.client.read.window", lambda module: setattr(module, "_MIN_DEFERRAL_RATE", 0)),
     "integrity": ("costage.model.striping.tags", skip_verification),
     "durability": ("costage.client.write.upload", skip_second_site),
     "reservations": ("costage.client.wait_recorder", ignore_waits),
