@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import os
 import signal
+import threading
 from collections.abc import Iterable
 
 from costage.model.linux import get_cached_file_identity
@@ -18,6 +19,9 @@ from costage.model.processes import (
 _PF_EXITING = 4
 _TERMINATION_SIGNALS = (signal.SIGKILL, signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGQUIT)
 _TERMINATION_MASK = sum(1 << (number - 1) for number in _TERMINATION_SIGNALS)
+_SCAN_LOCK_TIMEOUT = 2.0
+
+_scan_lock = threading.Lock()
 
 
 def get_process_id(thread_id: int) -> int:
@@ -39,16 +43,27 @@ def get_exit_status(thread_id: int) -> int | None:
     return os.waitstatus_to_exitcode(int(fields[52]))
 
 
+def _list_write_descriptors(process_id: int, file_identity: tuple[int, int]) -> list[int]:
+    numbers = []
+    with contextlib.ExitStack() as stack:
+        # Concurrent scans would switch threads at each system call. Another file system may block one.
+        if _scan_lock.acquire(timeout=_SCAN_LOCK_TIMEOUT):
+            stack.callback(_scan_lock.release)
+        for name in list_process_directory(process_id, "fd"):
+            # A bind mount gives the file another path, and a plain `stat` would be a request to this same process.
+            with contextlib.suppress(OSError):
+                is_match = get_cached_file_identity(f"/proc/{process_id}/fd/{name}") == file_identity
+                if is_match and is_write_descriptor(process_id, name):
+                    numbers.append(int(name))
+    return numbers
+
+
 def find_write_descriptors(process_ids: Iterable[int], file_identity: tuple[int, int]) -> dict[int, list[int]]:
     """Return the descriptors that write to the file with that device and inode, for the processes' whole trees."""
     descriptors: dict[int, list[int]] = {}
     visited_ids = set()
     for process_id in itertools.chain.from_iterable(map(iterate_process_tree, process_ids)):
-        for name in () if process_id in visited_ids else list_process_directory(process_id, "fd"):
-            # A bind mount gives the file another path, and a plain `stat` would be a request to this same process.
-            with contextlib.suppress(OSError):
-                is_match = get_cached_file_identity(f"/proc/{process_id}/fd/{name}") == file_identity
-                if is_match and is_write_descriptor(process_id, name):
-                    descriptors.setdefault(process_id, []).append(int(name))
+        if process_id not in visited_ids and (numbers := _list_write_descriptors(process_id, file_identity)):
+            descriptors[process_id] = numbers
         visited_ids.add(process_id)
     return descriptors
