@@ -45,6 +45,14 @@ def test_output_size_reserves_quota_until_it_is_used_or_the_job_ends(create_mode
         model.call(RetryJob(str(second_id)), USER)
 
 
+def test_reservation_holds_when_the_quota_shrinks(create_model):
+    model = create_model({"a": 10})
+    model.submit("/data/a", output_size=200, runtime=1000)
+    model.call(SetUserPolicy(UserPolicy("demo", output_quota=50)))
+    with pytest.raises(QuotaExceededError, match="1/0/c"):
+        Attempt(model).stage_files("1/0/a", "1/0/b", "1/0/c")
+
+
 def test_dependent_job_is_not_refused_for_its_own_reservation(create_model):
     model = create_model({"a": 10})
     model.call(SetUserPolicy(UserPolicy("demo", output_quota=1000)))

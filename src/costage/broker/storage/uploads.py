@@ -124,7 +124,9 @@ class UploadManager:
 
     def _check_quota(self, upload: Upload, replaced: Output | None) -> None:
         quota = get_output_quota(self._context, upload.owner)
-        if quota is None:
+        job = self._context.state.jobs.get(upload.job_id or 0)
+        # A reservation holds even if the quota has shrunk since.
+        if quota is None or (job and 0 < upload.size <= self._context.output_reservations.get_unused_size(job)):
             return
         used_size = self._context.namespace.get_output_size(upload.owner) - (replaced.size if replaced else 0)
         used_size += sum(other.size for other in self._open_uploads.values() if other.owner == upload.owner)
