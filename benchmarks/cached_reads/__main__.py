@@ -1,6 +1,7 @@
 """Compare cached reads from costage (verified), XCache (unverified) and a raw socket, alternately, on loopback."""
 
 import argparse
+import atexit
 import functools
 import multiprocessing
 import os
@@ -190,8 +191,9 @@ def start_xcache(testbed: Testbed, directory: Path, paths: list[str]) -> XrootdS
     origin = XrootdServer(subprocess.Popen, "127.0.0.1:7095", directory / "origin", directory / "origin/data")
     settings = CACHE_SETTINGS.format(origin=origin.address)
     cache = XrootdServer(subprocess.Popen, "127.0.0.1:7094", directory / "cache", directory / "cache/data", settings)
-    origin.start()
-    cache.start()
+    for server in (origin, cache):
+        server.start()
+        atexit.register(server.kill)
     for path in paths:
         origin.get_local_path(path).parent.mkdir(exist_ok=True)
         origin.get_local_path(path).write_bytes(generate_content(path, 0, FILE_SIZE))
