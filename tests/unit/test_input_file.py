@@ -213,6 +213,7 @@ def test_first_read_of_a_task_and_of_a_third_pass_needs_no_server(session, new_p
         window = wait_until(lambda: next(iter(read_ahead.predicted_windows.values()), None))
         first_block = wait_until(lambda: window.find_block(0))
         with open_input(session, "/data/large", timeout=20) as file:
+            file.attach_sink(sink)
             assert file.pread_chunks(0, BLOCK_SIZE)[0] is first_block
             assert b"".join(iter(lambda: file.read(BLOCK_SIZE), b"")) == CONTENT
 

@@ -233,6 +233,9 @@ class Stream:
             self._read_ahead.claim_window(self._file)
             if (sink := self.window.sink) and not window.sink:
                 window.sink = sink.create_sink(self._file.path, self._file.source.content_id, self._file.source.size)
+            elif window.sink and not sink:
+                window.sink = None  # This handle bypasses the cache that has the blocks.
+                window.shrink_window(0)
             self.window.shrink_window(0)
             self.window, self._detector.scan, self._advance_offset = window, window.scan, 0
 
