@@ -5,6 +5,7 @@ The caches are full. They are smaller than the target's, but too large for evict
 
 import random
 import time
+from typing import ClassVar
 
 from benchmarks.goodput.report import get_percentile
 from benchmarks.goodput.workload import File
@@ -19,10 +20,12 @@ DURATION = 50.0
 
 
 class TimedModel(ClusterModel):
+    tick_times: ClassVar[list[float]] = []
+
     def run_tick(self) -> None:
         start_time = time.thread_time()
         super().run_tick()
-        self.tick_time = time.thread_time() - start_time
+        self.tick_times.append(time.thread_time() - start_time)
 
 
 def create_model() -> TimedModel:
@@ -41,7 +44,7 @@ def create_model() -> TimedModel:
 
 
 def measure_ticks(model: TimedModel) -> list[float]:
-    generator, end_time, tick_times = random.Random(1), model.now + DURATION, []
+    generator, end_time, first_index = random.Random(1), model.now + DURATION, len(model.tick_times)
     while model.now < end_time:
         for _ in range(JOBS_PER_STEP * (len(model.state.jobs) < JOB_COUNT)):
             dataset, site = f"/data/{generator.randrange(DATASET_COUNT):09d}", generator.choice(model.config.sites).name
@@ -56,8 +59,7 @@ def measure_ticks(model: TimedModel) -> list[float]:
             )
             model.submit_job(spec, generator.uniform(0.2, 1) * DURATION, f"user{generator.randrange(600)}")
         model.step()
-        tick_times.append(model.tick_time)
-    return tick_times
+    return model.tick_times[first_index:]
 
 
 if __name__ == "__main__":

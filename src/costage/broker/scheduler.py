@@ -4,6 +4,7 @@ Requests, reports and the time go in, and changes of the control state come out.
 """
 
 import contextlib
+import math
 from collections.abc import Callable, Iterator
 from functools import partial
 from typing import Any
@@ -48,7 +49,6 @@ PLANNING_INTERVAL = 0.5
 """The longest time between two planning rounds. A job's arrival or end, or a sealed input, starts one at once."""
 STAGING_INTERVAL = 0.15
 """The time between two steps of staging during a round, whose slices would otherwise each wait for one."""
-_SEARCH_STEP_WORK = 0.3
 _BOOKED_STATES = (JobState.ADMITTED, JobState.RUNNING)
 
 
@@ -181,11 +181,11 @@ class Scheduler:
             self._release_pins()
             self._requests.dependencies.handle_tick(now)
             if not self._active or now >= self._next_staging_time:
-                self._next_staging_time = now + STAGING_INTERVAL
                 self.cache.order.scan_chunk(now)
                 self.stager.handle_tick(now, is_idle=self._space.is_idle(now))
                 self._prefetcher.feed_drives(now)
-                if self._active and self.stager.is_busy:
+                self._next_staging_time = math.inf  # Until a slice has run.
+                if self._active:
                     return
             is_round_due = now >= max(self._next_round_time, self._rest_end_time)
             if not self._active and (not is_round_due or now >= self._next_search_time):
@@ -220,11 +220,12 @@ class Scheduler:
     def _run_slice(self, now: float) -> None:
         if not self._active:
             return
+        self._next_staging_time = min(self._next_staging_time, now + STAGING_INTERVAL)
         # A step that raises ends its round.
         (planning_round, steps), self._active = self._active, None
-        planning_round.timeline.now, work = now, -_SEARCH_STEP_WORK * self.cache.search_step_count
+        planning_round.timeline.now, work = now, -self.cache.work
         for step_work in steps:
-            if (work := work + step_work) + _SEARCH_STEP_WORK * self.cache.search_step_count >= SLICE_WORK:
+            if (work := work + step_work) + self.cache.work >= SLICE_WORK:
                 self._active = planning_round, steps
                 return
         # Rounds over a large cluster leave at least as much time to requests.

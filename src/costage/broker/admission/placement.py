@@ -116,7 +116,7 @@ class Placer:
         spare_count = int(job_input.sum_by_task(job_input.sizes)[tasks].cumsum().searchsorted(spare_size))
         tasks = tasks[: max(spare_count, max_count - job_input.count_readers(sources > 0))]
         for source, budget in self._iterate_steps(job, window.site, held, get_budget) if len(tasks) else ():
-            if budget and source != window.site and window.site in window.uses:
+            if budget and source != window.site and (sources == local_bit).any():
                 break  # Its own tasks are about to release local space.
             bit = self._index.site_bits[source]
             new_sizes = self._cache.compute_footprints(source, job_input.sizes) * (held & bit == 0)

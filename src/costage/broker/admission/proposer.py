@@ -9,7 +9,7 @@ import numpy as np
 
 from costage.broker.admission.calendars import Demand, Resource
 from costage.broker.admission.costs import CostModel
-from costage.broker.admission.placement import Placer, get_source_capacity
+from costage.broker.admission.placement import TASKS_PER_WORKER, Placer, get_source_capacity
 from costage.broker.admission.space import SpacePlanner
 from costage.broker.cache.eviction import Allowance
 from costage.broker.cache.replica_index import Booleans, ReplicaIndex, SiteMasks
@@ -117,7 +117,8 @@ class Proposer:
         get_capacity: Callable[[Resource], float],
         *last_allowances: Allowance,
     ) -> Staging:
-        if not (is_eligible & (window.sources == 0)).any():
+        task_count = window.job_input.count_readers((window.sources > 0) & ~window.find_missing_files(self._index))
+        if task_count > 2 * TASKS_PER_WORKER * window.job.worker_count or not (is_eligible & (window.sources == 0)).any():
             return Staging(window)
         job_input, held = window.job_input, self._find_held_replicas(now, window.job_input.file_ids)
         get_reader_limit = partial(self._count_readers, window.job, window.site, get_capacity)

@@ -58,13 +58,6 @@ class PlanningRound:
             return booking.started_at is None or bool(is_growing)
         return job_id in self._lifecycle.queued_ids
 
-    def _blocks_cache(self, job_id: int) -> bool:
-        """Return whether the job is staged and pins half of a cache, so that recalls wait until it has run."""
-        booking = self._table.bookings[job_id]
-        is_staged = booking.started_at is None and not booking.missing_count
-        uses = booking.proposal.uses.items()
-        return is_staged and any(2 * use.size > self._space.get_input_capacity(site) for site, use in uses)
-
     def enter_bookings(self) -> None:
         bookings = self._table.bookings.values()
         for booking in sorted(bookings, key=lambda booking: (booking.started_at is None, booking.booked_start)):
@@ -82,7 +75,7 @@ class PlanningRound:
         job_ids = [*lifecycle.queued_ids, *filter(self._is_planned, bookings)]
         job_ids = lifecycle.fair_share.advance_queue(self.timeline.now, job_ids, lifecycle.assessments)
         claimant_ids = sorted({claim.job_id for claim in self._space.claims.values()})
-        job_ids = list(dict.fromkeys([*claimant_ids, *filter(self._blocks_cache, bookings), *job_ids]))
+        job_ids = list(dict.fromkeys([*claimant_ids, *job_ids]))
         yield len(job_ids) / 500
         yield from self._update_eviction_order(job_ids)
         refreshed_ids = set(

@@ -35,8 +35,8 @@ class CacheSpace:
         self._index = index
         self.order = order
         self._candidates: dict[str, Candidates] = {}
-        self.search_step_count = 0
-        """The work of all selections of victims so far, by which planning slices are shortened."""
+        self.work = 0.0
+        """The estimated milliseconds of all space checks so far, by which planning slices are shortened."""
         self._capacities: dict[str, int] = {}
         self._free_sizes: dict[str, int] = {}
         context.state.observers.append(self._observe_change)
@@ -65,12 +65,14 @@ class CacheSpace:
         """Return the exact disk space that `contents` take on each server of `site`."""
         demand: Counter[str] = Counter()
         for layout, positions in self.assign_layouts(site, contents):
+            self.work += 0.2 + len(positions) / 2000
             cell_sizes = compute_cell_sizes(layout, contents.content_ids[positions], contents.sizes[positions])
             demand.update(self._context.space.sum_by_server(layout, cell_sizes))
         return demand
 
     def compute_footprints(self, site: str, sizes: Integers) -> Integers:
         layouts = self.list_layouts(site)
+        self.work += 0.1 + len(sizes) / 10_000
         if not layouts or not layouts[0].parity_count:
             return sizes + BLOCK_OVERHEAD
         data_count, parity_count = layouts[0].data_count, layouts[0].parity_count
@@ -167,7 +169,7 @@ class CacheSpace:
                     deficits = {
                         name: rest for name, size in deficits.items() if (rest := size - freed.get(name, 0)) > 0
                     }
-        self.search_step_count += 2 + step_count
+        self.work += 0.5 * (1 + step_count) + len(file_ids) / 4000
         return None if deficits and not allows_shortfall else np.concatenate(victim_ids).tolist()
 
     def _observe_change(self, old: Change | None, new: Change | None) -> None:
