@@ -53,6 +53,7 @@ class MoverModel:
         self._returned_ids: list[int] = []
         self.results: list[RecallResult] = []
         self.is_failed = False
+        self.max_spooled_count = math.inf
 
     def set_orders(self, reply: MoverOrders) -> None:
         self._orders, self._layouts = {order.file.file_id: order for order in reply.orders}, reply.cluster_map.layouts
@@ -79,7 +80,8 @@ class MoverModel:
     def _read_files(self, now: float) -> None:
         drive = self.drive
         while drive.free_time <= now:
-            if self.is_failed or not (files := self.list_unread_files()):
+            is_full = len(self._read_end_times) >= self.max_spooled_count
+            if self.is_failed or is_full or not (files := self.list_unread_files()):
                 drive.free_time, drive.cartridge = now, None if self.is_failed else drive.cartridge
                 break
             if not (sweep := drive.list_sweep(files)):

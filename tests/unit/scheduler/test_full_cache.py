@@ -137,3 +137,11 @@ def test_first_of_many_scattered_datasets_starts_before_two_thirds_of_them_are_s
     job_ids = [model.submit(f"/data/*/*[{digit}{digit + 1}]", user=f"user{digit}") for digit in range(9)]
     model.advance_until(lambda: any(model.state.job_statuses[job_id].started_at for job_id in job_ids))
     assert model.summarize_tape().distinct_size < 2 / 3 * 160 * 50e6
+
+
+def test_buffered_files_leave_a_spool_whose_disk_is_smaller_than_configured(create_model):
+    model = create_model(dict.fromkeys("ab", 30), tape=Tape(drives=1, rate=50e6))
+    model.drives["mover-0"].max_spooled_count = 4
+    job_ids = [model.submit(f"/data/*/*[{digits}]") for digits in ("02468", "13579")]
+    for job_id in job_ids:
+        assert not model.wait_for_state(job_id, "completed", timeout=200).notices

@@ -113,11 +113,15 @@ class Prefetcher:
             self._unserved_id, self._first_job = first_id, (first_id, now)
 
     def _get_buffer_capacity(self) -> float:
-        """Each spool keeps the space for any file that is on order."""
-        config, queues = self._context.config, self._tape.list_queues()
+        """Each spool keeps the space for any file that is on order. A library has its own buffer."""
+        config, tape = self._context.config, self._tape
+        max_size = max((queue.max_file_size for queue in tape.list_queues()), default=0)
+        # A mover that stops reading may have filled a disk that is smaller than its `spool_capacity`.
+        timeout = 2 * (tape.positioning_time + max_size / config.tape.drive_rate + _LEAD_TIME)
+        if tape.queue_depth or max(tape.stall_times.values(), default=0) > timeout:
+            return 0
         capacity = min((mover.spool_capacity for mover in config.movers), default=0)
-        sizes = (queue.max_file_size for queue in queues if queue.unread_movers)
-        return min(_BUFFER_TIME * config.tape.drive_rate * len(config.movers), capacity - max([capacity / 2, *sizes]))
+        return min(_BUFFER_TIME * config.tape.drive_rate * len(config.movers), capacity / 2, max(capacity - max_size, 0))
 
     def _get_buffered_sizes(self) -> dict[int, int]:
         file_ids, queues = self.stager.buffered_ids, self._tape.list_queues()

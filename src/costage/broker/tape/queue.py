@@ -84,6 +84,8 @@ class TapeQueue:
         """Forget what movers reported in an earlier term."""
         self._busy_time = self._nominal_time = 0.0
         self._measured_at = math.inf
+        self.stall_times: dict[str, float] = {}
+        """By mover, for how long it has had orders without starting a read."""
         self.mounted_cartridges: dict[str, str | None] = {}
         """By mover, for the movers whose latest report showed a working drive."""
         self.latest_cartridges: dict[str, tuple[str, float]] = {}
@@ -124,6 +126,7 @@ class TapeQueue:
     def record_spooled_files(self, file_ids: Iterable[int]) -> None:
         for file_id in file_ids:
             if queue := self._queues_by_file.get(file_id):
+                self.stall_times.pop(queue.unread_movers.get(file_id) or "", None)
                 self._nominal_time += queue.load.compute_duration(self._context.config.tape)
                 queue.set_unread(queue.files[file_id], False)
                 self._nominal_time -= queue.load.compute_duration(self._context.config.tape)
@@ -136,6 +139,7 @@ class TapeQueue:
     def measure_progress(self, now: float) -> None:
         elapsed_time, self._measured_at = max(now - self._measured_at, 0), now
         movers = {mover for queue in self.list_queues() for mover in queue.list_readers()}
+        self.stall_times = {mover: self.stall_times.get(mover, 0) + elapsed_time for mover in movers}
         decay = math.exp(-elapsed_time / (_MEMORY_MOUNTS * max(self.positioning_time, 1)))
         self._busy_time = decay * self._busy_time + elapsed_time * len(movers & self.get_drives(now).keys())
         self._nominal_time *= decay
