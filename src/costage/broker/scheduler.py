@@ -220,7 +220,7 @@ class Scheduler:
     def _run_slice(self, now: float) -> None:
         if not self._active:
             return
-        self._next_staging_time = min(self._next_staging_time, now + STAGING_INTERVAL)
+        self._next_staging_time = min(self._next_staging_time, now + STAGING_INTERVAL * (not self.stager.is_busy))
         # A step that raises ends its round.
         (planning_round, steps), self._active = self._active, None
         planning_round.timeline.now, work = now, -self.cache.work

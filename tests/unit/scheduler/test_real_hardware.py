@@ -151,3 +151,12 @@ def test_job_beyond_the_streaming_rate_of_the_disks_is_refused_unless_it_has_tas
     model.submit("/data/a", worker_count=26, rate=50e6, files_per_task=1)
     model.submit("/data/a/00*", worker_count=26, rate=50e6)
     model.run_job("/data/a", worker_count=25, rate=50e6)
+
+
+def test_job_whose_fills_wait_behind_others_keeps_its_turn(create_model):
+    model = create_model({"a": 40, "b": 2})
+    model.run_job("/data", kind=JobKind.STAGE, site="west")
+    model.network.fill_rates["east"] = 15e6
+    model.wait_for_state(model.submit("/data/a", kind=JobKind.STAGE), "admitted")
+    view = model.run_job("/data/b", kind=JobKind.STAGE)
+    assert [notice.kind for notice in view.notices] == ["warning"]

@@ -140,6 +140,7 @@ class Booker:
         booking.booked_start = earliest if decision.action is Action.START or start == math.inf else start
         deadline = booking.booked_start + 3 * get_stop_time(config)
         booking.plan = replace(booking.plan, estimated_start=booking.booked_start, start_deadline=deadline)
+        booking.deadline_seal_counts = self.index.seal_counts.copy()
         booking.deadline_missing_count = int(booking.proposal.find_missing_files(self.index).sum())
 
     def admit_job(self, decision: Decision) -> Booking:

@@ -121,7 +121,9 @@ class Prefetcher:
         if tape.queue_depth or max(tape.stall_times.values(), default=0) > timeout:
             return 0
         capacity = min((mover.spool_capacity for mover in config.movers), default=0)
-        return min(_BUFFER_TIME * config.tape.drive_rate * len(config.movers), capacity / 2, max(capacity - max_size, 0))
+        return min(
+            _BUFFER_TIME * config.tape.drive_rate * len(config.movers), capacity / 2, max(capacity - max_size, 0)
+        )
 
     def _get_buffered_sizes(self) -> dict[int, int]:
         file_ids, queues = self.stager.buffered_ids, self._tape.list_queues()

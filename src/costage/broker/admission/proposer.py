@@ -118,7 +118,10 @@ class Proposer:
         *last_allowances: Allowance,
     ) -> Staging:
         task_count = window.job_input.count_readers((window.sources > 0) & ~window.find_missing_files(self._index))
-        if task_count > 2 * TASKS_PER_WORKER * window.job.worker_count or not (is_eligible & (window.sources == 0)).any():
+        if (
+            task_count > 2 * TASKS_PER_WORKER * window.job.worker_count
+            or not (is_eligible & (window.sources == 0)).any()
+        ):
             return Staging(window)
         job_input, held = window.job_input, self._find_held_replicas(now, window.job_input.file_ids)
         get_reader_limit = partial(self._count_readers, window.job, window.site, get_capacity)

@@ -66,7 +66,7 @@ class PlanningRound:
     def iterate_steps(self, plan_times: dict[int, float]) -> Iterator[float]:
         """Run the round. Each step yields its work, and the state may change between steps."""
         lifecycle, bookings = self._lifecycle, self._table.bookings
-        yield len(bookings) / 20
+        yield len(bookings) / 8
         for job_id in reversed(list(bookings)):
             if booking := bookings.get(job_id):
                 self._supervisor.supervise_booking(self._booker, booking)

@@ -215,6 +215,10 @@ class Supervisor:
             now, set(file_ids[index.is_recalling[file_ids]].tolist())
         )
         has_stopped = 0 < booking.missing_count == booking.deadline_missing_count and not awaits_library
+        if index.get_reachable(file_ids).all():  # Its fills may be queued behind those of other jobs.
+            has_stopped &= all(
+                index.seal_counts[site] == booking.deadline_seal_counts.get(site) for site in booking.proposal.uses
+            )
         is_infeasible = decision.ready_at < decision.expected_start == math.inf
         if decision.action is not Action.START and (has_stopped or is_infeasible or code is Wait.SITE_UNREACHABLE):
             self._lifecycle.revoke_job(now, booking.job.job_id, Reason("start_deadline", text))

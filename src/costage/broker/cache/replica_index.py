@@ -43,6 +43,8 @@ class ReplicaIndex:
         self.retention_ends: Floats = np.zeros(0)
         self.use_times: Floats = np.zeros(0)
         """In the future for a file that a retry may need."""
+        self.seal_counts = dict.fromkeys(self.site_bits, 0)
+        """By site, the cached replicas that were sealed in this process."""
         self.version = 0
         """Changes with every change of the control state."""
         self._live_mask: int | None = None
@@ -95,6 +97,7 @@ class ReplicaIndex:
         match new or old:
             case Replica(file_id=file_id, site=site) if site in self.site_bits:
                 self.extend_columns(file_id)
+                self.seal_counts[site] += isinstance(new, Replica) and new.is_readable and not new.is_durable
                 for replica in (old, new):
                     if isinstance(replica, Replica):
                         self._toggle_replica(replica)

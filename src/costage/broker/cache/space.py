@@ -132,6 +132,7 @@ class CacheSpace:
         *,
         allows_shortfall: bool = False,
         is_urgent: bool = False,
+        is_minimal: bool = True,
     ) -> list[int] | None:
         """Return the file ids to evict so that `demand` fits on each server, or None if no eviction achieves that."""
         if not (deficits := self._compute_deficits(site, demand)):
@@ -151,11 +152,11 @@ class CacheSpace:
             if not len(indexes := indexes[np.isin(layout_ids[indexes], short_ids)]):
                 break
             # Most victims of a large job are certain to be needed. Later steps grow, to bound their number.
-            count = int(sizes[indexes].cumsum().searchsorted(sum(deficits.values()) / 2))
+            count = int(sizes[indexes].cumsum().searchsorted(sum(deficits.values()) * (0.5 if is_minimal else 4)))
             count = max(
                 count,
                 1,
-                min(len(indexes), sum(map(len, victim_ids))) // _EXACT_STEP_COUNT,
+                min(len(indexes), sum(map(len, victim_ids))) // (_EXACT_STEP_COUNT if is_minimal else 1),
                 step_count - _EXACT_STEP_COUNT,
             )
             batch, indexes, step_count = indexes[:count], indexes[count:], step_count + 1

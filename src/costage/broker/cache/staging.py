@@ -22,8 +22,8 @@ _URGENT_EVICTION_INTERVAL = 1.0
 """Each such eviction sorts all replicas of its site."""
 _SHORTAGE_LIFETIME = 10.0
 """A waiting save or repair repeats its request within this time."""
-_MAX_REPLICAS_PER_TICK = 256
-_MAX_EVICTIONS_PER_TICK = 400
+_MAX_REPLICAS_PER_TICK = 128
+_MAX_EVICTIONS_PER_TICK = 200
 
 
 class PendingReplica(NamedTuple):

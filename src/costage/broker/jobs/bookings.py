@@ -72,6 +72,7 @@ class Booking:
     """When `missing_count`, that of the files which are not yet readable, last changed."""
     deadline_missing_count: int = -1
     """`missing_count` when the start deadline was set."""
+    deadline_seal_counts: dict[str, int] = field(default_factory=dict)
     exited_tasks: bytes | None = None
     """None until the agent reports."""
     widths: dict[int, int] = field(default_factory=dict)
