@@ -85,13 +85,13 @@ def test_job_does_not_pin_the_space_that_its_own_outputs_need(pinning_model):
 
 
 @pytest.mark.parametrize("fields", [{"kind": JobKind.RESERVE}, {"on_revoke": RevokePolicy.CONTINUE}])
-def test_output_waits_for_pinned_space_only_for_three_lost_timeouts(pinning_model, fields):
+def test_output_waits_for_pinned_space_only_for_the_lost_timeout(pinning_model, fields):
     model, saved_times = pinning_model, []
     job_id = model.submit("/data/a", runtime=10**6, **fields)
     started_at = model.wait_for_state(job_id, "running").started_at
     model.outputs.save_output(model.state.job_plans[job_id], 5 * 10**8, lambda: saved_times.append(model.now))
-    model.advance_until(lambda: saved_times, timeout=3 * model.config.server_lost_timeout + 10)
-    assert saved_times[0] > started_at + 3 * model.config.server_lost_timeout
+    model.advance_until(lambda: saved_times, timeout=model.config.server_lost_timeout + 10)
+    assert saved_times[0] > started_at + model.config.server_lost_timeout
     assert model.wait_for_state(job_id, "revoked").reason_code == "cache"
 
 

@@ -44,7 +44,7 @@ class SpacePlanner:
     def __init__(
         self, context: BrokerContext, index: ReplicaIndex, cache: CacheSpace, stager: Stager, table: BookingTable
     ) -> None:
-        self._context, self._index, self.cache, self.stager = context, index, cache, stager
+        self._context, self._index, self.cache, self._stager = context, index, cache, stager
         self._bookings = table.bookings
         self.claims: dict[str, SpaceClaim] = {}
         self.allowances = Allowance(0, cache.order.short_deferral), UNNEEDED
@@ -72,8 +72,8 @@ class SpacePlanner:
         return bool((booking.proposal.sources & self._index.get_filling(booking.proposal.job_input.file_ids)).any())
 
     def measure_activity(self, now: float) -> None:
-        is_waiting = self.claims or self.stager.count_pending_replicas()
-        self.is_active = bool(self._context.state.recalls.keys() - self.stager.buffered_ids) or any(
+        is_waiting = self.claims or self._stager.count_pending_replicas()
+        self.is_active = bool(self._context.state.recalls.keys() - self._stager.buffered_ids) or any(
             map(self._is_active, self._bookings.values())
         )
         if self.is_active or not is_waiting:
@@ -107,7 +107,7 @@ class SpacePlanner:
         cache = self.cache
         if not cache.is_site_writable(now, site):
             return 0
-        size = cache.estimate_free_size(site) - self.stager.get_pending_size(site)
+        size = cache.estimate_free_size(site) - self._stager.get_pending_size(site)
         size -= int(max(self._output_sizes[site] - OUTPUT_RESERVE * cache.estimate_capacity(site), 0))
         if size < 2 * job_input.job.total_size + len(job_input.sizes) * get_stored_size(1):
             file_ids = cache.list_evictable_files(now, site, allowance)
@@ -141,7 +141,7 @@ class SpacePlanner:
         if job.job_id not in self._bookings and site in self._output_sites.get(proposal.site, ()):
             output_size += _get_output_size(proposal)
         demand = self.cache.compute_demand(site, Contents(job_input.content_ids[is_new], job_input.sizes[is_new]))
-        demand += self.cache.compute_output_demand(site, output_size) + self.stager.compute_pending_demand(site)
+        demand += self.cache.compute_output_demand(site, output_size) + self._stager.compute_pending_demand(site)
         # The job needs its planned replicas, and the replicas that its fills will read.
         is_kept = (proposal.sources == self._index.site_bits[site]) | proposal.find_missing_files(self._index)
         victims = self.cache.select_victims(now, site, demand, allowance, job_input.file_ids[is_kept], is_minimal=False)
@@ -175,21 +175,21 @@ class SpacePlanner:
             # The workers' first files go first, since a job can start without the others.
             file_ids = job_input.file_ids[indexes[job_input.is_read_later[indexes].argsort(kind="stable")]].tolist()
             files = self._context.namespace.get_files(file_ids)
-            self.stager.request_replicas(now, site, filter(None, map(files.get, file_ids)), allowance)
+            self._stager.request_replicas(now, site, filter(None, map(files.get, file_ids)), allowance)
 
     def cancel_requests(self, now: float, file_ids: list[int]) -> None:
         self.active_at = now
         for file_id in file_ids:
-            self.stager.discard_incomplete_replicas(file_id, ~int(self._index.pending[file_id]))
+            self._stager.discard_incomplete_replicas(file_id, ~int(self._index.pending[file_id]))
 
     def find_stalled_files(self, proposal: Proposal) -> Booleans:
         index, file_ids = self._index, proposal.job_input.file_ids
         filling = index.get_filling(file_ids) * ~index.find_cold_files(file_ids)
         return (proposal.sources & ~(index.sealed[file_ids] | index.pending[file_ids] | filling)).astype(np.bool_)
 
-    def list_output_blockers(self, now: float, site: str) -> list[Booking]:
+    def list_output_blockers(self, now: float, site: str, timeout: float) -> list[Booking]:
         """Return the latest bookings whose pins an overdue output needs; none if all pins would not suffice."""
-        demand, blockers, file_ids = self.stager.get_overdue_demand(now, site), list[Booking](), set[int]()
+        demand, blockers, file_ids = self._stager.get_overdue_demand(now, site, timeout), list[Booking](), set[int]()
         state, bit = self._context.state, self._index.site_bits[site]
         bookings = [each for each in self._bookings.values() if demand and site in each.proposal.uses]
         while demand and self.cache.select_victims(now, site, demand, UNPINNED, is_urgent=True) is None:

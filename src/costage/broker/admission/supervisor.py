@@ -39,8 +39,6 @@ STARVATION_FRACTION = 0.5
 """Jobs that share a link starve when it delivers less than this fraction of their bookings."""
 CONGESTION_TIMEOUT = 6.0
 """How long a link stays that slow before a revocation: beyond one observation's lifetime, within the workers' 10 s."""
-_OUTPUT_TIMEOUT_COUNT = 3
-"""An output waits this many times `server_lost_timeout` for the end of a running job that pins its space."""
 _EVICTION_TIMEOUT = 10 * SILENCE_TIMEOUT
 """In an idle cluster, evictions free a booking's space within this time or never."""
 
@@ -164,18 +162,15 @@ class Supervisor:
         return booker.update_booking(booking, staging)
 
     def relieve_outputs(self, now: float, space: SpacePlanner) -> None:
+        """A site takes no further pins while an output waits for pinned space; later their holders are revoked."""
+        timeout = self._context.config.server_lost_timeout
         for site in self._index.site_bits:
-            for booking in space.list_output_blockers(now, site):
+            if space.list_output_blockers(now, site, timeout / 10):
                 space.closed_until[site] = now + SILENCE_TIMEOUT
-                size, count = (
-                    booking.proposal.uses[site].size,
-                    1 if booking.started_at is None else _OUTPUT_TIMEOUT_COUNT,
-                )
-                timeout = count * self._context.config.server_lost_timeout
-                text = (
-                    f"it pins {format_size(size)} at {site}, where an output has waited for {format_duration(timeout)}"
-                )
-                if space.stager.get_overdue_demand(now, site, count) and not self._lifecycle.is_stopping(booking):
+            for booking in space.list_output_blockers(now, site, timeout):
+                size = format_size(booking.proposal.uses[site].size)
+                text = f"it pins {size} at {site}, where an output has waited for {format_duration(timeout)}"
+                if not self._lifecycle.is_stopping(booking):
                     self._lifecycle.revoke_job(now, booking.job.job_id, Reason(CACHE_CODE, text))
 
     def relieve_links(self, timeline: Timeline) -> None:

@@ -265,12 +265,10 @@ class Stager:
             victims = select_victims(self.compute_pending_demand(site), allows_shortfall=True)
         self._evict_batch(now, site, victims or [])
 
-    def get_overdue_demand(self, now: float, site: str, timeout_count: int = 1) -> Counter[str]:
-        """Return the space for which an output has waited for `timeout_count` times `server_lost_timeout`."""
+    def get_overdue_demand(self, now: float, site: str, timeout: float) -> Counter[str]:
+        """Return the space for which an output has waited for `timeout`."""
         start_time, end_time, demand = self._shortages.get(site, (now, now, Counter[str]()))
-        is_overdue = (
-            start_time + timeout_count * self._context.config.server_lost_timeout < end_time > now - _SHORTAGE_LIFETIME
-        )
+        is_overdue = start_time + timeout < end_time > now - _SHORTAGE_LIFETIME
         return demand if is_overdue else Counter()
 
     def _evict_for_outputs(self, now: float) -> None:
@@ -289,7 +287,9 @@ class Stager:
             for layout_id, requests in all_requests.items():
                 layout = context.state.layouts.get(layout_id)
                 requests = [each for each in requests if each.file.content_id not in served_ids]
-                if is_urgent and not (layout and self.get_overdue_demand(now, layout.site)):
+                if is_urgent and not (
+                    layout and self.get_overdue_demand(now, layout.site, context.config.server_lost_timeout)
+                ):
                     requests = [each for each in requests if each.is_urgent]
                 if requests and layout:
                     served_ids.update(self._evict_for_requests(now, layout, requests, allowance, is_urgent))
