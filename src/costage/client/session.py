@@ -47,6 +47,7 @@ class _Cluster:
     """What the sessions of one configuration file share."""
 
     def __init__(self, config_path: Path) -> None:
+        self.config_path = config_path
         self.config = load_config(config_path)
         self.rpc_client = RpcClient(self.config.security_directory)
         self.penalty_deadlines: dict[str, float] = {}
@@ -57,8 +58,8 @@ _load_locks: dict[int, threading.Lock] = {}
 
 
 @functools.lru_cache(maxsize=8)
-def _load_cluster(config_path: Path, modification_time: int) -> _Cluster:
-    return _Cluster(config_path)
+def _load_cluster(config_path: str, modification_time: int) -> _Cluster:
+    return _Cluster(Path(config_path))
 
 
 class Session:
@@ -75,13 +76,15 @@ class Session:
         config = config or os.environ.get("COSTAGE_CONFIG")
         if not config:
             raise UsageError("COSTAGE_CONFIG is not set: it must name the cluster's configuration file")
-        self.config_path = Path(config).absolute()
+        # Each open creates a session, and `pathlib` would take half of that time.
+        config_path = os.fspath(config if os.path.isabs(config) else Path(config).absolute())
         try:
+            modification_time = os.stat(config_path).st_mtime_ns
             with _load_locks.setdefault(os.getpid(), threading.Lock()):
-                self._cluster = _load_cluster(self.config_path, self.config_path.stat().st_mtime_ns)
+                self._cluster = _load_cluster(config_path, modification_time)
         except OSError as error:
             raise UsageError(f"cannot read the configuration file {config}: {error.strerror}") from None
-        self.config = self._cluster.config
+        self.config_path, self.config = self._cluster.config_path, self._cluster.config
         self.penalty_deadlines = self._cluster.penalty_deadlines
         """By address, the monotonic time until which an agent is tried last."""
         self.site = site or os.environ.get("COSTAGE_SITE") or None
@@ -195,6 +198,7 @@ class Session:
         return [agent.address for agent in agents]
 
 
+@functools.lru_cache(maxsize=8)
 def _decode_claims(token: str) -> _UnverifiedClaims:
     try:
         return msgspec.json.decode(base64.urlsafe_b64decode(token.split(".")[1] + "=="), type=_UnverifiedClaims)

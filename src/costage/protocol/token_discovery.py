@@ -3,7 +3,6 @@
 import os
 import re
 from collections.abc import Iterator
-from pathlib import Path
 
 from costage.model.errors import AuthenticationError
 
@@ -30,11 +29,11 @@ def _read_candidates() -> Iterator[tuple[str, str]]:
     directories = filter(None, (os.environ.get("XDG_RUNTIME_DIR"), "/tmp"))
     for path in filter(None, (explicit_path, *(f"{directory}/bt_u{os.geteuid()}" for directory in directories))):
         try:
-            with Path(path).open(encoding="utf-8-sig", errors="replace") as file:
+            with open(path, "rb", buffering=0) as file:
                 # Anyone can create a file in /tmp, and would then receive this user's outputs.
                 if path != explicit_path and os.fstat(file.fileno()).st_uid != os.geteuid():
                     raise AuthenticationError(f"the token file {path} belongs to another account")
-                content = file.read()
+                content = file.read().decode("utf-8-sig", errors="replace")
         except FileNotFoundError:
             continue
         except OSError as error:

@@ -19,6 +19,8 @@ from costage.transfer.read.planner import ReadPlanner
 from costage.transfer.read.sources import SourceFile
 
 _MAX_TIMER_LAG = 0.01
+_MIN_TICK_INTERVAL = 0.01
+"""One tick then reviews all requests that have become late, however many workers the process has."""
 _COPY_BLOCK_TIME = 0.01
 
 
@@ -36,7 +38,7 @@ class BlockReader:
         """None for a fetch that is not sent yet."""
         self._pacers: dict[str, FetchPacer] = {}
         self._timer: asyncio.TimerHandle | None = None
-        self._timer_at = math.inf
+        self._timer_at, self._ticked_at = math.inf, -math.inf
         self._is_tick_postponed = False
 
     def request_parts(
@@ -126,8 +128,8 @@ class BlockReader:
         for file, server, generation, block_number in commands.corruption_reports:
             key = PieceKey(file.content_id, generation)
             self.pool.get_connection(server).report_corruption(key, file.grant, block_number)
-        if self.planner.next_tick_at < self._timer_at:
-            self._start_timer(self.planner.next_tick_at)
+        if (tick_at := max(self.planner.next_tick_at, self._ticked_at + _MIN_TICK_INTERVAL)) < self._timer_at:
+            self._start_timer(tick_at)
 
     def _queue_fetch(self, connection: BlockConnection, fetch: Fetch) -> None:
         if fetch in self._requests and connection.error:
@@ -183,4 +185,5 @@ class BlockReader:
             return
         self._timer_at = math.inf
         self.planner.handle_tick(now)
+        self._ticked_at = now
         self._execute_commands()
