@@ -44,7 +44,7 @@ def run_task(history_directory, behavior):
     if behavior["should_fail_once"]:
         with suppress(FileExistsError):
             Path(history_directory, f"job-{os.environ['COSTAGE_JOB_ID']}.failed").touch(exist_ok=False)
-            return 1
+            return 7
     return 0
 
 

@@ -77,6 +77,8 @@ def check_start_deadlines(history):
 def _is_failure_explained(history, submission, status, workers):
     if submission.dataset == CORRUPT_DATASET or (submission.behavior or {}).get("should_crash"):
         return True
+    if (submission.behavior or {}).get("should_fail_once") and status.reason.endswith("exit status 7"):
+        return True
     events = [event for worker in workers for event in history.process_events[worker.process]]
     # Saving an output needs two sites and a broker.
     if any(event.kind == "write" and event.error for event in events):
