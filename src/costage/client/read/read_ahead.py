@@ -64,18 +64,20 @@ class ReadAhead:
                 window = self._predict_window(context, file, _PREDICTION_TIMEOUT if sink else LOAD_AHEAD_TIME)
                 window.sink, window.max_size = sink, min(distance, window.max_size)
                 target = Target(time.monotonic() + _PROGRAM_START_TIME, 0, 0, rate, distance, distance, bool(sink))
-                window.releases_stored_blocks = self._is_sink_reliable(target.time)
+                window.releases_stored_blocks = self._should_release_blocks(target)
                 window.move_window(target)
 
-    def _is_sink_reliable(self, now: float) -> bool:
-        return now > self.sink_lost_block_at + _SINK_LOSS_TIME
+    def _should_release_blocks(self, target: Target) -> bool:
+        """A buffered block replaces an evicted page at once, so it stays unless the budget limits the read-ahead."""
+        exceeds_budget = target.fetch_distance > 2 / 3 * self.budget.capacity
+        return exceeds_budget and target.time > self.sink_lost_block_at + _SINK_LOSS_TIME
 
     def extend_predictions(self, context: ReadContext, window: Window, scan: Scan, target: Target) -> None:
         """Give `window` a chain of successors that reaches as far as the loads of `target`."""
         open_file, remaining_size = window.file, target.position + target.unseen_span + target.load_distance
         self._scan_rate = target.rate
         for _ in range(_MAX_SUCCESSOR_COUNT):
-            window.releases_stored_blocks = self._is_sink_reliable(target.time)
+            window.releases_stored_blocks = self._should_release_blocks(target)
             remaining_size -= window.file.source.size
             if remaining_size <= 0 or (window.is_predicted and window.file is open_file):
                 return
