@@ -39,6 +39,7 @@ One entry for each design decision, with its options, numbers and failures. Star
 | [gateway](gateway.md) | The gateway |
 | [gateway-failures](gateway-failures.md) | A dead gateway cannot report its failed reads |
 | [hard-disks](hard-disks.md) | Hosts and modelled hard disks in the testbed |
+| [histories-after-the-rewrites](histories-after-the-rewrites.md) | Histories after the rewrites |
 | [history-checker](history-checker.md) | The history checker |
 | [hot-files](hot-files.md) | One small file with hundreds of readers |
 | [job-environments](job-environments.md) | Job environments |

@@ -1,0 +1,39 @@
+# Histories after the rewrites
+
+The rewritten write path had never had a real power loss, and no history with several disks a host had been clean. A model
+that wrote none of that code ran the [history checker](history-checker.md), and read each change.
+
+## What the load gained
+
+Files and outputs up to `--file-size`, concurrent appends, task jobs on the mount, and a check of each job's standard output.
+After a power loss, a repeated recall may cover only the bytes that were not yet fsynced.
+
+## Bugs
+
+| Bug | Found by |
+| --- | --- |
+| **Lost output.** A writer was killed inside `open` on the mount. Its handle ended without a FLUSH, like a shared mapping's, so an empty, incomplete version replaced the saved one. | `unwritten_output`, seed 206 |
+| A restarted mover trusted spooled blocks that its predecessor had not fsynced. A power loss then cost a second recall. | `repeated_recall`, 15 machines, seed 301 |
+| A backup or a restore failed when etcd compacted during it. | Seed 204, with low thresholds |
+| A retry counted appends to a shared file twice, and a task could rename another's output. | Directed scenarios |
+| An `--output` file that linked to a scratch file was saved while the next task changed it. | A directed scenario |
+| An output that stayed open during a key rotation became unreadable. Leases and rotations were written at the same time. | A directed scenario |
+| A power loss could drop the markers of completed tasks, so their logs counted as missing. | Reading the code |
+| Saves waited for ever for space that their own jobs pinned. | The simulator |
+
+[The limits of the guarantees](limit-rows.md) held five more.
+
+## False reports
+
+| Report | Cause | Correction |
+| --- | --- | --- |
+| An HTTPS read failed | A site's rollback kills its gateway. | That fault counts as the gateway's crash. |
+| A read of 1.1 GB was delayed | It needs time to transfer. | 30 s for each 250 MB was too wide. It gets 30 s and its transfer time, at most 5 s. |
+| A version was not collected | A reader that turns to another agent leaves its lease at the first, for 300 s. | The audit waits that long. A read that a fault prolonged or killed excuses its version meanwhile. |
+| `recovered-` names after a restore | They were uploads of appends that had lost a race. | Their content must be earlier lines and one more. |
+| A job failed without a fault | It was told to fail once. | That failure has its own exit status. |
+
+## The planted defects
+
+The partition of `abandoned-writers` had been moved from 3 s to 13 s, with no second reader. Kept: that changes only when the
+experiment's fault begins, and no rule. With it the defect is caught, and the same faults without the defect give no violation.
