@@ -231,7 +231,10 @@ class Stream:
         """Replace the window by the predicted one if `access` starts a pass over the file."""
         window, scan = self._read_ahead.predicted_windows[self._file], self._detector.scan
         is_near_start = access.offset < window.fetched_size + MAX_DATA_COUNT * BLOCK_SIZE
-        if is_near_start and (scan is None or access.offset < scan.position // 8):
+        if window.block_size > self.window.block_size and not window.fetched_size:
+            # Another worker of this process has predicted the file, and a first read would wait for a large block.
+            self._read_ahead.claim_window(self._file).shrink_window(0)
+        elif is_near_start and (scan is None or access.offset < scan.position // 8):
             self._read_ahead.claim_window(self._file)
             if (sink := self.window.sink) and not window.sink:
                 window.sink = sink.create_sink(self._file.path, self._file.source.content_id, self._file.source.size)
