@@ -64,6 +64,7 @@ One entry for each design decision, with its options, numbers and failures. Star
 | [redundancy](redundancy.md) | Restoring redundancy |
 | [restriping](restriping.md) | Draining a server whose rows have no spare |
 | [review](review.md) | Review against external sources |
+| [scan-waits](scan-waits.md) | Where a scan's waiting went |
 | [scheduler-rewrite](scheduler-rewrite.md) | The scheduler's rewrite, and the simulation that guided it |
 | [scheduling-policy](scheduling-policy.md) | The scheduling policy |
 | [second-recalls](second-recalls.md) | Four second recalls that the guarantees permitted |
