@@ -120,10 +120,10 @@ def test_every_layout_of_twenty_large_hosts_survives_a_host():
     assert {choose_shape(group, hosts)[:3] for group in groups} == {(8, 2, 2)}
 
 
-def test_large_file_changes_row_every_512_mebibytes_and_is_read_in_runs_of_16():
+def test_large_file_changes_row_every_128_mebibytes_and_is_read_in_runs_of_16():
     layout, size = build_layout(1, "east", make_hosts([8] * 5)[0]), 2048 * BLOCK_SIZE
     rows = [layout.get_row(7, index) for index in range(layout.count_stripes(size))]
-    assert list(Counter(rows).values()) == [64] * 4
+    assert list(Counter(rows).values()) == [16] * 16
     run = layout.get_run(size, 70)
     assert run == range(64, 80)
     assert {name: len(numbers) for name, numbers in layout.map_blocks(7, size, run).items()} == dict.fromkeys(

@@ -14,11 +14,8 @@ import msgspec
 from costage.model.striping.geometry import BLOCK_SIZE, MAX_DATA_COUNT, MAX_PARITY_COUNT, MAX_RUN_LENGTH, Layout
 
 MAX_SERVER_COUNT = 40
-MAX_STRIPES_PER_ROW = 64
-"""512 MiB at 8 data blocks. See journal/failure-domains.md for this and the next two values."""
 _MIN_RUNS_PER_DISK = 32
-_MIN_SEGMENTS_PER_DISK = 1024
-"""A segment is a file's stripes on one row. The fewer a disk holds, the less evenly the disks fill."""
+"""The fewer runs a disk holds, the less evenly the disks fill."""
 _MIN_HOST_PROTECTED_FRACTION = 0.25
 """Hosts so unequal that their protection leaves less than this fraction of the space are not protected."""
 # The mean number of cells that name one server. It resolves a server's weight to about 1%.
@@ -107,10 +104,9 @@ def choose_shape(capacities: Mapping[str, int], hosts: Mapping[str, str], data_c
 
 
 def choose_stripes_per_row(capacities: Mapping[str, int]) -> int:
-    """Return `MAX_STRIPES_PER_ROW`, or less for disks too small to fill evenly with it."""
+    """Return one run, which balances readers best (journal/failure-domains.md), or less for very small disks."""
     block_count = sum(capacities.values()) // len(capacities) // BLOCK_SIZE
-    run_length = min(block_count // _MIN_RUNS_PER_DISK, MAX_RUN_LENGTH)
-    count = min(max(block_count // _MIN_SEGMENTS_PER_DISK, run_length, 1), MAX_STRIPES_PER_ROW)
+    count = min(max(block_count // _MIN_RUNS_PER_DISK, 1), MAX_RUN_LENGTH)
     return 1 << count.bit_length() - 1
 
 
