@@ -91,3 +91,12 @@ def test_only_a_burst_of_reserved_reads_displaces_the_unreserved_reads_on_its_li
     scheduler.add_connection("greedy", Claims("a", 0), "west")
     assert (scheduler.choose_flow(0.05)[0] is None) == is_displaced
     assert scheduler.choose_flow(0.4)[0] is not None
+
+
+def test_margin_of_a_job_borrows_from_the_link_limit_but_does_not_exceed_it():
+    scheduler = ReadScheduler("east", 1e9, 1.0)
+    scheduler.set_link_rates({"west": 1e6}, minimum_rate=1)
+    scheduler.add_connection("job", reserve_rate(0, 1e6), "west")
+    for byte_count in (12_000_000, 400_000, 400_000):
+        scheduler.charge_flow(0.0, scheduler.choose_flow(0.0)[0], byte_count)
+    assert scheduler.choose_flow(0.0) == (None, pytest.approx(0.25))

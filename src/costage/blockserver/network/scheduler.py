@@ -19,6 +19,8 @@ ACTIVITY_TIMEOUT = 2.0
 _ALLOWANCE_BURST_TIME = 2.0
 _LINK_BURST_TIME = 0.05
 _STEADY_BURST_TIME = 0.15
+_MARGIN_BURST_TIME = 0.5
+"""A job's margin, such as the padding of sparse reads to pages, may borrow this much of a link's unreserved rate."""
 # One turn in this many ignores priorities, so that no reply stalls until its connection times out.
 _AGING_PERIOD = 32
 SHORTAGE_DELAY = 0.3
@@ -122,7 +124,9 @@ class ReadScheduler(Generic[Connection]):
         for flow in self._ready_flows:
             flow.update_priority(now)
             if flow.site != self._site and flow.priority != Priority.RESERVED:
-                ready_time = self._get_ready_time(now, flow.site)
+                ready_time = self._get_ready_time(now, flow.site) - _MARGIN_BURST_TIME * (
+                    flow.priority == Priority.MARGIN
+                )
                 if ready_time > now:
                     allowance = flow.allowances.get(Priority.RESERVED)
                     release_time = min(release_time, ready_time, allowance.ready_time if allowance else math.inf)
