@@ -127,3 +127,17 @@ def test_drain_of_a_full_cache_evicts_only_what_no_longer_fits(create_cluster, d
     drain_host(cluster, 0)
     assert all("east" in list_safe_sites(cluster, output) for output in outputs)
     assert sum("east" in list_safe_sites(cluster, file) for file in cached_files) >= 0.7 * len(cached_files)
+
+
+@pytest.mark.parametrize("indexes", [(0, 1), (3, 8), (6, 11)])
+def test_reads_and_saves_continue_after_any_two_disks_are_destroyed(create_cluster, indexes):
+    cluster = create_cluster(disks_per_host=2, archive=2, east=12)
+    files, read_count = cache_files(cluster, 4), cluster.event_counts["tape read"]
+    for server in [cluster.list_servers("east")[index] for index in indexes]:
+        destroy_server(cluster, server)
+    files.append(save_output(cluster))
+    for _ in range(2):
+        for file in files:
+            read_file(cluster, "east", file.path)
+        cluster.kernel.advance_time(2 * LOST_TIMEOUT)
+    assert cluster.event_counts["tape read"] == read_count
