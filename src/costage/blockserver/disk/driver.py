@@ -150,6 +150,8 @@ class Disk:
         while not self._is_closed and (operation := self.scheduler.start_operation(time.monotonic())):
             handler = functools.partial(self._finish_operation, operation)
             self._operation_pool.submit_call(functools.partial(operation.function, operation), handler)
+        if self._operation_pool.start_times:
+            return  # The end of an operation dispatches again.
         if (start_time := (now := time.monotonic()) + self.runs.find_next_start_delay(now)) < self._timer_time:
             self._timer_time = start_time
             self._loop.call_later(start_time - now + SEEK_TIME, self._handle_timer, start_time)

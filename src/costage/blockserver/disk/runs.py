@@ -20,6 +20,8 @@ SCAN_TIMEOUT = 60.0
 _MIN_BLOCK_COUNT = RUN_BLOCK_COUNT // 2
 """A run of this length has 89% of the rate of a whole one."""
 _BLOCK_TIME = RUN_TIME / RUN_BLOCK_COUNT
+_FREE_STEP = 4
+"""All scans are examined again whenever this many more slots are free."""
 _RELOAD = Load(None)
 
 
@@ -107,6 +109,7 @@ class RunTable:
 
         Return whether that may have made a run due: its own next one, or one that waits for slots.
         """
+        old_free_count = self.free_count
         # The scan is ahead of its loads if those of another scan have served it.
         if number in scan.pending and not scan.waiters:
             for passed_number in (*_list_predecessors(scan.pending, number), number):
@@ -119,7 +122,9 @@ class RunTable:
             self._release_blocks(scan, _list_predecessors(scan.held, number) + [number] * is_passed)
             scan.last_read_number = number
             scan.read_time, scan.expiry_time = now, now + 2 * scan.block_interval * len(scan.held) + HOLD_TIMEOUT
-        return 2 * self.free_count < self.slot_count or bool(scan.pending)
+        if 2 * old_free_count < self.slot_count and self.free_count // _FREE_STEP > old_free_count // _FREE_STEP:
+            return True
+        return bool(scan.pending) and self._compute_start_delay(now, scan) <= 0
 
     def discard_block(self, piece: PieceFile, number: int) -> None:
         """Make later reads of the block go to the disk."""
