@@ -95,7 +95,7 @@ class Copier:
         self._pacer = SendPacer(_START_RATE_FRACTION * server.rate, is_local=True)
         self._start_bucket = TokenBucket(_START_RATE_FRACTION * server.rate, 0.0)
         self._fetcher = PieceFetcher(disk, server.rate)
-        self._free_memory = MEMORY_BUDGET
+        self._free_memory = min(max(disk.runs.slot_count * BLOCK_SIZE // 3, _MEMORY_PER_COPY), MEMORY_BUDGET)
         self._admission_lock = asyncio.Lock()
         self._memory_released = asyncio.Event()
 

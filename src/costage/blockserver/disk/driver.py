@@ -42,9 +42,9 @@ class Disk:
         self.store = store
         self.runs = RunTable(max(run_memory // SLOT_SIZE, 1), self._read_run)
         self.scheduler = DiskScheduler(self.runs)
-        self.writeback = Writeback(store, run_memory // 2, self.submit_operation)
         self.background_account = DiskAccount(SCRUB_PRIORITY)
         self._slots = divide_slots(mmap.mmap(-1, self.runs.slot_count * SLOT_SIZE, mmap.MAP_PRIVATE))
+        self.writeback = Writeback(store, self.runs, self._slots, self.submit_operation)
         # Scheduled operations have threads of their own, so they never queue behind an fsync.
         self._operation_pool = ThreadPool(MAX_RUNNING_COUNT, "disk-operation")
         self._call_pool = ThreadPool(32, "disk-call")

@@ -14,7 +14,7 @@ _LIMIT_FILES = {"": ("memory.max", "memory.high"), "memory": ("memory.limit_in_b
 """By controller: for cgroups of version 2, and of version 1."""
 _MEMORY_FRACTION = 0.7
 """The rest remains for the process itself, and for dirty and cached pages."""
-_BASE_SIZE = 80 * 10**6
+_BASE_SIZE = 90 * 10**6
 
 
 def choose_run_memory(configured_size: int | None, server_count: int) -> int:

@@ -54,6 +54,13 @@ class RunTable:
         block = self._blocks.get((piece.serial_number, number))
         return block.slot_index if block and block.waiters is None else None
 
+    def lend_slot(self) -> int | None:
+        """Return the index of a slot for a written block, unless scans need half of them."""
+        return self._take_slot() if 2 * self.free_count > self.slot_count else None
+
+    def return_slots(self, indexes: Iterable[int]) -> None:
+        self._empty_slots += indexes
+
     def add_load(
         self, now: float, scan: Scan, numbers: Sequence[int], deadline: float, duration: float, load: Load
     ) -> None:
@@ -178,7 +185,7 @@ class RunTable:
         for number in numbers:
             del scan.pending[number]
             if (key := (scan.piece.serial_number, number)) not in self._blocks and self._count_usable_slots(now, scan):
-                slot_index = self._empty_slots.pop() if self._empty_slots else self._evict_block()
+                slot_index = self._take_slot()
                 # The operation has a hold of its own, since the scan may end before it.
                 new_blocks.append(self._blocks.setdefault(key, LoadedBlock(key, slot_index, hold_count=1)))
             if key in self._blocks:
@@ -254,7 +261,9 @@ class RunTable:
         if not block.hold_count:
             self._released_blocks[block] = None
 
-    def _evict_block(self) -> int:
+    def _take_slot(self) -> int:
+        if self._empty_slots:
+            return self._empty_slots.pop()
         block, _ = self._released_blocks.popitem(last=False)
         self._forget_block(block)
         return block.slot_index

@@ -10,18 +10,17 @@ import errno
 import fcntl
 import functools
 import itertools
-import mmap
 import os
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 
 from costage.blockserver.disk.meter import RUN_BLOCK_COUNT, RUN_SIZE, SEEK_TIME, TRANSFER_RATE
 from costage.blockserver.disk.operations import DiskAccount, DiskOperation
-from costage.blockserver.disk.piece import SLOT_SIZE, divide_slots
+from costage.blockserver.disk.piece import SLOT_SIZE
+from costage.blockserver.disk.runs import RunTable
 from costage.blockserver.disk.store import PendingWrite, PieceStore
 from costage.model.linux import allocate_range, write_back_range
-from costage.model.striping.geometry import BLOCK_SIZE
 from costage.model.striping.tags import TaggedBlock
 
 _MAX_SLOT_COUNT = 4 * RUN_BLOCK_COUNT
@@ -34,8 +33,8 @@ class _Progress:
     received_offset: int = 0
     submitted_offset: int = 0
     operation_count: int = 0
-    slots: dict[int, memoryview] = field(default_factory=dict)
-    """The unsubmitted ones, by file offset."""
+    slots: dict[int, int] = field(default_factory=dict)
+    """The indexes of the unsubmitted ones, by file offset."""
 
     @property
     def unsubmitted_size(self) -> int:
@@ -46,12 +45,20 @@ class Writeback:
     """`finish_write` must precede the commit, whose fsync alone makes a piece durable."""
 
     def __init__(
-        self, store: PieceStore, max_dirty_size: int, submit_operation: Callable[[DiskOperation], None]
+        self,
+        store: PieceStore,
+        runs: RunTable,
+        slots: list[memoryview],
+        submit_operation: Callable[[DiskOperation], None],
     ) -> None:
-        self._max_dirty_size = max(max_dirty_size, 2 * RUN_SIZE)
+        """It borrows up to a quarter of `slots`, which `runs` manages."""
+        self._max_dirty_size = max(len(slots) * SLOT_SIZE // 2, 2 * RUN_SIZE)
         self._store = store
-        slot_count = min(self._max_dirty_size // 2 // BLOCK_SIZE, _MAX_SLOT_COUNT)
-        self._free_slots = divide_slots(mmap.mmap(-1, slot_count * SLOT_SIZE, mmap.MAP_PRIVATE))
+        self._runs, self._slots, self._slot_allowance = (
+            runs,
+            slots,
+            min(max(len(slots) // 4, RUN_BLOCK_COUNT), _MAX_SLOT_COUNT),
+        )
         self._submit_operation = submit_operation
         self._writes: dict[PendingWrite, _Progress] = {}
         self._unsubmitted_size = self._submitted_size = 0
@@ -60,10 +67,15 @@ class Writeback:
     def defer_block(self, write: PendingWrite, block: TaggedBlock) -> bool:
         """Copy `block` into a slot, or return False if it needs `PieceStore.write_block`. `record_block` follows."""
         progress = self._writes.get(write)
-        if not (progress and progress.received_offset > _MAX_FSYNC_SIZE and self._free_slots):
+        if not (progress and progress.received_offset > _MAX_FSYNC_SIZE and self._slot_allowance):
             return False
-        if (offset := self._store.defer_block(write, block, self._free_slots[-1])) is not None:
-            progress.slots[offset] = self._free_slots.pop()
+        if (index := self._runs.lend_slot()) is None:
+            return False
+        self._slot_allowance -= 1
+        if (offset := self._store.defer_block(write, block, self._slots[index])) is None:
+            self._return_slots([index])
+        else:
+            progress.slots[offset] = index
         return offset is not None
 
     async def record_block(self, write: PendingWrite, account: DiskAccount) -> None:
@@ -92,7 +104,11 @@ class Writeback:
     def discard_write(self, write: PendingWrite) -> None:
         if progress := self._writes.pop(write, None):
             self._unsubmitted_size -= progress.unsubmitted_size
-            self._free_slots += progress.slots.values()
+            self._return_slots(progress.slots.values())
+
+    def _return_slots(self, indexes: Collection[int]) -> None:
+        self._slot_allowance += len(indexes)
+        self._runs.return_slots(indexes)
 
     def _submit_run(self, write: PendingWrite, *, is_last: bool = False) -> None:
         progress = self._writes[write]
@@ -105,14 +121,15 @@ class Writeback:
 
         def finish_run(error: Exception | None) -> None:
             write.run_error = write.run_error or error
-            self._free_slots += slots.values()
+            self._return_slots(slots.values())
             progress.operation_count -= 1
             self._submitted_size -= size
             self._has_progressed.set()
             self._has_progressed.clear()
 
         padding_size = 0 if is_last else -(offset + size) % (RUN_BLOCK_COUNT * SLOT_SIZE)
-        function = functools.partial(_write_run, write.path, offset, size, padding_size, slots)
+        buffers = {slot_offset: self._slots[index] for slot_offset, index in slots.items()}
+        function = functools.partial(_write_run, write.path, offset, size, padding_size, buffers)
         expected_time = SEEK_TIME + size / TRANSFER_RATE
         self._submit_operation(
             DiskOperation(progress.account, time.monotonic(), expected_time, function, [finish_run], is_direct=True)
