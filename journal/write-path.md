@@ -44,6 +44,46 @@ With all of them, on A at a load of about 4:
   that, and would leave an output without redundancy at one site just after `close()`. A save also first writes and
   checksums its local file, which takes 1.1 to 1.5 s/GB and is not overlapped, because the program may still seek.
 
+## Fewer page faults and GIL switches
+
+On one idle virtual machine with 8 cores and 32 GB, which holds the default size only for `fill`. "Before" is one run, and
+"after" three. Single runs of `staging` differ by 10 points.
+
+| Benchmark | Before | After | What remains |
+| --- | --- | --- | --- |
+| `staging --file-count 3` | 59% | 75, 64, 66% | Page faults in the host, for the spool and the disks' images. With a process that touches memory beforehand and frees it on demand: 92.7, 92.4%. |
+| `fill` | 59%, 71% | 69, 70, 70% | Of 4.4 s in a traced run, the link takes 3.4, the submission and connections 0.4, the first load and TCP's slow start 0.3, and the last run and the seal 0.3. 80% allows 4.0 s. |
+| `outputs --file-size 250MB` | 44% | 53, 52, 49% | CPU time. With more cores, the parity on the link would still limit it to 77%. |
+| `rebuild --file-size 600MB`, MB/s | 42, 53 (two runs, with earlier probes already) | 77, 67, 65 | 2 to 3 s pass before the first write, then about 125 MB/s. Readers and copies share 49 MB of buffers a disk, so a seek moves only 4 MB. The slowest reader waits 5.0 to 10.9%, against 5.3 and 6.3% before. |
+
+| Change | Its own figure | Before | After |
+| --- | --- | --- | --- |
+| Servers write runs from reused slots with `O_DIRECT`, without a thread switch for each block | `staging`: the servers' CPU seconds, reads included; of the drive | 52; 59% | 27; 76% |
+| pyOpenSSL encrypts a block in one call | the mover's user seconds; of the drive | 11.1; 76% | 8.4; 80% |
+| One call for the headers, and room for a whole block in the socket | 12 files of 400 MB: the drive thread's context switches; of the drive | 77,000; 63, 72% | 51,000; 78% |
+| A fill's parity starts after its data | `fill` | 71% | 72, 73% |
+| Half as many slots, because they cannot be reclaimed under a memory limit | `fill` | 72, 73% | 70% |
+| A rebuild on every server, with its reads due at once; the loading of runs changed in between | `rebuild` | 42, 53 | 70 |
+
+These gained nothing, and were not kept: sending from the event loop without threads (64%, ending 4.5 s after the drive), a GIL
+switch interval of 2 ms (77 against 78%), a higher CPU priority for the mover (68%), and one more spare spool file (68%).
+With that priority, staging reached 61% beside a disk at 20% and 70% beside a host that was down for 10 s, and ended 0.8 and 2.0 s
+after the drive.
+
+**One cold job.** `goodput --scale cold-job --set run_time=30`, before these changes, took 51.7 s for 35.6 s of tape. The last task ran
+for 12.9 s, and started 1.1 s after its last tape byte (0.5 to 0.85 s while workers are free). The drive lost 1.2 s, saving and
+completion took 0.7 s, and the submission 0.1 s. At the full size, the last task alone is 0.11 of the 0.15 that the target allows.
+Its eight workers read exactly at the drive's rate, so each task's start-up also accumulates as a backlog.
+
+## Mechanisms that had to earn their place
+
+| Mechanism | Without it | Decision |
+| --- | --- | --- |
+| Small outputs through the agent | [2.7 times the round trips](small-outputs.md) | Kept. |
+| The gateway's TLS transport | Two alternating runs of `interfaces --workload sequential`: libcurl takes 1.03 and 1.08 s a GB instead of 0.90 and 0.85; `http.client` 1.53 and 1.28 instead of 1.36 and 1.26. | Kept for downloads with curl. Neither goodput benchmark uses the gateway. |
+| Layouts without parity | No code placed a replica in one any more. | Deleted. Stored replicas in them are now restriped. |
+| The page store, relays, substitutes | See [one read-ahead](one-read-ahead.md). | Already deleted. |
+
 ## Wrong guesses
 
 - We expected encrypting straight into the socket to halve the cost of uvloop's TLS. In CPU-s/GB on loopback, twice each: uvloop 0.96 to
