@@ -93,3 +93,13 @@ separate machines was not repeated.
 
 Batching frames at a tenth of the delay adds latency under load. To cancel it we sent frames up to one interval early, and the
 shaping test then measured 99.4 ms on a 100 ms link. Frames now leave at their due time, and only receiving is batched.
+
+One process for each link did not carry the full-rate benchmark's 1 GB/s, although the broker books up to 900 MB/s of it. A link
+now has up to four, which the kernel feeds by flow. Plain TCP streams over 30 ms, in MB/s, one run each on 8 cores:
+
+| Streams | 1 | 10 | 40 | 200 |
+| --- | --- | --- | --- | --- |
+| One forwarder | 85 | 716 | 720 | 521, with 7,247 frames dropped |
+| Four | 86 | 844 | 1,001 | 1,019 |
+
+The release's full-rate runs had one. Their busiest link averaged 93 to 105 MB/s, with peaks of 429 to 559.

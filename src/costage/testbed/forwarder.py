@@ -22,6 +22,7 @@ _ETH_P_IP = 0x0800
 _SOL_PACKET = 263
 _PACKET_STATISTICS = 6
 _PACKET_VNET_HDR = 15
+_PACKET_FANOUT = 18
 _SO_RCVBUFFORCE = 33
 _SOCKET_BUFFER_SIZE = 64 * 2**20
 
@@ -55,14 +56,16 @@ def create_direction_state() -> DirectionState:
     return DirectionState.from_buffer(mmap.mmap(-1, ctypes.sizeof(DirectionState)))
 
 
-def open_packet_socket(interface: str) -> socket.socket:
+def open_packet_socket(interface_index: int) -> socket.socket:
+    """The sockets of one interface divide its frames by flow, so each flow stays in order."""
     packet_socket = socket.socket(socket.AF_PACKET, socket.SOCK_RAW, 0)
     packet_socket.setsockopt(_SOL_PACKET, _PACKET_VNET_HDR, 1)
     packet_socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _SOCKET_BUFFER_SIZE)
     packet_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, _SOCKET_BUFFER_SIZE)
     with suppress(PermissionError):  # Without root, net.core.rmem_max is the limit.
         packet_socket.setsockopt(socket.SOL_SOCKET, _SO_RCVBUFFORCE, _SOCKET_BUFFER_SIZE)
-    packet_socket.bind((interface, _ETH_P_IP))
+    packet_socket.bind((socket.if_indextoname(interface_index), _ETH_P_IP))
+    packet_socket.setsockopt(_SOL_PACKET, _PACKET_FANOUT, interface_index)
     return packet_socket
 
 

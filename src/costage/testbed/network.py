@@ -6,6 +6,7 @@ Every address is in 127.0.0.0/8, and no interface leads to the machine's own nam
 """
 
 import itertools
+import math
 import os
 import socket
 from collections.abc import Iterator
@@ -39,6 +40,7 @@ _MIN_LINK_QUEUE_SIZE = 2**20
 # Inside a site a packet has 64 KB, and the initial window of one connection ten of them.
 _SERVER_QUEUE_SIZE = 2**24
 _MAX_FORWARDER_RATE = 300e6
+_MAX_LINK_FORWARDER_COUNT = 4
 
 _interface_numbers = itertools.count()
 
@@ -135,15 +137,17 @@ class Network:
         self._routers = {subnet: Namespace() for subnet in self._subnets.values()}
         self._backbone = Namespace()
         self._hosts: dict[str, _Host] = {}
-        self._directions: dict[tuple[str, str], Direction] = {}
+        self._directions: dict[tuple[str, str], list[Direction]] = {}
         self._link_interface_indexes: dict[tuple[str, str], int] = {}
         self._blocked_pairs: set[tuple[str, str]] = set()
         for address in site_addresses.values():
             self.ensure_host(address)
         for group in _group_links(links):
-            directions = [direction for link in group for direction in self._add_link(link)]
-            descriptors = [direction.source.fileno() for direction in directions]
-            linux.fork_child("forwarder", partial(run_forwarder, directions), descriptors)
+            forwarder_count = min(math.ceil(group[0].rate / _MAX_FORWARDER_RATE), _MAX_LINK_FORWARDER_COUNT)
+            pairs = [pair for link in group for pair in self._add_link(link, forwarder_count)]
+            for directions in zip(*(self._directions[pair] for pair in pairs), strict=True):
+                descriptors = [direction.source.fileno() for direction in directions]
+                linux.fork_child("forwarder", partial(run_forwarder, directions), descriptors)
 
     def ensure_host(self, address: str) -> int:
         """Return the namespace descriptor of the host with `address`, which the first call creates."""
@@ -156,9 +160,10 @@ class Network:
             self._hosts[address] = _Host(namespace, index, router, router_index)
         return self._hosts[address].namespace.descriptor
 
-    def _add_link(self, link: Link) -> list[Direction]:
+    def _add_link(self, link: Link, forwarder_count: int) -> list[tuple[str, str]]:
+        """Return the source and the destination of each direction."""
         pairs = [link.sites, (link.sites[1], link.sites[0])]
-        sockets: list[socket.socket] = []
+        sockets: list[list[socket.socket]] = []
         for source, destination in pairs:
             router = self._routers[self._subnets[source]]
             # Another MAC address makes the backbone's own IP stack ignore the frames.
@@ -166,16 +171,17 @@ class Network:
             router.add_route(self._subnets[destination], index)
             self._link_interface_indexes[source, destination] = index
             with self._backbone.enter():
-                sockets.append(open_packet_socket(socket.if_indextoname(backbone_index)))
-        directions = [Direction(sockets[0], sockets[1]), Direction(sockets[1], sockets[0])]
+                sockets.append([open_packet_socket(backbone_index) for _ in range(forwarder_count)])
+        directions = [list(map(Direction, *ends)) for ends in (sockets, sockets[::-1])]
         self._directions.update(zip(pairs, directions, strict=True))
         self.set_link(link)
-        return directions
+        return pairs
 
     def set_link(self, link: Link) -> None:
         queue_size = _compute_queue_size(link.rate)
         for source, destination in (link.sites, link.sites[::-1]):
-            self._directions[source, destination].set_conditions(link.round_trip / 2, link.loss, link.rate)
+            for direction in self._directions[source, destination]:
+                direction.set_conditions(link.round_trip / 2, link.loss, link.rate)
             router = self._routers[self._subnets[source]]
             router.set_rate(self._link_interface_indexes[source, destination], link.rate, queue_size)
 
@@ -213,11 +219,15 @@ class Network:
 
     def list_link_statuses(self) -> list[LinkStatus]:
         statuses = []
-        for (source, destination), direction in self._directions.items():
-            state = direction.state
-            state.overflow_frame_count += take_overflow_count(direction.source)
-            counts = state.byte_count, state.frame_count, state.lost_packet_count, state.overflow_frame_count
-            statuses.append(LinkStatus(source, destination, *counts))
+        for (source, destination), directions in self._directions.items():
+            counts = []
+            for direction in directions:
+                state = direction.state
+                state.overflow_frame_count += take_overflow_count(direction.source)
+                counts.append(
+                    (state.byte_count, state.frame_count, state.lost_packet_count, state.overflow_frame_count)
+                )
+            statuses.append(LinkStatus(source, destination, *map(sum, zip(*counts, strict=True))))
         return statuses
 
     def get_host_byte_counts(self, address: str) -> tuple[int, int]:
