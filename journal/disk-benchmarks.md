@@ -16,7 +16,7 @@ files than the default. Repeat these options for a comparison.
 | --- | --- | --- | --- |
 | `sequential --file-size 750MB`, MB/s a disk | 67.9, 65.9, 67.0 | 188.5, 187.3, 189.1 | 200; 175 with a 12 ms seek for each 16 MiB, 156 for each 8 MiB |
 | `sparse --file-size 750MB`, MB/s a disk | 39.7, 39.1, 39.4 | 54.9, 54.9, 55.0 | 70; 61 in runs of 16 MiB |
-| `straggler`, run time | not measured: see below | about 26.5, 26.9, 29.3 s (from its slowest worker's wait) | 10 s, at 64% of the disks' rate |
+| `straggler`, run time, alone on the machine | 45.3, 46.1, 45.3 s; revoked | 27.6, 27.4, 28.7 s | 10 s, at 64% of the disks' rate |
 | `waiting --file-size 500MB`, slowest wait | 99.8% in each; all 12 jobs revoked | | One first read: 0.2 to 0.3% of 10 s. On the mount, see below |
 | `remote --file-size 500MB` | 98.5, 98.5, 98.6%; 5 of 12 revoked | | Three round trips and that read: 1.1% of 10 s |
 | `random --file-size 500MB` | 91.7, 92.5, 93.0%; revoked | | Two seeks of 5.5 ms or more a read: 62 MB/s a disk, or 12 workers. It admits 35 |
@@ -35,9 +35,8 @@ The slowest worker's wait in each case, in percent, as the range of the three ru
 | Sparse, API | 92 to 94 | 84 to 86 | 98 | 60 to 64 | 23 to 26 | 92 |
 | Sparse, mount | 98 | 97 | 99 | 96 | 96 | 99 |
 
-In `straggler`, XRootD's run, the staging of 50 GB and the release's run together exceeded the 170 s that we had allowed,
-all three times. With `--disk-count 10 --file-size 250MB`, on 8 cores that other work kept over 90% busy, the release took 22.0,
-20.9 and 20.8 s and XRootD 14.1, 14.4 and 15.0 s: rough ratios of 1.55, 1.45 and 1.39, where the roofline of 5 s gives 0.35.
+In `straggler` the release's disks are 85% busy, and move 3.2 to 3.3 bytes a byte at 1.6 MB a seek. Its first three runs exceeded
+the 170 s that we had allowed. Two XCache runs of the main benchmark side by side hung three times, probably for lack of memory.
 
 ## What the figures say
 

@@ -58,6 +58,25 @@ The machine was half busy. The cells are the slowest worker's wait. The whole be
 None saves 10% of a job's time, so all are deleted. Together they did keep short, slow, remote sequential jobs under 5%, and the new
 path does not: their first blocks are a burst of 10 MB on that link.
 
+The whole benchmarks were run only after the deletion, on the release with one mechanism off, seed 1 and no tasks, on 8 slow cores
+that peak at over 90%. The cells are the fraction of the bound, in percent. The one-machine scale does not fit there, so
+`development` stands for the full rate.
+
+| Off | `small-files` | `development` |
+| --- | --- | --- |
+| Nothing | 50.6, 43.7, 46.8, 49.4 | 7.4, 1.9, 0.0 |
+| Heads | 44.4 | 1.8 |
+| Launch probes | 44.6 | 0.0 |
+| Start pacer | 50.9 | 1.8 |
+| Parts smaller than a block | 32.4, 46.4, 50.6 | 3.8 |
+| Page store | 43.2 | 3.7 |
+| Relays | 28.5, 54.8, 48.7 | 1.7 |
+| Substitutes | 37.3, 51.1, 54.0 | 2.0 |
+| Layouts without parity | 46.7 | 1.8 |
+
+No median differs from the unchanged release by more than the spread of its own runs. The three lowest figures were consecutive
+runs, and did not repeat.
+
 These were decided on earlier entries' figures:
 
 | Mechanism | Gain | Decision |
