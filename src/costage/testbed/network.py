@@ -246,7 +246,7 @@ def find_shaping_obstacle() -> str | None:
             linux.isolate_network()
             namespace = Namespace()
             namespace.set_rate(namespace.connect_to(Namespace())[0], 1e6, _MIN_LINK_QUEUE_SIZE)
-            open_packet_socket("lo")
+            open_packet_socket(socket.if_nametoindex("lo"))
         except (OSError, NetlinkError) as error:
             os.write(write_descriptor, f"network namespaces with veth and tbf are not available ({error})".encode())
 
