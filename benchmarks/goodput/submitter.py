@@ -100,7 +100,9 @@ def _watch_job(run: Run, job: Job, handle: JobHandle, result: JobResult) -> None
                 result.admit_time, result.admitted_estimated_start = time.time(), status.estimated_start
             if status.state == "running":
                 result.launch_time = status.started_at
-                result.remote_fraction = 1 - status.source_sizes.get(job.site, 0) / status.total_size
+                if size := sum(status.source_sizes.values()):  # For a task job, that of its window.
+                    fraction = 1 - status.source_sizes.get(job.site, 0) / size
+                    result.remote_fraction = max(result.remote_fraction, fraction)
             result.state, result.reason = status.state.value, status.reason
     result.end_time = time.time()
 

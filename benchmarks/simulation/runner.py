@@ -16,8 +16,8 @@ from costage.model.errors import JobRefusedError
 from costage.model.jobs import JobSpec
 from costage.protocol.job_api import GetJob
 
-STARTUP_TIME = 0.4
-REMOTE_WAIT_TIME = 0.2
+STARTUP_TIME = 1.0
+REMOTE_WAIT_TIME = 0.5
 STORAGE_LATENCY = 0.7
 FAILOVER_TIME = 4.0
 STARVATION_TIMEOUT = 10.0

@@ -6,7 +6,7 @@ from benchmarks.simulation.tape import MountPolicy
 from costage.model.errors import JobRefusedError
 from costage.model.jobs import JobKind
 from costage.protocol.job_api import CancelJob
-from costage.testbed.topology import Server, Site, Tape
+from costage.testbed.topology import LinkConditions, Server, Site, Tape
 
 HOSTS = (Server(count=20, capacity=10**9, rate=200e6, disks_per_host=4),)
 
@@ -160,3 +160,24 @@ def test_job_whose_fills_wait_behind_others_keeps_its_turn(create_model):
     model.wait_for_state(model.submit("/data/a", kind=JobKind.STAGE), "admitted")
     view = model.run_job("/data/b", kind=JobKind.STAGE)
     assert [notice.kind for notice in view.notices] == ["warning"]
+
+
+@pytest.mark.parametrize(
+    ("fields", "disk_factor", "is_remote"),
+    [
+        ({"files_per_task": 1, "runtime": 5}, 4, False),
+        ({"files_per_task": 1, "runtime": 5}, 1, True),
+        ({"runtime": 5, "time_limit": 15}, 1, False),
+        ({"runtime": 50, "rate": 2e6}, 1, True),
+    ],
+)
+def test_sparse_tasks_and_short_jobs_wait_for_local_space(create_model, fields, disk_factor, is_remote):
+    model = create_model({"a": 77, "b": 20}, default_link=LinkConditions(round_trip=0.03, rate=500e6))
+    model.sites["east"].disk_rate = 200e6
+    model.run_job("/data/b", kind=JobKind.STAGE, site="west")
+    first_id = model.submit("/data/a", runtime=20)
+    model.profiles[first_id] = model.profiles[first_id]._replace(disk_factor=disk_factor)
+    model.wait_for_state(first_id, "running")
+    model.advance(10)
+    view = model.run_job("/data/b", **{"time_limit": 100} | fields)
+    assert (view.started_at < model.get_job(first_id).started_at + 20) == is_remote

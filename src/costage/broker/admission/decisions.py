@@ -24,11 +24,16 @@ from costage.broker.jobs.inputs import JobInput
 from costage.broker.jobs.reasons import Wait, WaitReason, describe_silence
 from costage.broker.jobs.runtimes import RuntimePredictor
 from costage.model.jobs import Job, JobKind
+from costage.model.tasks import count_tasks
 
 _ADMISSION_LEAD = 4.0
 """Admission pins space, so it waits until the job is expected to start within this many staging times after staging."""
 _MAX_FILL_WAIT_FRACTION = 0.25
 """A job that could start with remote reads waits for its fills only if they take this part of its run time."""
+_MAX_REMOTE_DISK_FACTOR = 1.5
+"""Sparser readers often miss their rate over a link."""
+_MAX_ROUND_TRIP_FRACTION = 0.02 / 12
+"""A remote start takes about 12 round trips, which may be 2% of the run time."""
 _FILL_LATENCY = 3.0
 
 
@@ -113,16 +118,33 @@ class Decider:
         reason = WaitReason(Wait.STARTING, f"the resources of its {job.worker_count} workers are free")
         return Decision(Action.START, Staging(proposal), reason, demand, now, now)
 
-    def _try_remote_start(self, job_input: JobInput, site: str) -> Decision | None:
+    def _may_wait_for_local_space(self, job: Job, site: str, size: float) -> bool:
+        """A job that would miss its rate over a link waits up to its time limit, while other jobs are running."""
+        now, space, claim = self.timeline.now, self.space, self.space.claims.get(site)
+        if claim and (space.is_idle(now) or now > claim.claimed_at + job.time_limit):
+            return False
+        return 2 * size < space.get_input_capacity(site) and space.cache.is_site_writable(now, site)
+
+    def _has_avoidable_remote_start(self, proposal: Proposal) -> bool:
+        """A worker with a few files loses much of its time to the round trips of a remote first file."""
+        job_input, is_first = proposal.job_input, ~proposal.job_input.is_read_later
+        if is_first.all() or (proposal.sources[is_first] == self.index.site_bits[proposal.site]).all():
+            return False
+        round_trip = max(self.context.config.get_distance(proposal.site, source) for source in proposal.uses)
+        if round_trip < _MAX_ROUND_TRIP_FRACTION * self.runtimes.predict_runtime(proposal.job):
+            return False
+        return self._may_wait_for_local_space(proposal.job, proposal.site, job_input.sizes[is_first].sum())
+
+    def _try_remote_start(self, job_input: JobInput, site: str, is_stalled: bool = False) -> Decision | None:
         get_free_amount = partial(self.timeline.get_free_amount, job_input.job.job_id)
         proposal = self.proposer.propose_reads(job_input, site, get_free_amount)
-        if proposal and (decision := self._decide_start(proposal)).action is Action.START:
-            return decision
-        return None
+        if not proposal or (not is_stalled and self._has_avoidable_remote_start(proposal)):
+            return None
+        return decision if (decision := self._decide_start(proposal)).action is Action.START else None
 
     def decide_booking(self, booking: Booking) -> Decision:
         """Decide on an admitted job without tasks. It need not wait for fills that are slow, or for a busy link."""
-        proposal, now = booking.proposal, self.timeline.now
+        proposal, now, is_stalled = booking.proposal, self.timeline.now, False
         if not (is_missing := proposal.find_missing_files(self.index)).any():
             decision = self._decide_start(proposal)
             is_final = decision.action is Action.START or proposal.is_local
@@ -131,7 +153,9 @@ class Decider:
             max_wait = _MAX_FILL_WAIT_FRACTION * self.runtimes.predict_runtime(proposal.job)
             is_stalled = now - booking.progressed_at > 2 * (decision.ready_at - now) + _FILL_LATENCY
             is_final = decision.ready_at - now <= max_wait and not is_stalled
-        return decision if is_final else self._try_remote_start(proposal.job_input, proposal.site) or decision
+        return (
+            decision if is_final else self._try_remote_start(proposal.job_input, proposal.site, is_stalled) or decision
+        )
 
     def _list_last_allowances(self, job: Job, site: str, urgency: int) -> list[Allowance]:
         """The claimant evicts the files of later jobs, if waiting for space is much slower than recalling them."""
@@ -206,7 +230,7 @@ class Decider:
         staging = self.proposer.propose_staging(
             now, job_input, plan.site, self.timeline.capacities.__getitem__, *last_allowances
         )
-        if staging is None:
+        if staging is None or self._has_avoidable_remote_start(staging.proposal):
             demand = self._compute_start_demand(plan)
             if any(amount > self.timeline.capacities[resource] for resource, amount in demand.items()):
                 return self._build_wait(plan, self.timeline.find_obstacle(0, 0, demand))
@@ -217,10 +241,16 @@ class Decider:
             decision = self._decide_admission(staging, is_missing)
         return (decision.action is Action.WAIT and self._try_remote_start(job_input, plan.site)) or decision
 
-    def _get_task_capacity(self, job_id: int, resource: Resource) -> float:
-        """A ready task on a busy link would limit the width of the whole job."""
-        is_link = resource.kind is Wait.LINK
-        return self.timeline.get_free_amount(job_id, resource) if is_link else self.timeline.capacities[resource]
+    def _get_task_capacity(self, window: Proposal, must_be_free: bool, resource: Resource) -> float:
+        """A ready task on a busy link would limit the width of the whole job, and a sparse one may miss its rate."""
+        job = window.job
+        if resource.kind is Wait.LINK:
+            is_sparse = self.costs.get_cost(job).disk_factor > _MAX_REMOTE_DISK_FACTOR
+            if is_sparse and self._may_wait_for_local_space(job, window.site, job.total_size / count_tasks(job)):
+                return 0
+            if must_be_free:
+                return self.timeline.get_free_amount(job.job_id, resource)
+        return self.timeline.capacities[resource]
 
     def _find_width(self, ready: Proposal) -> tuple[int, WaitReason | None]:
         """Return how many of the `ready` tasks may run, and what prevents more."""
@@ -246,12 +276,10 @@ class Decider:
         is_unreachable = (index.sealed[job_input.file_ids] > 0) & (index.get_reachable(job_input.file_ids) == 0)
         is_eligible = is_needed & ~is_unreachable & (~is_cold | may_recall | job_input.is_secondary & (not obstacle))
         window = self.proposer.trim_window(now, window, is_needed, self.timeline.capacities)
-        staging = self.proposer.extend_window(now, window, is_eligible, partial(self._get_task_capacity, job.job_id))
+        staging = self.proposer.extend_window(now, window, is_eligible, partial(self._get_task_capacity, window, True))
         if not staging.proposal.uses:
-            get_capacity, allowances = (
-                self.timeline.capacities.__getitem__,
-                self._list_last_allowances(job, window.site, urgency),
-            )
+            get_capacity = partial(self._get_task_capacity, window, False)
+            allowances = self._list_last_allowances(job, window.site, urgency)
             staging = self.proposer.extend_window(now, window, is_eligible, get_capacity, *allowances)
         is_missing = is_needed & (staging.proposal.find_missing_files(index) | (staging.proposal.sources == 0))
         ready = self.proposer.select_tasks(staging.proposal, ~is_missing)
