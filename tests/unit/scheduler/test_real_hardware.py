@@ -169,15 +169,16 @@ def test_job_whose_fills_wait_behind_others_keeps_its_turn(create_model):
         ({"files_per_task": 1, "runtime": 5}, 1, True),
         ({"runtime": 5, "time_limit": 15}, 1, False),
         ({"runtime": 50, "rate": 2e6}, 1, True),
+        ({"runtime": 50, "rate": 2e6}, 4, False),
     ],
 )
-def test_sparse_tasks_and_short_jobs_wait_for_local_space(create_model, fields, disk_factor, is_remote):
+def test_sparse_and_short_jobs_wait_for_local_space(create_model, fields, disk_factor, is_remote):
     model = create_model({"a": 77, "b": 20}, default_link=LinkConditions(round_trip=0.03, rate=500e6))
-    model.sites["east"].disk_rate = 200e6
+    model.sites["east"].disk_rate = 200e6 if disk_factor > 1 else None
     model.run_job("/data/b", kind=JobKind.STAGE, site="west")
     first_id = model.submit("/data/a", runtime=20)
     model.profiles[first_id] = model.profiles[first_id]._replace(disk_factor=disk_factor)
     model.wait_for_state(first_id, "running")
-    model.advance(10)
+    model.advance(15)
     view = model.run_job("/data/b", **{"time_limit": 100} | fields)
     assert (view.started_at < model.get_job(first_id).started_at + 20) == is_remote

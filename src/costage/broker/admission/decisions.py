@@ -3,6 +3,7 @@
 import bisect
 import enum
 import math
+from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 from typing import NamedTuple
@@ -30,6 +31,10 @@ _ADMISSION_LEAD = 4.0
 """Admission pins space, so it waits until the job is expected to start within this many staging times after staging."""
 _MAX_FILL_WAIT_FRACTION = 0.25
 """A job that could start with remote reads waits for its fills only if they take this part of its run time."""
+_MAX_LOCAL_WAIT_FRACTION = 0.5
+"""Of a job's time limit."""
+_MAX_LOCAL_FRACTION = 0.9
+"""A job that needs more of its site's cache reads the rest remotely."""
 _MAX_REMOTE_DISK_FACTOR = 1.5
 """Sparser readers often miss their rate over a link."""
 _MAX_ROUND_TRIP_FRACTION = 0.02 / 12
@@ -119,26 +124,36 @@ class Decider:
         return Decision(Action.START, Staging(proposal), reason, demand, now, now)
 
     def _may_wait_for_local_space(self, job: Job, site: str, size: float) -> bool:
-        """A job that would miss its rate over a link waits up to its time limit, while other jobs are running."""
+        """A job that would miss its rate over a link waits for a bounded time, while other jobs are running."""
         now, space, claim = self.timeline.now, self.space, self.space.claims.get(site)
-        if claim and (space.is_idle(now) or now > claim.claimed_at + job.time_limit):
+        if claim and (space.is_idle(now) or now > claim.claimed_at + _MAX_LOCAL_WAIT_FRACTION * job.time_limit):
             return False
-        return 2 * size < space.get_input_capacity(site) and space.cache.is_site_writable(now, site)
+        return size < _MAX_LOCAL_FRACTION * space.get_input_capacity(site) and space.cache.is_site_writable(now, site)
 
-    def _has_avoidable_remote_start(self, proposal: Proposal) -> bool:
-        """A worker with a few files loses much of its time to the round trips of a remote first file."""
-        job_input, is_first = proposal.job_input, ~proposal.job_input.is_read_later
-        if is_first.all() or (proposal.sources[is_first] == self.index.site_bits[proposal.site]).all():
+    def _may_be_sparse(self, job: Job, site: str) -> bool:
+        is_unknown = self.costs.has_hard_disks(site) and not self.costs.get_measured_cost(job)
+        return is_unknown or self.costs.get_cost(job).disk_factor > _MAX_REMOTE_DISK_FACTOR
+
+    def _has_avoidable_remote_reads(self, proposal: Proposal) -> bool:
+        """A sparse reader needs all files locally, and a short job each worker's first file."""
+        job_input, job, site = proposal.job_input, proposal.job, proposal.site
+        is_remote, is_first = proposal.sources != self.index.site_bits[site], ~job_input.is_read_later
+        if (
+            is_remote.any()
+            and self._may_be_sparse(job, site)
+            and self._may_wait_for_local_space(job, site, job.total_size)
+        ):
+            return True
+        if is_first.all() or not is_remote[is_first].any():
             return False
-        round_trip = max(self.context.config.get_distance(proposal.site, source) for source in proposal.uses)
-        if round_trip < _MAX_ROUND_TRIP_FRACTION * self.runtimes.predict_runtime(proposal.job):
-            return False
-        return self._may_wait_for_local_space(proposal.job, proposal.site, job_input.sizes[is_first].sum())
+        round_trip = max(self.context.config.get_distance(site, source) for source in proposal.uses)
+        is_short = round_trip > _MAX_ROUND_TRIP_FRACTION * self.runtimes.predict_runtime(job)
+        return is_short and self._may_wait_for_local_space(job, site, 2 * job_input.sizes[is_first].sum())
 
     def _try_remote_start(self, job_input: JobInput, site: str, is_stalled: bool = False) -> Decision | None:
         get_free_amount = partial(self.timeline.get_free_amount, job_input.job.job_id)
         proposal = self.proposer.propose_reads(job_input, site, get_free_amount)
-        if not proposal or (not is_stalled and self._has_avoidable_remote_start(proposal)):
+        if not proposal or (not is_stalled and self._has_avoidable_remote_reads(proposal)):
             return None
         return decision if (decision := self._decide_start(proposal)).action is Action.START else None
 
@@ -227,10 +242,12 @@ class Decider:
             if decision.reason and decision.reason.code is Wait.SLOTS:
                 return decision
         last_allowances = self._list_last_allowances(plan.job, plan.site, urgency)
-        staging = self.proposer.propose_staging(
-            now, job_input, plan.site, self.timeline.capacities.__getitem__, *last_allowances
-        )
-        if staging is None or self._has_avoidable_remote_start(staging.proposal):
+        propose_staging = partial(self.proposer.propose_staging, now, job_input, plan.site)
+        staging = propose_staging(self.timeline.capacities.__getitem__, *last_allowances)
+        if staging and self._has_avoidable_remote_reads(staging.proposal):
+            # Without links, it may evict the retained files that it otherwise spares.
+            staging = propose_staging(lambda key: self.timeline.capacities[key] * (key.kind is not Wait.LINK))
+        if staging is None:
             demand = self._compute_start_demand(plan)
             if any(amount > self.timeline.capacities[resource] for resource, amount in demand.items()):
                 return self._build_wait(plan, self.timeline.find_obstacle(0, 0, demand))
@@ -245,8 +262,8 @@ class Decider:
         """A ready task on a busy link would limit the width of the whole job, and a sparse one may miss its rate."""
         job = window.job
         if resource.kind is Wait.LINK:
-            is_sparse = self.costs.get_cost(job).disk_factor > _MAX_REMOTE_DISK_FACTOR
-            if is_sparse and self._may_wait_for_local_space(job, window.site, job.total_size / count_tasks(job)):
+            is_sparse = self._may_be_sparse(job, window.site)
+            if is_sparse and self._may_wait_for_local_space(job, window.site, 2 * job.total_size / count_tasks(job)):
                 return 0
             if must_be_free:
                 return self.timeline.get_free_amount(job.job_id, resource)
@@ -275,8 +292,13 @@ class Decider:
         may_recall = needs_prefetch and not obstacle and self.gate.may_request_all(job_input, is_cold)
         is_unreachable = (index.sealed[job_input.file_ids] > 0) & (index.get_reachable(job_input.file_ids) == 0)
         is_eligible = is_needed & ~is_unreachable & (~is_cold | may_recall | job_input.is_secondary & (not obstacle))
-        window = self.proposer.trim_window(now, window, is_needed, self.timeline.capacities)
-        staging = self.proposer.extend_window(now, window, is_eligible, partial(self._get_task_capacity, window, True))
+        get_capacity: Callable[[Resource], float] = partial(self._get_task_capacity, window, True)
+        # A task that may be running keeps its source.
+        is_running = (booking := self.table.bookings.get(job.job_id)) and booking.widths and booking.held_worker_count
+        window = self.proposer.trim_window(
+            now, window, is_needed, self.timeline.capacities.__getitem__ if is_running else get_capacity
+        )
+        staging = self.proposer.extend_window(now, window, is_eligible, get_capacity)
         if not staging.proposal.uses:
             get_capacity = partial(self._get_task_capacity, window, False)
             allowances = self._list_last_allowances(job, window.site, urgency)

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from costage.broker.admission.calendars import Demand, Resource
+from costage.broker.admission.calendars import Resource
 from costage.broker.admission.costs import CostModel
 from costage.broker.admission.placement import TASKS_PER_WORKER, Placer, get_source_capacity
 from costage.broker.admission.space import SpacePlanner
@@ -88,14 +88,14 @@ class Proposer:
                     return Staging(proposal, allowance)
         return None
 
-    def trim_window(self, now: float, window: Proposal, is_needed: Booleans, capacities: Demand) -> Proposal:
+    def trim_window(
+        self, now: float, window: Proposal, is_needed: Booleans, get_capacity: Callable[[Resource], float]
+    ) -> Proposal:
         """Drop the tasks that have exited, and those with a file that its source will not get or cannot serve."""
         job_input, held = window.job_input, self._find_held_replicas(now, window.job_input.file_ids)
         held = np.where(held, held, self._index.sealed[job_input.file_ids])
         held &= self._index.build_mask(
-            site
-            for site in window.uses
-            if get_source_capacity(capacities.__getitem__, site, window.site) >= window.job.rate
+            site for site in window.uses if get_source_capacity(get_capacity, site, window.site) >= window.job.rate
         )
         return self.select_tasks(window, is_needed & (held & window.sources > 0))
 
