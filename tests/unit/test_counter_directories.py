@@ -21,7 +21,10 @@ def root(tmp_path, monkeypatch):
 def test_worker_removes_its_directory_when_the_reservation_ends(root):
     monitor = ReservationMonitor(
         MagicMock(
-            job_id=1, token="token", penalty_deadlines={}, **{"call.side_effect": ReservationRevokedError("ended")}
+            job_id=1,
+            token="e30.e30.",
+            penalty_deadlines={},
+            **{"call.side_effect": ReservationRevokedError("ended")},
         )
     )
     wait_until(lambda: monitor.is_stopped and not os.listdir(root))

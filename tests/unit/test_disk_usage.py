@@ -1,6 +1,7 @@
 """The agent's sums of the block servers' measurements."""
 
 import pytest
+from msgspec.structs import replace
 
 from costage.agent.storage.usage import UsageTracker
 from costage.model.jobs import JobPlan
@@ -30,6 +31,7 @@ def test_sums_over_the_servers_limit_only_the_jobs_above_their_booking():
     assert tracker.disk_loads == {1: DiskLoad(1.0, 100e6), 2: DiskLoad(1.5, 50e6), 3: DiskLoad(0.0, 200e6)}
     assert tracker.writing_disk_count == pytest.approx(0.25)
     assert limits == JobLimits(disk_counts={2: 1.0}, rates={3: 100e6})
+    assert not tracker.start_round(109.9, {3: replace(PLANS[3], link_factor=2.0)}).rates
     for now in range(110, 116):
         limits = tracker.start_round(now, PLANS)
         tracker.record_status(build_status(110), build_status(110))

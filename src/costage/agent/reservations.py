@@ -112,5 +112,6 @@ class Reservations:
         job = self.find_job(identity)
         if job is None or not (rate := self.build_reservation(job).rate):
             return Claims(identity.user, expires_at)
-        order = self._state.job_plans[job.job_id].admission_order
-        return Claims(identity.user, expires_at, RequestClass.RESERVED_READ, job.job_id, order, rate * job.worker_count)
+        plan = self._state.job_plans[job.job_id]
+        order, total_rate = plan.admission_order, rate * job.worker_count * plan.link_factor
+        return Claims(identity.user, expires_at, RequestClass.RESERVED_READ, job.job_id, order, total_rate)

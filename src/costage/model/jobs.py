@@ -158,6 +158,8 @@ class JobPlan(Record, frozen=True):
     attempt: int = 0
     disk_counts: dict[str, float] = msgspec.field(default_factory=dict)
     """The booked disk busy seconds a second, for each source site with hard disks."""
+    link_factor: float = 1.0
+    """The bytes that servers reserve for each byte of `source_rates`: gaps, page padding and parity operands too."""
 
 
 class TaskGrant(Record, frozen=True):

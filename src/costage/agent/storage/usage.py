@@ -68,6 +68,6 @@ class UsageTracker:
             load, plan = loads[job_id], plans[job_id]
             if 0 < (disk_count := plan.disk_counts.get(self._site, 0)) < load.disk_count / _TOLERANCE:
                 limits.disk_counts[job_id] = disk_count
-            if 0 < (rate := sum(plan.source_rates.values())) < load.sent_rate / _TOLERANCE:
+            if 0 < (rate := plan.link_factor * sum(plan.source_rates.values())) < load.sent_rate / _TOLERANCE:
                 limits.rates[job_id] = rate
         return limits

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from costage.broker.admission.calendars import Demand
+from costage.broker.admission.calendars import Demand, Resource
 from costage.broker.admission.costs import CostModel
 from costage.broker.admission.decisions import Action, Decision
 from costage.broker.admission.proposer import Staging
@@ -18,15 +18,15 @@ from costage.broker.jobs.lifecycle import JobLifecycle
 from costage.broker.jobs.reasons import Wait
 from costage.broker.tape.quotas import RecallQuotas
 from costage.model.config import ClusterConfig
-from costage.model.jobs import Notice, NoticeKind
+from costage.model.jobs import Job, JobPlan, Notice, NoticeKind
 from costage.model.units import format_rate
 
 _STOP_LATENCY = 3.0
 """The time for a stop to reach the agent and for its report to return, on top of the grace period."""
 _DEADLINE_SLACK = 2.0
 """A start deadline allows staging to take this many staging times longer than estimated."""
-_DISK_MARGIN = 1.15
-"""A changed plan makes all of the job's clients locate their files again, so its disk time has this tolerance."""
+_PLAN_MARGIN = 1.15
+"""A changed plan makes all of the job's clients locate their files again, so its costs have this tolerance."""
 _MIN_DISK_FRACTION = 0.25
 """The part of its demand that a job gets although the other plans, with their tolerance, hold all disks."""
 
@@ -112,14 +112,26 @@ class Booker:
         old_counts = booking.plan.disk_counts
         if any(not count <= old_counts.get(site, 0) <= 2 * count for site, count in disk_counts.items()):
             old_counts = {site: self._limit_disk_count(booking, site, count) for site, count in disk_counts.items()}
-        table.commit_plan(
-            booking, replace(booking.plan, remote_sources=remote_sources, source_rates=rates, disk_counts=old_counts)
-        )
+        plan = replace(booking.plan, remote_sources=remote_sources, source_rates=rates, disk_counts=old_counts)
+        table.commit_plan(booking, replace(plan, link_factor=self._choose_link_factor(booking.job, plan)))
         if self.space.find_stalled_files(proposal).any() and not self.lifecycle.is_stopping(booking):
             is_cold = index.find_cold_files(job_input.file_ids)
             self.space.request_replicas(self.timeline.now, proposal, staging.allowance)
             size = int(job_input.sizes[is_cold & ~index.find_cold_files(job_input.file_ids)].sum())
             self.quotas.charge_recall(self.timeline.now, proposal.job.user, size)
+
+    def _choose_link_factor(self, job: Job, plan: JobPlan) -> float:
+        """It follows the job's traffic, but grows only into the link capacity that no other job has booked."""
+        factor = self.costs.get_link_allowance(job)
+        if factor <= plan.link_factor <= 2 * factor:
+            return plan.link_factor
+        limits = (
+            self.timeline.get_free_amount(job.job_id, Resource(Wait.LINK, source, plan.site)) / rate
+            for source, rate in plan.source_rates.items()
+            if source != plan.site
+        )
+        limit = min(limits, default=math.inf)
+        return min(_PLAN_MARGIN * factor, limit if limit > _PLAN_MARGIN * plan.link_factor else plan.link_factor)
 
     def _limit_disk_count(self, booking: Booking, site: str, disk_count: float) -> float:
         """Servers reserve what the plan says, so a job that turns out to be costly must not take another's time."""
@@ -127,7 +139,7 @@ class Booker:
             booking.job.job_id, site, self.lifecycle.table.bookings.values()
         )
         return min(
-            _DISK_MARGIN * disk_count,
+            _PLAN_MARGIN * disk_count,
             max(spare_count, booking.plan.disk_counts.get(site, 0), _MIN_DISK_FRACTION * disk_count),
         )
 

@@ -22,7 +22,7 @@ _MIN_AVERAGING_TIME, _MAX_AVERAGING_TIME = 1.75, 8.0
 """From the first reported read. Early samples decay fast, because workers then also fill their read-ahead."""
 _RISE_WEIGHT, _FALL_WEIGHT = 1.5, 0.5
 """The weight, in the mean of similar jobs, of one that runs for its whole time limit."""
-_UNMEASURED_DISK_FACTOR = 4.0
+_UNMEASURED_FACTOR = 4.0
 """That of a scan of a quarter of each file. A job that has just started is booked at no less, which staggers starts."""
 _MAX_HISTORY_LENGTH = 20_000
 _SAVED_TOLERANCE = 0.1
@@ -88,6 +88,10 @@ class CostModel:
         costs = [self._costs[key] for key in _list_keys(job) if key in self._costs] or [ReadCost()]
         # Booking too much delays a start until the first measurement, but booking too little starves a job.
         return ReadCost(*map(max, zip(*costs[:2], strict=True)))
+
+    def get_link_allowance(self, job: Job) -> float:
+        """Return the bytes that servers should reserve for each byte that the job reads."""
+        return max(self.get_cost(job).link_factor, 1 if self.get_measured_cost(job) else _UNMEASURED_FACTOR)
 
     def measure_job(self, now: float, booking: Booking, read_size: int | None) -> None:
         """`read_size` is None for workers without a supervisor, which are taken to need all that they receive."""
@@ -202,6 +206,6 @@ class CostModel:
                     if run_time is None:
                         disk_count = self._compute_start_count(job, source, disk_count)
                     elif run_time < _MAX_AVERAGING_TIME:
-                        disk_count *= max(_UNMEASURED_DISK_FACTOR / self.get_cost(job).disk_factor, 1)
+                        disk_count *= max(_UNMEASURED_FACTOR / self.get_cost(job).disk_factor, 1)
                 demand[Resource(Wait.DISK_TIME, source)] = min(disk_count, forecast.forecast_disk_count(source))
         return demand
