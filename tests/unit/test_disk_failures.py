@@ -85,3 +85,10 @@ def test_unreadable_inode_counts_as_a_lost_piece_and_is_replaced(store, monkeypa
         assert store.describe_piece(KEY) is None
         write_piece(store, KEY)
     assert store.describe_piece(KEY).block_numbers == [0]
+
+
+def test_failed_disk_is_noticed_by_its_first_read_without_a_scan_of_the_piece(store, monkeypatch):
+    reads = []
+    inject_error(monkeypatch, "pread", errno.EIO, lambda *arguments: not reads.append(arguments))
+    assert store.verify_piece(KEY) == []
+    assert "EIO" in store.read_error and len(reads) < 10

@@ -208,7 +208,7 @@ class PieceStore:
         with contextlib.suppress(BlockMissingError), self._guard_write(write), self._lock_piece(key):
             piece = self._load_piece(key)
             if piece.has_quarantined_space():
-                piece.scan_blocks()
+                piece.scan_blocks(is_disk_readable=self._probe_reads())
                 if piece.has_read_error:
                     return
             if kept_numbers := sorted(piece.blocks.keys() - block_numbers, key=piece.blocks.__getitem__):
@@ -239,7 +239,7 @@ class PieceStore:
         with self._lock_piece(key), contextlib.suppress(BlockMissingError):
             piece = self._load_piece(key)
             indexed_blocks = piece.blocks
-            piece.scan_blocks()
+            piece.scan_blocks(is_disk_readable=self._probe_reads())
             if piece.blocks != indexed_blocks:
                 numbers = sorted(indexed_blocks.keys() - piece.blocks.keys())
                 logger.warning("piece %s: quarantined %d blocks, starting with %s", key, len(numbers), numbers[:10])
@@ -424,7 +424,7 @@ class PieceStore:
         try:
             piece = PieceFile(self._get_piece_path(key), key)
             if not piece.load_index():
-                piece.scan_blocks()
+                piece.scan_blocks(is_disk_readable=self._probe_reads())
                 logger.warning("piece %s: rebuilt a corrupt index, with %d intact blocks", key, len(piece.blocks))
                 self._save_scanned_index(piece)
                 self._update_piece(key, piece.get_size())
