@@ -46,6 +46,8 @@ class SiteRun(contextlib.ExitStack):
         self._processes: dict[str, subprocess.Popen] = {}
         self._directory = Path(self._services["agent"].data_directory)
         self._barrier_numbers = itertools.count()
+        # Supervisors outlive their agent, and end without their job directories.
+        self.callback(shutil.rmtree, self._directory / "jobs", ignore_errors=True)
         self.callback(self._kill_services, *self._services)
 
     def _start_services(self, *roles: str) -> None:
@@ -151,10 +153,13 @@ class SiteRun(contextlib.ExitStack):
             load = max(self.gather_values([each.cpu_percent() for each in members]))
             memory = max(self.gather_values([get_peak_memory(each.pid) for each in members]))
             print(f"busiest {role}: {load:.0f}% of a core, peak memory {format_size(memory)}", flush=True)
-        is_client = self._site == SITES[-1]
+
+    def measure_admissions(self, description: str, backlog_count: int = 0) -> None:
+        if is_client := self._site == SITES[-1]:
+            self._run_client(clients.submit_backlog, self._scale, self._site, backlog_count)
         intervals = self._run_client(clients.time_admissions, self._scale, self._site, 10) if is_client else []
         durations = self.gather_values([end - start for start, end in intervals])
-        print_durations("submission to running, behind the full queue", durations)
+        print_durations(f"submission to running, {description}", durations)
 
     def measure_failover(self) -> None:
         roles = ["broker"] if self._site == find_leader_site(self._config) else []
@@ -189,9 +194,12 @@ def main() -> None:
         run.start_workers()
         durations = run.submit_burst()
         run.measure_steady_state(arguments.duration)
+        run.measure_admissions("behind the full queue")
         for _ in range(arguments.failovers):
             run.measure_failover()
             time.sleep(arguments.duration)
+        if arguments.backlog:
+            run.measure_admissions(f"behind {arguments.backlog} more jobs of one user", arguments.backlog)
     print(f"p99 acknowledgement of {len(durations)} submissions: {np.percentile(durations, 99):.3f} s")
 
 

@@ -110,6 +110,10 @@ class ScaleRun:
         print_durations("acknowledgement of a submission in the burst", durations)
         return durations
 
+    def measure_backlog(self, count: int) -> None:
+        self._run_client(SITES[-1], clients.submit_backlog, self._scale, SITES[-1], count)
+        self.measure_admissions(f"behind {count} more jobs of one user")
+
     def measure_steady_state(self, duration: float) -> None:
         site = self._find_leader_site()
         processes = {each: psutil.Process(each.pid) for each in self._testbed.list_processes() if each.pid}
@@ -168,6 +172,8 @@ def main() -> None:
         for _ in range(arguments.failovers):
             run.measure_failover()
             time.sleep(arguments.duration)
+        if arguments.backlog:
+            run.measure_backlog(arguments.backlog)
     print(f"p99 acknowledgement of {len(durations)} submissions: {np.percentile(durations, 99):.3f} s")
 
 

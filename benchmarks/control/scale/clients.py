@@ -11,9 +11,18 @@ from pathlib import Path
 
 import aiohttp
 import uvloop
+from msgspec.structs import replace
 
 from benchmarks.control.catalog_import import FILES_PER_DATASET, describe_file, get_dataset_path
-from benchmarks.control.scale.initial_state import SITES, WORKER_RATE, WORKERS_PER_JOB, Scale, get_cache_site
+from benchmarks.control.scale.initial_state import (
+    SITES,
+    USER_COUNT,
+    WORKER_RATE,
+    WORKERS_PER_JOB,
+    Scale,
+    get_cache_site,
+)
+from benchmarks.control.scale.supervisor import MEAN_TASK_DURATION
 from costage.model.config import ClusterConfig
 from costage.model.errors import SupersededError, UnavailableError
 from costage.model.identity import Identity
@@ -36,8 +45,8 @@ class AgentClient:
         connector = aiohttp.TCPConnector(ssl=create_client_context(config.security_directory), limit=0)
         self.session = aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout(total=120))
 
-    def issue_token(self, user: str) -> str:
-        return self._issuer.issue_token(Identity(user), 86400)
+    def issue_token(self, user: str, job_id: int | None = None) -> str:
+        return self._issuer.issue_token(Identity(user, job_id=job_id), 86400)
 
     async def call(self, site: str, request: rpc_base.Request[rpc_base.ReplyT], token: str) -> rpc_base.ReplyT:
         url = f"https://{self._addresses[site]}{rpc_base.PATH_PREFIX}{type(request).__name__}"
@@ -50,13 +59,19 @@ class AgentClient:
                     return rpc_base.decode_reply(request, response.status, await response.read())
             await asyncio.sleep(0.1)
 
-    async def submit_job(self, site: str, token: str, dataset_index: int, worker_count: int) -> job_api.JobView:
+    async def submit_job(
+        self, site: str, token: str, dataset_index: int, worker_count: int, has_tasks: bool = False
+    ) -> job_api.JobView:
         dataset = (get_dataset_path(dataset_index),)
         spec = JobSpec(dataset, (), JobKind.RESERVE, site, worker_count, WORKER_RATE, time_limit=7200.0)
+        if has_tasks:
+            spec = replace(spec, kind=JobKind.COMPUTE, command=("analysis",), working_directory="/", files_per_task=1)
         return await self.call(site, job_api.SubmitJob(spec, site), token)
 
-    async def start_job(self, site: str, token: str, dataset_index: int, worker_count: int) -> job_api.JobView:
-        job = await self.submit_job(site, token, dataset_index, worker_count)
+    async def start_job(
+        self, site: str, token: str, dataset_index: int, worker_count: int, has_tasks: bool = False
+    ) -> job_api.JobView:
+        job = await self.submit_job(site, token, dataset_index, worker_count, has_tasks)
         while job.state is not JobState.RUNNING:
             assert not job.state.is_final, job
             job = await self.call(site, job_api.GetJob(str(job.id), 1.0, job.state), token)
@@ -130,19 +145,22 @@ async def run_workers(client: AgentClient, scale: Scale, site: str, result_path:
         if len(durations) == scale.site_job_count * WORKERS_PER_JOB:
             result_path.with_suffix(".new").write_bytes(pickle.dumps(durations))
             result_path.with_suffix(".new").rename(result_path)
-        version = -1
+        version, next_lookup_time = -1, time.monotonic() + random.uniform(0, MEAN_TASK_DURATION)
         while True:
             reservation = await client.call(site, worker_api.WatchReservation(version, 10.0), token)
             assert not reservation.notices, reservation
             if version not in (-1, reservation.version):
                 await client.call(site, request, token)
+            if scale.has_tasks and time.monotonic() > next_lookup_time:
+                await client.call(site, user_api.LocateFiles([random.choice(request.paths)], site), token)
+                next_lookup_time += MEAN_TASK_DURATION
             version = reservation.version
 
     async with asyncio.TaskGroup() as tasks:
         for dataset_index in random.Random(site).sample(list_cached_datasets(scale, site), scale.site_job_count):
-            token = client.issue_token(f"user{dataset_index}")
-            job = await client.start_job(site, token, dataset_index, WORKERS_PER_JOB)
-            job_token = await client.call(site, worker_api.IssueJobToken(job.id), token)
+            token = client.issue_token(user := f"user{USER_COUNT - 1 - dataset_index // 5 % (USER_COUNT // 2)}")
+            job = await client.start_job(site, token, dataset_index, WORKERS_PER_JOB, scale.has_tasks)
+            job_token = client.issue_token(user, job.id)
             for worker_index in range(WORKERS_PER_JOB):
                 tasks.create_task(run_worker(job_token, dataset_index, worker_index))
 
@@ -152,18 +170,33 @@ async def submit_burst(client: AgentClient, scale: Scale) -> list[float]:
     generator, count = random.Random(1), scale.queued_job_count
     ranking = generator.sample(range(0, 5 * (scale.cached_dataset_count - 1), 5), scale.cached_dataset_count - 1)
     datasets = generator.choices(ranking, [1 / rank**0.8 for rank in range(1, len(ranking) + 1)], k=count)
-    tokens = [client.issue_token(f"burst{generator.randrange(count // 5 + 1)}") for _ in range(count)]
+    tokens = [
+        client.issue_token(f"user{1 + generator.randrange(min(count // 5 + 1, USER_COUNT // 2))}") for _ in range(count)
+    ]
 
     async def submit_job(index: int) -> float:
         due_at = started_at + index * BURST_DURATION / count
         await asyncio.sleep(due_at - time.monotonic())
         dataset_index = datasets[index] + (index % round(1 / COLD_FRACTION) == 0)
-        job = await client.submit_job(get_cache_site(dataset_index), tokens[index], dataset_index, WORKERS_PER_JOB)
+        job = await client.submit_job(
+            get_cache_site(dataset_index), tokens[index], dataset_index, WORKERS_PER_JOB, scale.has_tasks
+        )
         assert job.file_count == FILES_PER_DATASET
         return time.monotonic() - due_at
 
     started_at = time.monotonic()
     return await asyncio.gather(*map(submit_job, range(count)))
+
+
+async def submit_backlog(client: AgentClient, scale: Scale, site: str, count: int) -> None:
+    """Queue `count` jobs of one user at `site`."""
+    token, semaphore = client.issue_token("user0"), asyncio.Semaphore(50)
+
+    async def submit_job(dataset_index: int) -> None:
+        async with semaphore:
+            await client.submit_job(site, token, dataset_index, WORKERS_PER_JOB, scale.has_tasks)
+
+    await asyncio.gather(*map(submit_job, random.choices(list_cached_datasets(scale, site), k=count)))
 
 
 async def time_status_requests(client: AgentClient, site: str, duration: float) -> list[float]:

@@ -11,7 +11,6 @@ import msgspec
 import numpy as np
 import uvloop
 
-from costage.agent.storage.replica_index import ServerCells
 from costage.model.config import ClusterConfig, split_address
 from costage.model.errors import UnavailableError
 from costage.model.records import Server
@@ -47,7 +46,6 @@ class SiteEmulator:
         self._content_ids = self._rows["content_id"].astype(np.int64)
         self._copied: dict[PieceKey, tuple[int, int]] = {}
         self._deleted: defaultdict[str, set[PieceKey]] = defaultdict(set)
-        self._cells: dict[tuple[str, int], ServerCells] = {}
 
     def _find_file(self, key: PieceKey) -> tuple[int, int] | None:
         """Return the layout id and the size."""
@@ -61,9 +59,8 @@ class SiteEmulator:
         pieces = []
         for key in keys:
             if key not in self._deleted[name] and (file := self._find_file(key)):
-                if (name, file[0]) not in self._cells:
-                    self._cells[name, file[0]] = ServerCells(self._layouts[file[0]], name)
-                if numbers := self._cells[name, file[0]].list_blocks(key.content_id, file[1]):
+                layout_id, size = file
+                if numbers := self._layouts[layout_id].list_piece_blocks(key.content_id, size, name):
                     pieces.append(block_admin.PieceInfo(key, sorted(numbers), len(numbers) * BLOCK_SIZE, b""))
         return pieces
 
@@ -91,6 +88,8 @@ class SiteEmulator:
                 }
             case block_admin.ListInventory():
                 return await self._list_inventory(server.name, request.after_key)
+            case block_admin.ListTombstones():
+                return []
             case block_admin.DescribePieces():
                 return self._describe_pieces(server.name, request.keys)
             case block_admin.DeletePieces():
@@ -137,6 +136,8 @@ class SiteEmulator:
                         body = await reader.readexactly(length)
                         if operation == block.Operation.MANAGE:
                             tasks.create_task(answer_request(request_id, body))
+                        elif operation == block.Operation.PING:
+                            send_reply(request_id, b"")
         except* (EOFError, OSError):
             pass
         finally:

@@ -21,7 +21,7 @@ from costage.model.placement import ServerIndex
 from costage.model.records import FileInfo, Removal, Replica, ReplicaState, Server
 from costage.model.segments import CatalogSegment, Segment
 from costage.model.state import ClusterState
-from costage.model.striping.domains import MAX_SERVER_COUNT, build_layout
+from costage.model.striping.domains import build_layout, divide_servers
 from costage.store.catalog import Catalog, open_catalog, remove_database
 from costage.store.codec import encode_value
 from costage.store.etcd import EtcdClient
@@ -33,6 +33,7 @@ from costage.store.segment_store import SegmentStore, compute_segment_id
 SITES = tuple(f"site{index}" for index in range(8))
 WORKERS_PER_JOB = 40
 WORKER_RATE = 50e6
+USER_COUNT = 600
 _MEAN_OUTPUT_SIZE = 11e6
 _FIRST_PORT = 7200
 _CONTENT_IDS_OFFSET = 21 * 2 * FILES_PER_PAGE
@@ -47,6 +48,7 @@ class Scale(msgspec.Struct, frozen=True):
     site_job_count: int
     queued_job_count: int
     drive_count: int
+    has_tasks: bool = False
 
 
 def compute_scale(fraction: float) -> Scale:
@@ -60,19 +62,20 @@ def get_cache_site(dataset_index: int) -> str:
 
 
 def add_servers(state: ClusterState, scale: Scale, hosts: list[str], output_count: int = 0) -> None:
-    """The servers are 93% full, and their bandwidth admits exactly `site_job_count` jobs at each site."""
+    """The servers are 93% full, and their disk time admits exactly `site_job_count` jobs at each site."""
     cached_size = -(-scale.cached_dataset_count // len(SITES)) * FILES_PER_DATASET * MEAN_FILE_SIZE
     capacity = int(
-        (cached_size + 2 * output_count * _MEAN_OUTPUT_SIZE / len(SITES)) * 9 / 8 / 0.93 / scale.site_server_count
+        (cached_size + 2 * output_count * _MEAN_OUTPUT_SIZE / len(SITES)) * 10 / 8 / 0.93 / scale.site_server_count
     )
-    rate = (scale.site_job_count + 0.5) * WORKERS_PER_JOB * WORKER_RATE / 0.9 / scale.site_server_count
+    # Admission keeps one host of a site in reserve, and each server is a host.
+    rate = (scale.site_job_count + 0.9) * WORKERS_PER_JOB * WORKER_RATE / 0.9 / max(scale.site_server_count - 1, 1)
     for site, host in zip(SITES, hosts, strict=True):
         names = [f"emulated-{site}-{index}" for index in range(scale.site_server_count)]
         for index, name in enumerate(names):
-            state.apply(Server(name, site, f"{host}:{_FIRST_PORT + index}", capacity, rate, name, inventory_id=name))
-        group_count = -(-len(names) // MAX_SERVER_COUNT)
-        for index in range(group_count):
-            state.apply(build_layout(state.next_layout_id, site, dict.fromkeys(names[index::group_count], capacity)))
+            address = f"{host}:{_FIRST_PORT + index}"
+            state.apply(Server(name, site, address, capacity, rate, name, inventory_id=name, host=name))
+        for capacities in divide_servers(dict.fromkeys(names, capacity), {}):
+            state.apply(build_layout(state.next_layout_id, site, capacities))
 
 
 class ReplicaSeeder:
