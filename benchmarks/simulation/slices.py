@@ -10,6 +10,7 @@ from typing import ClassVar
 from benchmarks.goodput.report import get_percentile
 from benchmarks.goodput.workload import File
 from benchmarks.simulation.cluster_model import ClusterModel, build_model_config
+from costage.broker.core_runner import run_timed_tick
 from costage.model.jobs import JobSpec
 from costage.testbed.topology import LinkConditions, Server, Site, Tape, Topology
 
@@ -24,7 +25,8 @@ class TimedModel(ClusterModel):
 
     def run_tick(self) -> None:
         start_time = time.thread_time()
-        super().run_tick()
+        run_timed_tick(self.core, self.now)
+        self.core.take_changes()
         self.tick_times.append(time.thread_time() - start_time)
 
 

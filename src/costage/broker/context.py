@@ -63,6 +63,8 @@ class BrokerContext:
         """By the id of a requeued job, the last path that was searched for the files of earlier attempts."""
         self.changes: list[Change] = []
         self.record_output_deletion: Callable[[Output, str], None] = lambda output, cause: None
+        self.is_tick_overdue: Callable[[], bool] = lambda: False
+        """Whether the present tick has used up its CPU time. A simulation has no such clock, and counts work only."""
         self.is_read_only = False
         self.unsaved_environments: dict[bytes, bytes] = {}
         """The etcd entries to commit with `changes`."""

@@ -25,6 +25,8 @@ from costage.store.log_writer import LogWriter
 TICK_INTERVAL = 0.1
 BUSY_TICK_FRACTION = 0.15
 """The share of the time that ticks may take during a burst of requests."""
+TICK_CPU_TIME = 0.02
+"""After this time a tick starts no further step. One step can take as long again."""
 SLICE_INTERVAL = 0.01
 """The time for requests between two slices of one planning round."""
 IDLE_COMMIT_INTERVAL = 10.0
@@ -32,6 +34,12 @@ IDLE_COMMIT_INTERVAL = 10.0
 MAX_POLL_TIMEOUT = 60.0
 
 _logger = logging.getLogger(__name__)
+
+
+def run_timed_tick(core: BrokerCore, now: float) -> None:
+    deadline = time.thread_time() + TICK_CPU_TIME
+    core.context.is_tick_overdue = lambda: time.thread_time() > deadline
+    core.handle_tick(now)
 
 
 class CoreRunner:
@@ -170,7 +178,7 @@ class CoreRunner:
             return
         try:
             self.require_leadership()
-            self.core.handle_tick(self.get_time())
+            run_timed_tick(self.core, self.get_time())
         except UnavailableError as error:
             _logger.debug("skipping a tick: %s", error)
         self._next_busy_tick_time = started_at + min((time.monotonic() - started_at) / BUSY_TICK_FRACTION, 1.0)

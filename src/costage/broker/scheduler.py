@@ -4,6 +4,7 @@ Requests, reports and the time go in, and changes of the control state come out.
 """
 
 import contextlib
+import itertools
 import math
 from collections.abc import Callable, Iterator
 from functools import partial
@@ -27,18 +28,18 @@ from costage.broker.admission.timeline import Timeline
 from costage.broker.cache.eviction import EvictionOrder
 from costage.broker.cache.space import CacheSpace
 from costage.broker.cache.staging import Stager
-from costage.broker.context import Handlers
+from costage.broker.context import SILENCE_TIMEOUT, Handlers
 from costage.broker.indexes import StateIndexes
 from costage.broker.jobs.bookings import Booking, BookingTable
 from costage.broker.jobs.inputs import JobInput
 from costage.broker.jobs.lifecycle import JobLifecycle
 from costage.broker.jobs.reasons import Assessment, Reason, Wait
-from costage.broker.jobs.requests import JobRequests
+from costage.broker.jobs.requests import LONG_QUEUE_JOB_COUNT, JobRequests
 from costage.broker.tape.dispatch import RecallDispatcher
 from costage.broker.tape.quotas import RecallQuotas
 from costage.model.errors import JobRefusedError, UnavailableError
 from costage.model.identity import Identity
-from costage.model.jobs import STARVATION_CODE, JobPlan, JobState, JobStatus, Notice
+from costage.model.jobs import ANY_SITE, STARVATION_CODE, JobPlan, JobState, JobStatus, Notice
 from costage.model.records import Replica, Server
 from costage.model.state import Change
 from costage.protocol.mover_api import MoverReport
@@ -82,6 +83,8 @@ class Scheduler:
         self._active: tuple[PlanningRound, Iterator[float]] | None = None
         self._complete_round: PlanningRound | None = None
         self._plan_times: dict[int, float] = {}
+        self._backfill_ids: dict[int, None] = {}
+        """New jobs that can start at once, and need not wait until a round over a long queue reaches them."""
         self._next_round_time = self._next_staging_time = self._rest_end_time = self._round_start_time = now
         self._next_search_time = now
         context.state.observers.append(self._observe_change)
@@ -90,7 +93,7 @@ class Scheduler:
     @property
     def is_planning(self) -> bool:
         """Whether work waits for the next tick."""
-        return self._active is not None or self.stager.is_busy
+        return self._active is not None or self.stager.is_busy or self._next_staging_time == math.inf
 
     def _call_handler(
         self, handler: Callable[[float, Identity, Any], Any], now: float, identity: Identity, request: Any
@@ -156,9 +159,8 @@ class Scheduler:
             estimator,
         )
         booker = Booker(context, index, lifecycle, self._space, self._quotas, self._costs, timeline)
-        planning_round = PlanningRound(decider, booker, self._supervisor, self._feasibility)
-        planning_round.enter_bookings()
-        return planning_round
+        queue_order = self._complete_round.queue_order if self._complete_round else None
+        return PlanningRound(decider, booker, self._supervisor, self._feasibility, queue_order)
 
     def get_total_rate(self, site: str, total_size: int) -> float:
         return self._feasibility.get_total_rate(site, total_size)
@@ -170,9 +172,28 @@ class Scheduler:
             raise JobRefusedError(f"job refused, as it can never fit: it {reason.text}")
 
     def preview_job(self, now: float, job_input: JobInput) -> Assessment:
-        planning_round = self._complete_round or self._create_round(now)
+        if not (planning_round := self._complete_round):
+            planning_round = self._create_round(now)
+            list(planning_round.iterate_booking_steps())
         planning_round.timeline.now = now
         return planning_round.preview_job(job_input)
+
+    def handle_submission(self, job_id: int, assessment: Assessment) -> None:
+        # A submission that waited for a new leader may arrive just before its agent's first report.
+        may_start = assessment.reason and assessment.reason.code in (Wait.STARTING, Wait.SITE_UNREACHABLE)
+        if may_start and len(self._lifecycle.queued_ids) + len(self._table.bookings) > LONG_QUEUE_JOB_COUNT:
+            self._backfill_ids[job_id], self._rest_end_time = None, 0.0
+
+    def _iterate_backfill_steps(self, now: float, planning_round: PlanningRound) -> Iterator[float]:
+        """The next slice starts again, and the round then skips the jobs that it has planned."""
+        for job_id in list(self._backfill_ids) if planning_round.can_backfill else ():
+            if job_id in self._lifecycle.queued_ids:
+                job = self._context.state.jobs[job_id]
+                is_new_term = now < self._context.started_at + SILENCE_TIMEOUT
+                if is_new_term and job.site not in (ANY_SITE, *self._context.agent_report_times):
+                    continue
+                yield from planning_round.iterate_backfill_steps(job)
+            del self._backfill_ids[job_id]
 
     def handle_tick(self, now: float) -> None:
         # Every step is level-triggered, so the next tick repeats one that a loading catalog interrupts.
@@ -180,17 +201,21 @@ class Scheduler:
             self._table.load_plans()
             self._release_pins()
             self._requests.dependencies.handle_tick(now)
-            if not self._active or now >= self._next_staging_time:
+            if now >= self._next_staging_time or (not self._active and self._next_staging_time < math.inf):
                 self.cache.order.scan_chunk(now)
                 self.stager.handle_tick(now, is_idle=self._space.is_idle(now))
                 self._prefetcher.feed_drives(now)
                 self._next_staging_time = math.inf  # Until a slice has run.
-                if self._active:
+                if self._active or self._context.is_tick_overdue():
                     return
+            self._next_staging_time = min(self._next_staging_time, now + STAGING_INTERVAL * (not self.stager.is_busy))
             is_round_due = now >= max(self._next_round_time, self._rest_end_time)
             if not self._active and (not is_round_due or now >= self._next_search_time):
                 self._next_search_time = now + PLANNING_INTERVAL / 2
                 self._prefetcher.improve_plan(now)
+                if is_round_due and self._context.is_tick_overdue():
+                    self._next_search_time = math.inf  # Until the round has started.
+                    return
             if not self._active and is_round_due:
                 self._start_round(now)
             self._run_slice(now)
@@ -201,6 +226,7 @@ class Scheduler:
 
     def _start_round(self, now: float) -> None:
         self._round_start_time, self._next_round_time = now, now + PLANNING_INTERVAL
+        self._next_search_time = min(self._next_search_time, now + PLANNING_INTERVAL / 2)
         self._dispatcher.expire_records(now)
         self._tape.measure_progress(now)
         self._quotas.remove_expired_charges(now)
@@ -220,12 +246,11 @@ class Scheduler:
     def _run_slice(self, now: float) -> None:
         if not self._active:
             return
-        self._next_staging_time = min(self._next_staging_time, now + STAGING_INTERVAL * (not self.stager.is_busy))
         # A step that raises ends its round.
         (planning_round, steps), self._active = self._active, None
         planning_round.timeline.now, work = now, -self.cache.work
-        for step_work in steps:
-            if (work := work + step_work) + self.cache.work >= SLICE_WORK:
+        for step_work in itertools.chain(self._iterate_backfill_steps(now, planning_round), steps):
+            if (work := work + step_work) + self.cache.work >= SLICE_WORK or self._context.is_tick_overdue():
                 self._active = planning_round, steps
                 return
         # Rounds over a large cluster leave at least as much time to requests.

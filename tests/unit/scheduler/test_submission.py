@@ -112,6 +112,35 @@ def test_new_job_backfills_without_waiting_for_a_round_over_a_long_queue(create_
     assert [model.get_job(job_id).state for job_id in (long_id, short_id)] == ["queued", "running"]
 
 
+@pytest.mark.parametrize("elapsed_tick_count", [0, 3, 100, 215])
+def test_new_job_backfills_at_any_step_of_a_round_and_delays_no_earlier_job(create_model, elapsed_tick_count):
+    model = create_model({"a": 20})
+    model.run_job("/data/a", kind=JobKind.STAGE)
+    model.wait_for_state(model.submit("/data/a", worker_count=15, runtime=100), "running")
+    for _ in range(LONG_QUEUE_JOB_COUNT):
+        model.submit("/data/a", worker_count=18)
+    model.advance(10)
+    while model.core.scheduler.is_planning:
+        model.run_tick()
+    model.core.context.is_tick_overdue = lambda: True  # Each tick now runs one step.
+    model.submit("/data/a", worker_count=18)
+    for _ in range(elapsed_tick_count):
+        model.run_tick()
+    # Each of the long jobs would fit beside the first queued job, but not both.
+    job_ids = [model.submit("/data/a", worker_count=2, runtime=runtime) for runtime in (500, 500, 5)]
+    assert [model.get_job(job_id).reason_code for job_id in job_ids] == ["starting"] * 3
+    for _ in range(10):
+        model.run_tick()
+    assert [model.get_job(job_id).state for job_id in job_ids] == ["running", "queued", "running"]
+    assert model.core.scheduler.is_planning
+
+
+def test_cold_job_completes_although_every_tick_is_overdue(create_model):
+    model = create_model({"a": 20})
+    model.core.context.is_tick_overdue = lambda: True
+    model.run_job("/data/a")
+
+
 def test_backfill_after_a_failover_waits_only_for_the_jobs_of_its_site(create_model):
     model = create_model({"a": 20})
     for site in ("east", "west"):

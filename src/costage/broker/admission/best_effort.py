@@ -38,7 +38,8 @@ class BestEffortStager:
     ) -> None:
         self._context, self._index, self._tape = context, index, tape
         self._space, self._stager, self._quotas = space, stager, quotas
-        self._may_lack_destinations = True
+        self._unchecked_ids: set[int] | None = None
+        """The files whose recalls may lack a destination; None for all."""
         self._context.state.observers.append(self._observe_change)
 
     def _observe_change(self, old: Change | None, new: Change | None) -> None:
@@ -48,8 +49,10 @@ class BestEffortStager:
         is_unplaced = isinstance(new, Recall) and (
             self._index.damaged[new.file_id] or not self._stager.get_destination(new)
         )
-        if is_tombstone or is_unplaced or isinstance(new, Server | Layout):
-            self._may_lack_destinations = True
+        if isinstance(new, Server | Layout):
+            self._unchecked_ids = None
+        elif isinstance(new, Replica | Recall) and (is_tombstone or is_unplaced) and self._unchecked_ids is not None:
+            self._unchecked_ids.add(new.file_id)
 
     def stage_files(self, now: float, identity: Identity, request: StageFiles) -> list[StagingEstimate]:
         if len(request.file_ids) > MAX_LOCATE_PATH_COUNT:
@@ -188,12 +191,15 @@ class BestEffortStager:
 
     def redirect_recalls(self, now: float) -> None:
         """Give a new destination to each recall whose replica was discarded or cannot be sealed at present."""
-        if not self._may_lack_destinations:
+        if (file_ids := self._unchecked_ids) == set():
             return
-        state = self._context.state
-        recalls = [recall for recall in state.recalls.values() if not self._stager.has_usable_destination(recall)]
+        recalls = [
+            recall
+            for file_id, recall in self._context.state.recalls.items()
+            if (file_ids is None or file_id in file_ids) and not self._stager.has_usable_destination(recall)
+        ]
         files = self._context.namespace.get_files(recall.file_id for recall in recalls)
-        self._may_lack_destinations = bool(recalls)
+        self._unchecked_ids = {recall.file_id for recall in recalls}
         for recall in (each for each in recalls if each.file_id not in self._stager.buffered_ids):
             if self._stager.redirect_to_existing_replica(recall) or self._index.pending[recall.file_id]:
                 continue

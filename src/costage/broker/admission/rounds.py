@@ -1,6 +1,7 @@
 """A planning round: one pass over the bookings and the queue, in slices, so that it never stalls the broker."""
 
 import heapq
+import itertools
 import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
@@ -16,7 +17,7 @@ from costage.broker.context import SILENCE_TIMEOUT
 from costage.broker.jobs.bookings import Booking, Proposal, SourceUse
 from costage.broker.jobs.inputs import JobInput
 from costage.broker.jobs.reasons import Assessment, Reason, Wait, WaitReason
-from costage.model.jobs import Job, JobKind, JobState
+from costage.model.jobs import ANY_SITE, Job, JobKind, JobState
 from costage.model.units import format_size
 
 SLICE_WORK = 20.0
@@ -39,10 +40,21 @@ def _estimate_work(job: Job) -> float:
 
 
 class PlanningRound:
-    def __init__(self, decider: Decider, booker: Booker, supervisor: Supervisor, feasibility: FeasibilityCheck) -> None:
+    def __init__(
+        self,
+        decider: Decider,
+        booker: Booker,
+        supervisor: Supervisor,
+        feasibility: FeasibilityCheck,
+        previous_order: list[int] | None,
+    ) -> None:
         self.decider, self._booker, self._supervisor, self._feasibility = decider, booker, supervisor, feasibility
         self._context, self._index, self._space = decider.context, decider.index, decider.space
         self._lifecycle, self._table, self.timeline = booker.lifecycle, decider.table, decider.timeline
+        self.queue_order = previous_order
+        """Job ids. None until a round of this term has told eviction which files they need."""
+        self._has_all_bookings = False
+        self._planned_ids: set[int] = set()
         self._urgencies: dict[int, int] = {}
         self._protected_sites: set[str] = set()
         self._promised_sizes: Counter[str] = Counter()
@@ -58,15 +70,50 @@ class PlanningRound:
             return booking.started_at is None or bool(is_growing)
         return job_id in self._lifecycle.queued_ids
 
-    def enter_bookings(self) -> None:
-        bookings = self._table.bookings.values()
-        for booking in sorted(bookings, key=lambda booking: (booking.started_at is None, booking.booked_start)):
-            self._booker.enter_booking(booking)
+    def iterate_booking_steps(self) -> Iterator[float]:
+        """Enter the bookings into the timeline."""
+        bookings = self._table.bookings
+        for booking in sorted(bookings.values(), key=lambda each: (each.started_at is None, each.booked_start)):
+            if booking.job.job_id in bookings:
+                self._booker.enter_booking(booking)
+                yield 1 / 8
+        self._has_all_bookings = True
+
+    @property
+    def can_backfill(self) -> bool:
+        return self._has_all_bookings and self.queue_order is not None
+
+    def iterate_backfill_steps(self, job: Job) -> Iterator[float]:
+        """Plan a new job ahead of its turn, once the first waiting job of each of its sites has a guaranteed start."""
+        jobs, bookings = self._context.state.jobs, self._table.bookings
+        for site in self._feasibility.list_sites(job.site):
+            waiting_ids = (
+                job_id
+                for job_id in self.queue_order or ()
+                if self._is_planned(job_id)
+                and jobs[job_id].site in (site, ANY_SITE)
+                and not (
+                    (booking := bookings.get(job_id)) and booking.started_at is not None and booking.held_worker_count
+                )
+            )
+            for job_id in itertools.islice(waiting_ids, FRONT_JOB_COUNT):
+                if site in self._protected_sites:
+                    break
+                yield from self._iterate_job_steps(job_id)
+        yield from self._iterate_job_steps(job.job_id)
+
+    def _iterate_job_steps(self, job_id: int) -> Iterator[float]:
+        """Plan the job, unless this round has done so."""
+        if job_id not in self._planned_ids and self._is_planned(job_id):
+            self._planned_ids.add(job_id)
+            cost, version = 1 if job_id in self._table.inputs else _LOADING_COST, self._index.version
+            self._plan_job(job_input := self._table.inputs.get_input(job_id), self._urgencies.get(job_id, 0))
+            yield cost * _estimate_work(job_input.job) + _CHANGE_COST * (self._index.version - version)
 
     def iterate_steps(self, plan_times: dict[int, float]) -> Iterator[float]:
         """Run the round. Each step yields its work, and the state may change between steps."""
         lifecycle, bookings = self._lifecycle, self._table.bookings
-        yield len(bookings) / 8
+        yield from self.iterate_booking_steps()
         for job_id in reversed(list(bookings)):
             if booking := bookings.get(job_id):
                 self._supervisor.supervise_booking(self._booker, booking)
@@ -78,6 +125,7 @@ class PlanningRound:
         job_ids = list(dict.fromkeys([*claimant_ids, *job_ids]))
         yield len(job_ids) / 500
         yield from self._update_eviction_order(job_ids)
+        self.queue_order = job_ids
         refreshed_ids = set(
             heapq.nsmallest(_REFRESH_JOB_COUNT, job_ids, key=lambda job_id: plan_times.get(job_id, -job_id))
         )
@@ -88,15 +136,15 @@ class PlanningRound:
                 continue
             job = self._context.state.jobs[job_id]
             if wait_counts[job.site] < FRONT_JOB_COUNT or job_id in bookings or job_id in refreshed_ids:
-                cost = 1 if job_id in self._table.inputs else _LOADING_COST
-                version, plan_times[job_id] = self._index.version, self.timeline.now
-                self._plan_job(self._table.inputs.get_input(job_id), self._urgencies.get(job_id, 0))
+                plan_times[job_id] = self.timeline.now
+                yield from self._iterate_job_steps(job_id)
                 wait_counts[job.site] += job_id in lifecycle.queued_ids
-                yield cost * _estimate_work(job) + _CHANGE_COST * (self._index.version - version)
             else:
                 self._skipped_times[job.site] += job.slot_count * job.time_limit / 2
                 if not position % 1000:
                     yield 1.0
+        positions = dict(zip(job_ids, itertools.count()))
+        self.prefetch_requests.sort(key=lambda request: positions.get(request.job_input.job.job_id, math.inf))
         for job_id, booking in bookings.items():
             if not self._is_planned(job_id):
                 end_time = self.timeline.expected_intervals[job_id].end

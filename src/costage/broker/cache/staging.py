@@ -353,7 +353,9 @@ class Stager:
             self._next_rebuild_check_time = now + _REBUILD_CHECK_INTERVAL
             self._evict_for_rebuilds(now)
             self._end_deferrals(now)
-        for site, pending in self._pending.items():
+        for site in list(self._pending):
+            # After a tick that ends early, the next one continues with the following site.
+            pending = self._pending[site] = self._pending.pop(site)
             if not pending:
                 continue
             if not self._space.is_site_writable(now, site):
@@ -362,3 +364,6 @@ class Stager:
                 continue
             self._create_replicas(now, site)
             self._evict_for_pending(now, site, is_idle)
+            if self._context.is_tick_overdue():
+                self._remaining_count = 0
+                return

@@ -64,6 +64,8 @@ class Previewer(Protocol):
 
     def preview_job(self, now: float, job_input: JobInput) -> Assessment: ...
 
+    def handle_submission(self, job_id: int, assessment: Assessment) -> None: ...
+
 
 class JobRequests:
     def __init__(
@@ -170,6 +172,7 @@ class JobRequests:
             if job_input:
                 self._lifecycle.table.inputs.add_input(job_input)
                 self._lifecycle.assessments[job.job_id] = assessment
+                self._previewer.handle_submission(job.job_id, assessment)
         return self._build_view(job, status, assessment)
 
     @staticmethod
