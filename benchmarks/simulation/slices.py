@@ -3,6 +3,7 @@
 The caches are full. They are smaller than the target's, but too large for eviction to sort them whole.
 """
 
+import gc
 import random
 import time
 from typing import ClassVar
@@ -12,6 +13,7 @@ from benchmarks.goodput.workload import File
 from benchmarks.simulation.cluster_model import ClusterModel, build_model_config
 from costage.broker.core_runner import run_timed_tick
 from costage.model.jobs import JobSpec
+from costage.store.follower import COLLECTION_THRESHOLD
 from costage.testbed.topology import LinkConditions, Server, Site, Tape, Topology
 
 JOB_COUNT, JOBS_PER_STEP = 1000, 10
@@ -65,5 +67,6 @@ def measure_ticks(model: TimedModel) -> list[float]:
 
 
 if __name__ == "__main__":
+    gc.set_threshold(COLLECTION_THRESHOLD)
     times = measure_ticks(create_model())
     print(", ".join(f"p{percent} {get_percentile(times, percent) * 1000:.0f} ms" for percent in (50, 100, 99)))

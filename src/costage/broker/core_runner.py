@@ -39,7 +39,10 @@ _logger = logging.getLogger(__name__)
 def run_timed_tick(core: BrokerCore, now: float) -> None:
     deadline = time.thread_time() + TICK_CPU_TIME
     core.context.is_tick_overdue = lambda: time.thread_time() > deadline
-    core.handle_tick(now)
+    try:
+        core.handle_tick(now)
+    finally:
+        core.context.is_tick_overdue = lambda: False
 
 
 class CoreRunner:

@@ -160,7 +160,8 @@ class ClusterConfig(Section, frozen=True, kw_only=True):
         raise UsageError(f"unknown site {name!r}: the sites are {', '.join(site.name for site in self.sites)}")
 
     def get_link(self, first_site: str, second_site: str) -> LinkConfig | None:
-        return next((link for link in self.links if set(link.sites) == {first_site, second_site}), None)
+        pairs = (first_site, second_site), (second_site, first_site)
+        return next((link for link in self.links if link.sites in pairs), None)
 
     def get_distance(self, first_site: str | None, second_site: str) -> float:
         """Return a sort key: the site itself is first, linked sites follow by round trip, and the others are last."""

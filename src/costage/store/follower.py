@@ -38,7 +38,7 @@ _ETCD_TIMEOUT = 2.0
 _POLL_INTERVAL = 0.1
 _HEAD_READ_INTERVAL = 0.005
 """Each read is an entry in etcd's log, so concurrent callers share one."""
-_COLLECTION_THRESHOLD = 20_000
+COLLECTION_THRESHOLD = 20_000
 
 _logger = logging.getLogger(__name__)
 
@@ -97,7 +97,7 @@ class StateFollower:
                 self._confirm_state()
             await self._load_initial_state()
             # With the default threshold, a burst of new records triggers full collections that each scan the state.
-            gc.set_threshold(_COLLECTION_THRESHOLD)
+            gc.set_threshold(COLLECTION_THRESHOLD)
             self.state = self.logged.state
             self.namespace = Namespace(self.catalog, self.state)
             self._tasks = await stack.enter_async_context(asyncio.TaskGroup())

@@ -22,7 +22,7 @@ _URGENT_EVICTION_INTERVAL = 1.0
 """Each such eviction sorts all replicas of its site."""
 _SHORTAGE_LIFETIME = 10.0
 """A waiting save or repair repeats its request within this time."""
-_MAX_REPLICAS_PER_TICK = 128
+_MIN_REPLICAS_PER_TICK, _MAX_REPLICAS_PER_TICK = 32, 128
 _MAX_EVICTIONS_PER_TICK = 200
 
 
@@ -116,6 +116,8 @@ class Stager:
                 self._index.pending[file.file_id] |= self._index.site_bits[site]
             elif replica.state is not ReplicaState.SEALED:
                 self._provide_source(now, file, site, now)
+        if self._context.is_tick_overdue():
+            self._remaining_count = self._remaining_eviction_count = 0
         self._create_replicas(now, site)
         self._evict_for_pending(now, site)
 
@@ -167,6 +169,8 @@ class Stager:
                 if not self._remaining_count or any(size > free_sizes[name] for name, size in stored_sizes.items()):
                     break
                 self._remaining_count -= 1
+                if not self._remaining_count % _MIN_REPLICAS_PER_TICK and context.is_tick_overdue():
+                    self._remaining_count = 0
                 free_sizes.subtract(stored_sizes)
                 context.create_replica(file, layout)
                 self._provide_source(now, file, site, self._remove_pending(file.file_id, site).requested_at)
@@ -363,7 +367,8 @@ class Stager:
                     self._remove_pending(file_id, site)
                 continue
             self._create_replicas(now, site)
-            self._evict_for_pending(now, site, is_idle)
+            if self._remaining_count or not self._context.is_tick_overdue():
+                self._evict_for_pending(now, site, is_idle)
             if self._context.is_tick_overdue():
                 self._remaining_count = 0
                 return

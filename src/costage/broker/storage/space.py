@@ -199,7 +199,7 @@ class SpaceLedger:
         """Return the free disk space on each server of `layout`. A server replacement can make it negative."""
         used, deleting = self._get_used_sizes(layout.site, False), self._get_used_sizes(layout.site, True)
         if after_deletions:
-            deleting = deleting & self._leased_replicas.get(layout.site, ([], Counter()))[1]
+            deleting = self._leased_replicas.get(layout.site, ([], Counter()))[1] & deleting
         fraction = 1 if for_output else 1 - OUTPUT_RESERVE
         return {
             name: int(self._state.servers[name].capacity * fraction) - used[name] - deleting[name]
