@@ -16,7 +16,7 @@ import numpy as np
 
 from benchmarks.control.catalog_import import FILES_PER_CARTRIDGE, FILES_PER_DATASET, MEAN_FILE_SIZE, describe_file
 from costage.model.config import ClusterConfig, split_address
-from costage.model.file_table import FILES_PER_PAGE
+from costage.model.file_table import FILES_PER_PAGE, FilePage
 from costage.model.placement import ServerIndex
 from costage.model.records import FileInfo, Removal, Replica, ReplicaState, Server
 from costage.model.segments import CatalogSegment, Segment
@@ -157,22 +157,33 @@ def create_catalog(directory: Path, file_count: int) -> None:
         database.execute("PRAGMA wal_checkpoint(TRUNCATE)")
 
 
+def _create_cached_pages(catalog_path: Path, scale: Scale, site: str) -> dict[int, FilePage]:
+    """Return the pages of the files that `site` caches. No page has files of two cached datasets."""
+    add_servers(state := ClusterState(), scale, list(SITES))
+    seeder, catalog = ReplicaSeeder(state), sqlite3.connect(catalog_path)
+    query = "SELECT file_id, size, content_id FROM files WHERE file_id >= ? AND file_id < ?"
+    for index in range(5 * SITES.index(site), 5 * scale.cached_dataset_count, 5 * len(SITES)):
+        state.next_generation = index * FILES_PER_DATASET + 1
+        for row in catalog.execute(query, (index * FILES_PER_DATASET, (index + 1) * FILES_PER_DATASET)):
+            seeder.add_cached_file(*row)
+    return {index: state.files.dump_page(index) for index in state.files.list_page_indexes()}
+
+
 def build_state(config: ClusterConfig, scale: Scale, catalog_directory: Path, output_count: int) -> LoggedState:
     logged = LoggedState()
     for record in open_catalog(catalog_directory).segments.values():
         logged.state.apply(record)
     assert logged.state.next_file_id == scale.file_count, f"the catalog has {logged.state.next_file_id} files"
     add_servers(logged.state, scale, [split_address(agent.address)[0] for agent in config.agents], output_count)
-    seeder, saved_table = ReplicaSeeder(logged.state), catalog_directory / "cached-files.pickle"
-    if not saved_table.exists():
-        catalog = sqlite3.connect(next(catalog_directory.glob("catalog-*.sqlite")))
-        query = "SELECT file_id, size, content_id FROM files WHERE file_id >= ? AND file_id < ?"
-        for index in range(0, 5 * scale.cached_dataset_count, 5):
-            for row in catalog.execute(query, (index * FILES_PER_DATASET, (index + 1) * FILES_PER_DATASET)):
-                seeder.add_cached_file(*row)
-        saved_table.write_bytes(pickle.dumps((logged.state.files, logged.state.next_generation)))
+    if not (saved_table := catalog_directory / "cached-files.pickle").exists():
+        create_pages = partial(_create_cached_pages, next(catalog_directory.glob("catalog-*.sqlite")), scale)
+        with ProcessPoolExecutor(mp_context=multiprocessing.get_context("spawn")) as executor:
+            for pages in executor.map(create_pages, SITES):
+                for index, page in pages.items():
+                    logged.state.files.load_page(index, page)
+        saved_table.write_bytes(pickle.dumps((logged.state.files, scale.file_count + 1)))
     logged.state.files, logged.state.next_generation = pickle.loads(saved_table.read_bytes())
-    seeder.add_outputs(output_count)
+    ReplicaSeeder(logged.state).add_outputs(output_count)
     return logged
 
 
