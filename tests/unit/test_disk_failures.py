@@ -92,3 +92,8 @@ def test_failed_disk_is_noticed_by_its_first_read_without_a_scan_of_the_piece(st
     inject_error(monkeypatch, "pread", errno.EIO, lambda *arguments: not reads.append(arguments))
     assert store.verify_piece(KEY) == []
     assert "EIO" in store.read_error and len(reads) < 10
+
+
+def test_skipped_scan_counts_as_a_read_error_so_that_no_block_is_erased(store):
+    (piece := store.load_piece(KEY)).scan_blocks(is_disk_readable=False)
+    assert piece.has_read_error

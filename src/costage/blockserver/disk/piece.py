@@ -205,6 +205,7 @@ class PieceFile:
         self.blocks = {}
         offset = PAGE_SIZE
         # On a failed disk, the scan and the piece's readers would wait for the error of every page.
+        self.has_read_error |= not is_disk_readable
         while is_disk_readable and offset < self.end_offset:
             number, length = indexed.get(offset) or self._read_block_header(offset)
             if length and self._read_block(number, offset, length):
