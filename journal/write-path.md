@@ -51,7 +51,7 @@ On one idle virtual machine with 8 cores and 32 GB, which holds the default size
 
 | Benchmark | Before | After | What remains |
 | --- | --- | --- | --- |
-| `staging --file-count 3` | 59% | 75, 64, 66% | Page faults in the host, for the spool and the disks' images. With a process that touches memory beforehand and frees it on demand: 92.7, 92.4%. |
+| `staging --file-count 3` | 59% | 75, 64, 66% | Page faults in the host, for the spool and the disks' images. With a process that touches memory beforehand and frees it on demand: 92.7, 92.4, 86.2%. |
 | `fill` | 59%, 71% | 69, 70, 70% | Of 4.4 s in a traced run, the link takes 3.4, the submission and connections 0.4, the first load and TCP's slow start 0.3, and the last run and the seal 0.3. 80% allows 4.0 s. |
 | `outputs --file-size 250MB` | 44% | 53, 52, 49% | CPU time. With more cores, the parity on the link would still limit it to 77%. |
 | `rebuild --file-size 600MB`, MB/s | 42, 53 (two runs, with earlier probes already) | 77, 67, 65 | 2 to 3 s pass before the first write, then about 125 MB/s. Readers and copies share 49 MB of buffers a disk, so a seek moves only 4 MB. The slowest reader waits 5.0 to 10.9%, against 5.3 and 6.3% before. |
@@ -74,6 +74,8 @@ after the drive.
 for 12.9 s, and started 1.1 s after its last tape byte (0.5 to 0.85 s while workers are free). The drive lost 1.2 s, saving and
 completion took 0.7 s, and the submission 0.1 s. At the full size, the last task alone is 0.11 of the 0.15 that the target allows.
 Its eight workers read exactly at the drive's rate, so each task's start-up also accumulates as a backlog.
+The changes gained nothing measurable here: 51.7 and 54.6 s before, 58.0 and 53.7 s after. The drive lost 1.2 to 7.9 s, more in
+the runs in which every process needed more CPU time. The full size was not run.
 
 ## Mechanisms that had to earn their place
 
