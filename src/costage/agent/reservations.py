@@ -90,9 +90,9 @@ class Reservations:
         return Reservation(version, rate, job.worker_count, round_trip, job.spec.on_revoke, notices)
 
     def list_link_shares(self, identity: Identity) -> dict[str, tuple[float, float]]:
-        """Return `Locations.link_shares` for the job of `identity`."""
+        """Return `Locations.link_shares` for the job of `identity`. Tasks start at different times, and need none."""
         job, state, shares = self.find_job(identity), self._state, {}
-        if job is None or (plan := state.job_plans.get(job.job_id)) is None:
+        if job is None or job.spec.files_per_task or (plan := state.job_plans.get(job.job_id)) is None:
             return {}
         for source, rate in plan.source_rates.items():
             if rate and source != plan.site and (link := self._config.get_link(plan.site, source)):

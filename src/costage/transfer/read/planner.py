@@ -159,7 +159,8 @@ class ReadPlanner:
     def handle_tick(self, now: float) -> None:
         has_changed = False
         for request in self._requests:
-            if request.review_at <= now:
+            # Requests with much slack are reviewed a little early, so that they share this wake-up.
+            if request.review_at <= now + max(request.needed_at - now, 0.0) / 8:
                 has_changed |= self._stalls.review_request(now, request)
         if has_changed:
             self._replan_all(now)
