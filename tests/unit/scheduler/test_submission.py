@@ -135,6 +135,15 @@ def test_new_job_backfills_at_any_step_of_a_round_and_delays_no_earlier_job(crea
     assert model.core.scheduler.is_planning
 
 
+def test_burst_of_one_user_does_not_deny_another_user_a_preview(create_model):
+    model = create_model({"a": 20})
+    model.run_job("/data/a", kind=JobKind.STAGE)
+    job_ids = [model.submit("/data/a", user=user) for user in ["heavy"] * 30 + ["light"]]
+    assert [model.get_job(job_id).reason_code for job_id in job_ids[-2:]] == ["planning", "starting"]
+    job_ids = [model.submit("/data/a", user=f"user{index}") for index in range(30)]
+    assert model.get_job(job_ids[-1]).reason_code == "planning"
+
+
 def test_cold_job_completes_although_every_tick_is_overdue(create_model):
     model = create_model({"a": 20})
     model.core.context.is_tick_overdue = lambda: True

@@ -74,6 +74,7 @@ class JobRequests:
         self._context, self._state, self._index = context, context.state, index
         self._lifecycle, self._previewer = lifecycle, previewer
         self._submission_times: deque[float] = deque(maxlen=_BURST_RATE)
+        self._recent_users: deque[str] = deque(maxlen=_BURST_RATE)
         self._ids_by_name: dict[tuple[str, str | None], int] = {}
         for job in self._state.jobs.values():
             self._observe_change(None, job)
@@ -136,11 +137,14 @@ class JobRequests:
             raise QuotaExceededError(f"{user} is at the limit of {limit} queued jobs")
 
     def _assess_submission(self, now: float, job_input: JobInput, is_dry_run: bool) -> Assessment:
-        """In a burst, leave the estimate to the next planning round."""
+        """In a burst, leave the estimate to the next planning round, unless a few other users cause the burst."""
+        user, recent_users = job_input.job.user, set(self._recent_users)
+        self._recent_users.append(user)
         self._submission_times.append(now)
         # An overloaded broker falls below the rate, and previews would then slow it further.
         window = _LONG_BURST_WINDOW if len(self._lifecycle.queued_ids) > LONG_QUEUE_JOB_COUNT else 1.0
-        if is_dry_run or len(self._submission_times) < _BURST_RATE or now - self._submission_times[0] > window:
+        is_burst = len(self._submission_times) == _BURST_RATE and now - self._submission_times[0] <= window
+        if is_dry_run or not is_burst or (user not in recent_users and len(recent_users) <= _BURST_RATE // 4):
             return self._previewer.preview_job(now, job_input)
         return Assessment(
             WaitReason(Wait.PLANNING, f"waits to be planned with {len(self._lifecycle.queued_ids)} queued jobs")
