@@ -19,7 +19,7 @@ _MIN_BLOCK_SIZE = 1 << 16
 """A job's workers start together, so each waits for one block of all others. A slow one gets smaller blocks."""
 _IN_FLIGHT_TIME = 0.2
 _MAX_IN_FLIGHT_COUNT = 32
-_MIN_DEFERRAL_RATE = 1e9
+_MIN_DEFERRAL_RATE = 1.5e9
 """A faster reader waits for the I/O thread, and so verifies its blocks itself."""
 _FIRST_LOAD_LENGTH = 3
 """In stripes. All workers of a job start together, and whole runs would make the last of them wait for a second."""
