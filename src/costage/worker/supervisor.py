@@ -80,6 +80,8 @@ class Supervisor:
         for share in shares:
             self._meter.add_share(share, self._workers[share.index].reaper_id)
         self._environment = launch.environment | {COUNTER_DIRECTORY_VARIABLE: str(self._meter.directory.path)}
+        # Otherwise `load_first_blocks` would leave a counter directory of its own behind.
+        os.environ[COUNTER_DIRECTORY_VARIABLE] = str(self._meter.directory.path)
         self._gateway_monitor = None
         if directory.gateways_path.exists():
             from costage.worker.gateways import GatewayMonitor  # Imports TLS and the configuration.
