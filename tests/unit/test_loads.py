@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import os
 
 import pytest
@@ -174,3 +175,14 @@ async def test_server_without_readers_reports_its_slow_disk_and_the_recovery(tmp
         status = await wait_for_status(is_slow=False)
         assert status.disk_rate is not None
         assert 0 < status.writing_time < status.busy_time
+
+
+async def test_failed_disk_reports_itself_as_slow_at_its_first_error(cluster, connection, monkeypatch):
+    def fail_read(*_):
+        raise OSError(errno.EIO, "Input/output error")
+
+    for name in ("pread", "preadv"):
+        monkeypatch.setattr(os, name, fail_read)
+    with pytest.raises(IntegrityError):
+        await load_blocks(connection, range(4))
+    assert 0 < connection.service_rate < SLOW_RATE_FRACTION * cluster.servers["a"].rate

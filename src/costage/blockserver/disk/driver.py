@@ -26,6 +26,8 @@ WRITE_BUFFER_COUNT = 16
 HUNG_DISK_TIMEOUT = 120.0
 MAX_RUN_MEMORY = 10**9
 _BACKLOG_LIFETIME = 0.05
+_FAILED_DISK_RATE = 1e3
+"""Its server still answers pings, so only this makes clients load parity ahead of their reads."""
 
 _Arguments = TypeVarTuple("_Arguments")
 _Result = TypeVar("_Result")
@@ -70,6 +72,8 @@ class Disk:
 
     def get_service_rate(self, configured_rate: float) -> float:
         """Return `configured_rate`, reduced as far as the disk is slower than both it and the reference disk."""
+        if self.store.read_error:
+            return _FAILED_DISK_RATE
         return min(configured_rate, max(configured_rate, RUN_RATE) * self.scheduler.get_speed(time.monotonic()))
 
     def estimate_backlog(self, priority: int) -> float:
@@ -162,6 +166,7 @@ class Disk:
             self._dispatch_operations()
 
     def _finish_operation(self, operation: DiskOperation, outcome: Outcome) -> None:
+        operation.has_failed = outcome.error is not None
         self.scheduler.finish_operation(
             time.monotonic(), operation, outcome.duration, outcome.device_size, outcome.cpu_time
         )

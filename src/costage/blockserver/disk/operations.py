@@ -43,6 +43,8 @@ class DiskOperation:
     segments: list[Segment] = field(default_factory=list)
     is_direct: bool = False
     """Whether it is known to reach the disk, which a read through the page cache is not."""
+    has_failed: bool = False
+    """An error returns at once, so it says nothing about the speed of the disk."""
     is_queued: bool = False
     submit_time: float = math.inf
     start_time: float = math.inf

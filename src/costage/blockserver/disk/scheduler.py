@@ -112,7 +112,7 @@ class DiskScheduler:
         self.charge_account(operation.account, service_time)
         if has_used_disk:
             self._progress_time = now
-        if has_used_disk and operation.piece:
+        if has_used_disk and operation.piece and not operation.has_failed:
             size = sum(length for _, length in operation.segments)
             fraction = 1.0 if operation.is_direct else min(device_size / size, 1.0)
             expected_time = SEEK_TIME + fraction * (operation.expected_time - SEEK_TIME)
