@@ -44,6 +44,7 @@ One entry for each design decision, with its options, numbers and failures. Star
 | [hot-files](hot-files.md) | One small file with hundreds of readers |
 | [job-environments](job-environments.md) | Job environments |
 | [job-inputs](job-inputs.md) | Secondary datasets, dependencies and exclusions |
+| [large-inputs](large-inputs.md) | User commands on large inputs |
 | [sharing-and-quotas](sharing-and-quotas.md) | Sharing and quotas |
 | [limit-rows](limit-rows.md) | Which limits of the guarantees are bugs |
 | [missed-faults](missed-faults.md) | What the random checks missed |

@@ -2,6 +2,7 @@
 
 ## Wrong results and failed reads
 
+- Which gateways a job uses is partly an inference; see [gateway failures](gateway-failures.md).
 - Detection of workers that overwrite a file of the submit directory is an inference; see [worker results](worker-results.md).
 
 ## Checks
@@ -26,7 +27,8 @@ sizing test's job count and hit fraction.
 - Planning slices have a p99 of 197 ms, and simulated mean turnaround rose from 1,973 to 3,630 s.
 - The control plane was not run at the design target after the scheduler's rewrite, and the new write path has had no real
   power loss.
-- Each task with `--output` copies the submit directory, which dominates short tasks if that is large.
+- 500 concurrent downloads are slower than before their memory was bounded, and each close of an output on the mount scans all of its
+  writer's descriptors; see [large inputs](large-inputs.md).
 
 ## What integration taught
 

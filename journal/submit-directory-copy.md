@@ -11,7 +11,7 @@ The options below were compared on paper, not measured.
 | | An output under `/outputs/.snapshots/USER`, named by its hash | Chosen above 24 kB: it is repaired like any output, and 30 jobs share one. |
 | For each task | Links, or hard links, to one extracted tree | Workers that rewrite a file would overwrite each other. |
 | | An overlay mount | Needs user namespaces on compute nodes. |
-| | A real copy | Chosen. Its cost is the reason for the limits of 1,000 files and 50 MB. |
+| | A real copy | Chosen. Its cost is the reason for the limits of 1,000 files and 50 MB, and for its [reuse](large-inputs.md). |
 
 The dangerous case is the result of a local test run that lies in the submit directory. Linked in place, it would be
 overwritten by all workers; copied, a `>>` would repeat its content in every task. So such a file is omitted when
