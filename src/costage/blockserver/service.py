@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import fcntl
+import gc
 import logging
 import math
 import os
@@ -13,7 +14,7 @@ from pathlib import Path
 
 from costage.blockserver.copier import Copier
 from costage.blockserver.disk.driver import Disk
-from costage.blockserver.disk.memory import choose_run_memory
+from costage.blockserver.disk.memory import HeapTrimmer, choose_run_memory
 from costage.blockserver.disk.scrubber import MAX_SCRUB_RATE, SCRUB_FRACTION, run_scrubber
 from costage.blockserver.disk.store import PieceStore
 from costage.blockserver.management import Manager
@@ -50,6 +51,7 @@ async def run_service(config_path: Path, name: str) -> None:
         raise UsageError(f"block server {name} cannot listen on {server.address}: {error.strerror}") from None
     site_names = frozenset(site.name for site in config.sites)
     site_share = compute_site_share(config, server)
+    gc.freeze()  # A collection then skips the modules, and delays no reply.
     await run_server(listener, server, config.security_directory, site_names, site_share, config.servers)
 
 
@@ -107,6 +109,7 @@ async def run_server(
                 tasks.create_task(_repeat_call(_FLOW_EXPIRY_INTERVAL, dispatcher.scheduler.expire_flows))
                 tasks.create_task(_repeat_call(_FLOW_EXPIRY_INTERVAL, disk.scheduler.expire_jobs))
                 tasks.create_task(_repeat_call(_DISK_TICK_INTERVAL, tick_disk))
+                tasks.create_task(_repeat_call(_DISK_TICK_INTERVAL, HeapTrimmer().trim_heap))
                 await _accept_connections(listener, context, tasks)
 
 

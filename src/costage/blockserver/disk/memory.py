@@ -1,13 +1,17 @@
-"""The memory that a block server may use for loaded runs."""
+"""The memory that a block server may use for loaded runs, and the release of what its copies leave behind."""
 
 import contextlib
+import gc
 import os
 from collections.abc import Iterator
 from pathlib import Path
 
+import psutil
+
 from costage.blockserver.disk.driver import MAX_RUN_MEMORY
 from costage.blockserver.disk.meter import RUN_BLOCK_COUNT
 from costage.blockserver.disk.piece import SLOT_SIZE
+from costage.model.linux import call_libc
 
 _CGROUP_ROOT = Path("/sys/fs/cgroup")
 _LIMIT_FILES = {"": ("memory.max", "memory.high"), "memory": ("memory.limit_in_bytes",)}
@@ -15,6 +19,23 @@ _LIMIT_FILES = {"": ("memory.max", "memory.high"), "memory": ("memory.limit_in_b
 _MEMORY_FRACTION = 0.7
 """The rest remains for the process itself, and for dirty and cached pages."""
 _BASE_SIZE = 90 * 10**6
+_MAX_GROWTH = 2 * RUN_BLOCK_COUNT * SLOT_SIZE
+
+
+class HeapTrimmer:
+    """The collector counts objects, not their bytes, and malloc keeps freed blocks. Both can exceed a memory limit."""
+
+    def __init__(self) -> None:
+        self._process = psutil.Process()
+        self._trimmed_size = self._process.memory_info().rss
+
+    def trim_heap(self) -> None:
+        """Release unused memory if the process has grown by `_MAX_GROWTH` since the last release."""
+        if self._process.memory_info().rss > self._trimmed_size + _MAX_GROWTH:
+            gc.collect()
+            with contextlib.suppress(AttributeError):  # Only glibc has it.
+                call_libc("malloc_trim", 0)
+            self._trimmed_size = self._process.memory_info().rss
 
 
 def choose_run_memory(configured_size: int | None, server_count: int) -> int:
