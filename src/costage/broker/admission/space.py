@@ -144,10 +144,10 @@ class SpacePlanner:
         demand += self.cache.compute_output_demand(site, output_size) + self._stager.compute_pending_demand(site)
         # The job needs its planned replicas, and the replicas that its fills will read.
         is_kept = (proposal.sources == self._index.site_bits[site]) | proposal.find_missing_files(self._index)
-        victims = self.cache.select_victims(now, site, demand, allowance, job_input.file_ids[is_kept], is_minimal=False)
-        if victims is None:
+        has_victims = self.cache.has_victims(now, site, demand, allowance, job_input.file_ids[is_kept])
+        if not has_victims:
             self._budget_limits[site, allowance] = _RETRY_FRACTION * int(job_input.sizes[is_new].sum())
-        return victims is not None and self.cache.is_site_writable(now, site)
+        return has_victims and self.cache.is_site_writable(now, site)
 
     def has_space(self, now: float, proposal: Proposal, allowance: Allowance) -> bool:
         """Unlike a budget, this is exact for each server."""

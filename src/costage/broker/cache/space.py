@@ -13,6 +13,7 @@ from costage.broker.cache.eviction import Allowance, Candidates, EvictionOrder, 
 from costage.broker.cache.replica_index import ReplicaIndex
 from costage.broker.context import BrokerContext
 from costage.broker.storage.space import OUTPUT_RESERVE, Integers
+from costage.model.file_table import group_by_value
 from costage.model.records import RecallDeferral, Replica, ReplicaState, Server
 from costage.model.state import Change
 from costage.model.striping.bulk import compute_cell_sizes, compute_parity_sizes
@@ -35,6 +36,8 @@ class CacheSpace:
         self._index = index
         self.order = order
         self._candidates: dict[str, Candidates] = {}
+        self._evictable_sizes: dict[str, tuple[Integers, Counter[str]]] = {}
+        """By site, the candidates of the latest check, and their disk space by server."""
         self.work = 0.0
         """The estimated milliseconds of all space checks so far, by which planning slices are shortened."""
         self._capacities: dict[str, int] = {}
@@ -122,6 +125,32 @@ class CacheSpace:
             if demand.get(name, 0) > max(free_size, 0)
         }
 
+    def _drop_protected(
+        self, now: float, site: str, file_ids: Integers, kept_file_ids: Integers, is_urgent: bool = False
+    ) -> Integers:
+        """The order may be stale, but whether a replica is protected is always decided on the present state."""
+        is_evictable = self.order.classify_replicas(now, file_ids, site, is_urgent=is_urgent) < Tier.PROTECTED
+        return file_ids[is_evictable & ~np.isin(file_ids, kept_file_ids)]
+
+    def has_victims(
+        self, now: float, site: str, demand: Mapping[str, int], allowance: Allowance, kept_file_ids: Integers
+    ) -> bool:
+        """Return whether `select_victims` would succeed. Repeated checks share the sums over the same candidates."""
+        if not (deficits := self._compute_deficits(site, demand)):
+            return True
+        file_ids = self._drop_protected(now, site, self.list_evictable_files(now, site, allowance), kept_file_ids)
+        summed_ids, sizes = self._evictable_sizes.get(site, (_NO_FILES, Counter[str]()))
+        if not np.array_equal(file_ids, summed_ids):
+            state, sizes = self._context.state, Counter()
+            rows = state.files.get_rows(file_ids, site)
+            for layout_id, members in group_by_value(rows["layout_id"]):
+                layout = state.layouts[layout_id]
+                cell_sizes = compute_cell_sizes(layout, rows["content_id"][members], rows["size"][members])
+                sizes.update(self._context.space.sum_by_server(layout, cell_sizes))
+            self._evictable_sizes[site] = file_ids, sizes
+        self.work += 1 + len(file_ids) / 4000
+        return all(size <= sizes[name] for name, size in deficits.items())
+
     def select_victims(
         self,
         now: float,
@@ -132,7 +161,6 @@ class CacheSpace:
         *,
         allows_shortfall: bool = False,
         is_urgent: bool = False,
-        is_minimal: bool = True,
     ) -> list[int] | None:
         """Return the file ids to evict so that `demand` fits on each server, or None if no eviction achieves that."""
         if not (deficits := self._compute_deficits(site, demand)):
@@ -141,9 +169,7 @@ class CacheSpace:
             file_ids = self.order.list_candidates(now, site, is_urgent).file_ids
         else:
             file_ids = self.list_evictable_files(now, site, allowance)
-        # The order may be stale, but whether a replica is protected is always decided on the present state.
-        is_evictable = self.order.classify_replicas(now, file_ids, site, is_urgent=is_urgent) < Tier.PROTECTED
-        state, file_ids = self._context.state, file_ids[is_evictable & ~np.isin(file_ids, kept_file_ids)]
+        state, file_ids = self._context.state, self._drop_protected(now, site, file_ids, kept_file_ids, is_urgent)
         rows, victim_ids = state.files.get_rows(file_ids, site), [_NO_FILES]
         layout_ids, content_ids, sizes = (rows[name].astype(np.int64) for name in ("layout_id", "content_id", "size"))
         indexes, step_count = np.arange(len(file_ids)), 0
@@ -152,11 +178,11 @@ class CacheSpace:
             if not len(indexes := indexes[np.isin(layout_ids[indexes], short_ids)]):
                 break
             # Most victims of a large job are certain to be needed. Later steps grow, to bound their number.
-            count = int(sizes[indexes].cumsum().searchsorted(sum(deficits.values()) * (0.5 if is_minimal else 4)))
+            count = int(sizes[indexes].cumsum().searchsorted(sum(deficits.values()) / 2))
             count = max(
                 count,
                 1,
-                min(len(indexes), sum(map(len, victim_ids))) // (_EXACT_STEP_COUNT if is_minimal else 1),
+                min(len(indexes), sum(map(len, victim_ids))) // _EXACT_STEP_COUNT,
                 step_count - _EXACT_STEP_COUNT,
             )
             batch, indexes, step_count = indexes[:count], indexes[count:], step_count + 1
@@ -178,6 +204,8 @@ class CacheSpace:
             self._candidates.clear()
         if isinstance(record := new or old, Replica | Server | Layout):
             self._free_sizes.pop(record.site, None)
+            if old:
+                self._evictable_sizes.pop(record.site, None)
             if not isinstance(record, Replica):
                 self._capacities.pop(record.site, None)
 
