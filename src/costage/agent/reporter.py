@@ -15,6 +15,8 @@ from costage.transfer.admin import ServerAdmin
 from costage.transfer.pool import ConnectionPool
 
 FACT_CHECK_INTERVAL = 0.02
+MIN_INTERVAL_PER_ENTRY = 0.0003
+"""For each server and worker of a report. A large site always has a new fact, and would saturate the broker."""
 REPORT_TIMEOUT = 2.0
 """Short, because the broker client resends one report until then, and its heartbeats grow stale."""
 PROBE_TIMEOUT = 2.0
@@ -67,6 +69,8 @@ class Reporter:
                     is_connected = True
                     self._handle_reply(sent_at, reply)
                     self._update_probes(tasks, set(reply.probe_servers).intersection(self._state.servers))
+                entry_count = len(report.servers) + sum(len(job.usages) for job in report.jobs)
+                await asyncio.sleep(sent_at + min(entry_count * MIN_INTERVAL_PER_ENTRY, REPORT_INTERVAL) - loop.time())
                 await self._wait_for_facts(report, sent_at + REPORT_INTERVAL)
 
     def _build_full_report(self) -> AgentReport:
