@@ -115,9 +115,12 @@ class Placer:
         max_count = TASKS_PER_WORKER * job.worker_count
         spare_count = int(job_input.sum_by_task(job_input.sizes)[tasks].cumsum().searchsorted(spare_size))
         tasks = tasks[: max(spare_count, max_count - job_input.count_readers(sources > 0))]
-        for source, budget in self._iterate_steps(job, window.site, held, get_budget) if len(tasks) else ():
-            if budget and source != window.site and (sources == local_bit).any():
-                break  # Its own tasks are about to release local space.
+
+        def get_usable_budget(source: str) -> float:
+            """A job takes no remote space while its own tasks are about to release local space."""
+            return 0 if source != window.site and (sources == local_bit).any() else get_budget(source)
+
+        for source, budget in self._iterate_steps(job, window.site, held, get_usable_budget) if len(tasks) else ():
             bit = self._index.site_bits[source]
             new_sizes = self._cache.compute_footprints(source, job_input.sizes) * (held & bit == 0)
             footprints = job_input.sum_by_task(new_sizes)[tasks]
