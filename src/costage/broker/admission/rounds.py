@@ -4,7 +4,7 @@ import heapq
 import itertools
 import math
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Generator, Iterator
 
 from costage.broker.admission.booker import Booker, get_stop_time
 from costage.broker.admission.decisions import Action, Decider, Decision
@@ -114,18 +114,15 @@ class PlanningRound:
         """Run the round. Each step yields its work, and the state may change between steps."""
         lifecycle, bookings = self._lifecycle, self._table.bookings
         yield from self.iterate_booking_steps()
+        if self.queue_order is None:
+            # A new leader's supervision requests all pending replicas again, for which backfill must not wait.
+            yield from self._order_queue()
         for job_id in reversed(list(bookings)):
             if booking := bookings.get(job_id):
                 self._supervisor.supervise_booking(self._booker, booking)
                 yield _estimate_work(booking.job) / 4
         self._supervisor.relieve_links(self.timeline)
-        job_ids = [*lifecycle.queued_ids, *filter(self._is_planned, bookings)]
-        job_ids = lifecycle.fair_share.advance_queue(self.timeline.now, job_ids, lifecycle.assessments)
-        claimant_ids = sorted({claim.job_id for claim in self._space.claims.values()})
-        job_ids = list(dict.fromkeys([*claimant_ids, *job_ids]))
-        yield len(job_ids) / 500
-        yield from self._update_eviction_order(job_ids)
-        self.queue_order = job_ids
+        job_ids = yield from self._order_queue()
         refreshed_ids = set(
             heapq.nsmallest(_REFRESH_JOB_COUNT, job_ids, key=lambda job_id: plan_times.get(job_id, -job_id))
         )
@@ -153,6 +150,17 @@ class PlanningRound:
             del plan_times[job_id]
         if self._urgencies.keys() - lifecycle.queued_ids - bookings.keys():
             yield from self._update_eviction_order(job_ids)
+
+    def _order_queue(self) -> Generator[float, None, list[int]]:
+        lifecycle, bookings = self._lifecycle, self._table.bookings
+        job_ids = [*lifecycle.queued_ids, *filter(self._is_planned, bookings)]
+        job_ids = lifecycle.fair_share.advance_queue(self.timeline.now, job_ids, lifecycle.assessments)
+        claimant_ids = sorted({claim.job_id for claim in self._space.claims.values()})
+        job_ids = list(dict.fromkeys([*claimant_ids, *job_ids]))
+        yield len(job_ids) / 500
+        yield from self._update_eviction_order(job_ids)
+        self.queue_order = job_ids
+        return job_ids
 
     def _update_eviction_order(self, job_ids: list[int]) -> Iterator[float]:
         queue, file_count, max_size = {}, 0, 0
