@@ -106,6 +106,18 @@ def test_urgent_read_precedes_those_with_slack():
     assert (model.finished[0], len(model.finished)) == (urgent_read, 24)
 
 
+def test_worker_replaces_the_unread_scan_of_its_supervisor_and_keeps_the_blocks():
+    model = Model(slot_count=100)
+    piece = model.create_piece()
+    supervisor_scan, other_job_scan, worker_scan = (Scan(model.get_account(job_id), piece) for job_id in (1, 2, 1))
+    for scan, block_count in ((supervisor_scan, 9), (other_job_scan, 4), (worker_scan, 3)):
+        model.runs.add_load(model.now, scan, range(block_count), model.now, 1.0, Load(lambda _: None))
+        model.advance_time(0.2)
+    model.runs.replace_unread_scans(worker_scan, 0)
+    assert (model.runs.free_count, len(model.finished)) == (96, 1)
+    assert model.runs.find_slot(piece, 8) is not None
+
+
 def test_classes_are_served_in_order_and_none_waits_forever():
     model = Model()
     accounts = [*(model.get_account(1, each) for each in RequestClass), DiskAccount(SCRUB_PRIORITY)]

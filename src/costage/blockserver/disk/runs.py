@@ -86,6 +86,13 @@ class RunTable:
         if is_loaded:
             load.finish(None)
 
+    def replace_unread_scans(self, scan: Scan, number: int) -> None:
+        """A job's supervisor announces the first blocks of a task and never reads them, so they would stay held."""
+        for other in [each for each in self._scans if each.piece is scan.piece and each.account is scan.account]:
+            is_unread = other.last_read_number is None and not other.waiters
+            if other is not scan and is_unread and (number in other.held or number in other.pending):
+                self.remove_scan(other)
+
     def cancel_load(self, scan: Scan, load: Load) -> None:
         scan.pending = {number: entry for number, entry in scan.pending.items() if entry[1] is not load}
         self._wake_readers(scan)

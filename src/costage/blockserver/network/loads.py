@@ -132,8 +132,11 @@ class Loader:
         # Flash has no seeks to save, so it reads only the pages that are asked for.
         if disk.scheduler.meter.is_flash or all(piece.is_cached(*piece.blocks[number]) for number in numbers):
             return load.finish(None)
+        is_first_load = piece.key not in self._scans
         scan = self._choose_scan(piece, numbers[0], deadline)
         disk.runs.add_load(time.monotonic(), scan, numbers, deadline, duration, load)
+        if is_first_load and self.account.job_id is not None:
+            disk.runs.replace_unread_scans(scan, numbers[0])
         return disk.schedule_dispatch()
 
     def _find_queue_error(self) -> ServerBusyError | None:
