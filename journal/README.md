@@ -25,6 +25,7 @@ One entry for each design decision, with its options, numbers and failures. Star
 | [cut-links](cut-links.md) | Reads across one cut link |
 | [deployment](deployment.md) | Slurm, the operator commands and installation |
 | [destination-parity](destination-parity.md) | Where a recalled file's parity is computed |
+| [disk-admission](disk-admission.md) | Booking a cost that is not known yet |
 | [disk-benchmarks](disk-benchmarks.md) | Single-figure benchmarks on hard disks |
 | [disk-scheduler](disk-scheduler.md) | The disk scheduler |
 | [divided-fills](divided-fills.md) | A fill of one large file |
@@ -66,6 +67,7 @@ One entry for each design decision, with its options, numbers and failures. Star
 | [restriping](restriping.md) | Draining a server whose rows have no spare |
 | [review](review.md) | Review against external sources |
 | [scan-waits](scan-waits.md) | Where a scan's waiting went |
+| [run-timing](run-timing.md) | When a run is loaded |
 | [scheduler-rewrite](scheduler-rewrite.md) | The scheduler's rewrite, and the simulation that guided it |
 | [scheduling-policy](scheduling-policy.md) | The scheduling policy |
 | [second-recalls](second-recalls.md) | Four second recalls that the guarantees permitted |

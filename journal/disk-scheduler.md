@@ -56,6 +56,7 @@ Single runs. The first row is from three disks on a shared machine, which was bu
 
 ## Run length in little memory
 
+[Run timing](run-timing.md) has replaced these rules.
 A simulation of 10 disks with 20 unpaced scans (MB/s of span a disk, sequential and sparse), and of 20 disks with paced scans
 at 80% load (the worst wait), one seed. At 58% load no variant waited over 2%.
 

@@ -33,9 +33,17 @@ when the first is full.
 | 64 | 64.1% | 96.3% | 99.6% | 34 | 5.3% |
 | 256 | 54.2% | 89.2% | 98.8% | 10 | 1.2% |
 
-Two lost disks damage none. On real disks 64 costs 0.4% of the space; 256 would confine a hot file to ten disks. A fixed 64
-wastes a third of a small cache, so the value follows the disks' size, and keeps whole runs of 16 from 0.54 GB. The effect on
-read rates was not measured here.
+Two lost disks damage none. 64 was the first choice, for its lower damage. The effect on readers reversed that. These are the slowest worker's
+waits in `benchmarks.disks.site_model --stripes-per-row N --seed-count 3`, which **simulates** 20 disks, without the clients' choice among them:
+
+| Stripes a row | 20 mixed workers, 1 GB of buffers | The same, 140 MB | 5 scans at 12% coverage, 75 MB |
+| --- | --- | --- | --- |
+| **16** | 2.0% | 2.1% | 2.5% |
+| 64 | 4.2% | 4.6% | 11.8% |
+| 256 | 26.5% | 25.1% | 25.9% |
+
+Readers that meet on a disk stay there for as long as their rows last. That happens in every job, whereas three lost disks are rare and
+cost only recalls. So a file now changes row after every run. Layouts with 64 stay valid, and are not restriped.
 
 ## What parity costs
 
