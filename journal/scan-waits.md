@@ -26,7 +26,6 @@ the second pass over a share no file had a successor, because each path could be
 | Blocks leave the buffer once they are stored, for a lead of 384 instead of 160 MiB | Mount, three concurrent pairs | 7.3, 5.6, 4.6% | 4.3, 4.8, 3.9% |
 | The window advances at the scan's rate between holes | Mount, 25%: requests a second inside a file | 6 to 10 | 3 to 4 |
 | A missed hole or a single evicted page no longer resets the window | Mount, 10 to 12% | 7.0% | 3.3 to 4.4% |
-| Parity replaces a load that is behind its row | API, 22%, a slow disk that moves every 2.5 s; three concurrent pairs | 14.1, 11.2, 7.1% | 8.4, 8.8, 3.3% |
 | Two large reads start a scan only if they adjoin | Random reads leave a congested link | 11.1 s | 2.2 s |
 
 The first pass of a sparse scan is only guessed to repeat, so it loads 0.3 s of the first file: 4% of a 2 GB file at 25%. A mount learns the
@@ -40,8 +39,12 @@ The program is not held back until its first blocks have arrived. That would mov
   the old order in the total, and lowered the long waits inside a file from 1.0% to 0.7%.
 - Batches of 24 instead of 8 MiB, with a poll that keeps the GIL, gained nothing in four pairs. The mount fills the page cache at 550 to 650 MB/s,
   so a scan of less than 10% at 50 MB/s outruns it.
-- Replacing late loads gained nothing at first: a server with few buffers answers a load after its first half. Once late fetches counted too,
-  it cost unpaced readers 19% more disk bytes, so it is now off while the site's backlog exceeds 0.2 s. The pairs above precede that limit.
+- Replacing a load that is 0.1 s behind its row by parity (f1f4cfb, 1c7eb18) lowered a vector scan's wait from 14.1, 11.2 and 7.1% to 8.4, 8.8
+  and 3.3% beside a slow disk that moved every 2.5 s. It cost unpaced readers 19% more disk bytes. Even when limited to sites without a backlog, it
+  made six vector scans on servers with 150 MB read 4.2 instead of 3.4 disk bytes a byte, and wait 13 and 17% instead of 7%. It is deleted.
+- In that case the guessed second pass costs 0.4 disk bytes a byte and about 1% of waiting, with files of 500 MB. Loads that grow four times as fast
+  cost 1 to 2%.
+- The supervisor's loads stayed held although it never reads them. A worker's first load now ends them.
 - First blocks with a sequential reader's deadlines were postponed by the servers, although a sparse reader takes 30 MB at once.
 - A reader with `O_DIRECT` jumped over pages that it could not see, and looked like a scan.
 - A few pages of a long window vanish before their read although memory is free. We did not find the cause. Blocks now stay in the buffer
@@ -51,4 +54,6 @@ The program is not held back until its first blocks have arrived. That would mov
 
 - A random read of 1 MB takes a seek and a transfer, about 17 of the 20 ms that 50 MB/s allows. Any queueing, and each reconstruction, is a wait.
 - uproot first reads a header of every basket, across the whole file of 267 MB, so the mount fetches all of it before the analysis starts.
+- A vector reader that reconstructs around a slow disk transfers 1.8 times its bytes, also over a link. Five remote ones then waited 32%,
+  against 4%. Decoding at the source site would avoid that.
 - A mounted sparse reader transfers its whole span, also over a link.

@@ -34,7 +34,6 @@ class SimulatedServer:
     fault: str | None = None
     """`killed`, `mute`, `erased`, `denying` or `corrupt`"""
     idle_at: float = 0.0
-    load_time: float = 0.0
     sent_bytes: int = 0
     loads: list = field(default_factory=list)
     """The block numbers of each load."""
@@ -132,7 +131,6 @@ class ReadSimulator:
             self._schedule_event(delay, request, self.planner.handle_failure, error)
             return
         if isinstance(request, Load):
-            delay += server.load_time
             server.loads.append([source.block_number for source in request.sources])
         data, tags = bytearray(), b""
         for part in request.parts if isinstance(request, Fetch) else ():

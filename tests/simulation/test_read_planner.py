@@ -113,24 +113,6 @@ def test_scan_loads_and_reads_exactly_k_blocks_of_each_stripe(fault, failed_numb
         assert len(server.loads) <= 1 + len(failed_numbers)
 
 
-@pytest.mark.parametrize(("late_count", "load_time", "load_count"), [(1, 5, 9), (2, 5, 10), (1, 0.3, 8), (8, 0.9, 8)])
-def test_parity_replaces_only_a_load_that_is_far_behind_its_row(late_count, load_time, load_count):
-    simulator = ReadSimulator({"east": 10})
-    for number in range(late_count):
-        simulator.get_server(number).load_time = load_time
-    scan_blocks(simulator, ALL_BLOCKS[:8])
-    assert sum(len(server.loads) for server in simulator.servers.values()) == load_count
-    assert sum(server.sent_bytes for server in simulator.servers.values() if server.load_time < 1) == 8 * BLOCK_SIZE
-
-
-def test_saturated_site_gets_no_additional_load():
-    simulator = ReadSimulator({"east": 10})
-    simulator.get_server(0).load_time = 0.99
-    simulator.planner.routes.servers["east0"].site.delay = 3.0
-    scan_blocks(simulator, ALL_BLOCKS[:8])
-    assert sum(len(server.loads) for server in simulator.servers.values()) == 8
-
-
 def test_scan_survives_the_loss_of_a_server_that_has_loaded_its_run():
     simulator = ReadSimulator({"east": 10})
     scan_blocks(simulator, ALL_BLOCKS, lambda: setattr(simulator.get_server(3), "fault", "killed"))

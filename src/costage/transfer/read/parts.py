@@ -166,10 +166,7 @@ class Load(PieceRequest):
 
     sources: list[Source] = field(default_factory=list)
     last_needed_at: float = 0.0
-    completed_at: float = math.inf
-    row_loads: list["Load"] = field(default_factory=list)
-    """The loads of the same stripes, this one included."""
-    is_late: bool = False
+    is_complete: bool = False
 
 
 @dataclass(slots=True, eq=False)

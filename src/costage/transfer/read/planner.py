@@ -135,7 +135,7 @@ class ReadPlanner:
             self._receive_parts(now, request, data, tags)
         elif isinstance(request, Load):
             del self._requests[request]
-            request.completed_at, request.is_late = now, False
+            request.is_complete = True
         if has_changed:
             self._replan_all(now)
 
@@ -197,7 +197,7 @@ class ReadPlanner:
         plan, new_loads = read.plan, dict[tuple[str, int], Load]()
         for number, needed_at in deadlines.items():
             current = plan.routes.pop(number, None)
-            balances_disks = any(plan.loads[each].is_late for each in current.sources) if current else plan.is_dense
+            balances_disks = plan.is_dense and current is None
             if (
                 route := self.routes.choose_route(now, read, number, current, balances_disks=balances_disks)[0]
             ) is None:
@@ -212,8 +212,6 @@ class ReadPlanner:
                 load.sources.append(source)
                 load.last_needed_at = needed_at
                 plan.loads[source] = load
-        for load in (row_loads := list(new_loads.values())):
-            load.row_loads = row_loads
 
     def _replan_loads(self, now: float, read: Read) -> None:
         """Move the loads of unhealthy servers to others, for the blocks that the reader has yet to receive."""

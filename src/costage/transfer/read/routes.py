@@ -16,7 +16,6 @@ _UNPLANNED_SITE_COST = 4.0
 _LINK_OPERANDS_COST = 5.0
 """For operands that cross a link although the reader does not need them."""
 _MAX_BACKLOG_COST = 3.0
-_LATE_LOAD_COST = 0.75
 _SLOW_SEEK_TIME = 0.06
 _MAX_PING_AGE = 1.0
 
@@ -120,12 +119,12 @@ class RouteFinder:
         if (server := file.servers.get(source.server_name)) is None or (failure and now < failure.retry_at):
             return math.inf
         health, load = self.get_health(server), read.plan.loads.get(source)
-        is_loaded = load is not None and load.completed_at <= now and not load.is_late
+        is_loaded = load is not None and load.is_complete
         if cost := health.get_cost(now, is_loaded):
             self.avoided_servers[server.name] = server
         if balances_disks and not is_loaded:
             cost += min(max(health.idle_at - now, 0.0), _MAX_BACKLOG_COST)
-        return cost + _LATE_LOAD_COST if load and load.is_late else cost
+        return cost
 
     def _iterate_routes(
         self, now: float, read: Read, number: int, balances_disks: bool, reuses_blocks: bool

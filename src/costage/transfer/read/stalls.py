@@ -27,8 +27,6 @@ _AVOIDANCE_FACTOR, _MAX_AVOIDANCE_TIME = 10, 3.0
 """An avoided path is idle, and so looks healthy at once. It is avoided for a multiple of the delay that it caused."""
 _LINK_AVOIDANCE_TIME = 20.0
 _PROBE_INTERVAL = 0.25
-_LOAD_TOLERANCE = 0.1
-"""A healthy disk may have to finish another reader's run first."""
 
 
 class StallDetector:
@@ -41,7 +39,7 @@ class StallDetector:
         return max(earliest_time, now + (request.needed_at - now) / 4)
 
     def review_request(self, now: float, request: Load | Fetch) -> bool:
-        """Examine a pending request, and return whether that has changed the cost of a route."""
+        """Examine a pending request, and return whether that has changed the cost of its server."""
         health, site, slack = request.health, request.health.site, request.needed_at - now
         old_cost, interval = health.get_cost(now), max(_REVIEW_INTERVAL, (now - request.sent_at) / 4, slack / 4)
         block_time = request.read.file.block_size / health.rate
@@ -56,11 +54,6 @@ class StallDetector:
                 self._attribute_delay(now, request, delay)
         self._ping_server(now, request.server, now - 2 * interval)
         request.review_at = now + min(interval, _PROBE_INTERVAL)
-        if (load := _find_load(request)) and not load.is_late:
-            request.review_at = min(request.review_at, now + max(slack / 4, _LOAD_TOLERANCE / 2))
-            load.is_late = _is_behind_row(now, request)
-            if load.is_late:
-                return True
         return health.get_cost(now) != old_cost
 
     def record_reply(self, now: float, request: Request, backlog: float, service_rate: float) -> bool:
@@ -114,29 +107,6 @@ class StallDetector:
                 site.avoided_until = now + _LINK_AVOIDANCE_TIME
             elif site_delay > _LOCAL_SITE_TOLERANCE:
                 site.avoided_until = now + _MAX_AVOIDANCE_TIME
-
-
-def _find_load(request: Load | Fetch) -> Load | None:
-    if isinstance(request, Load):
-        return request
-    plan = request.read.plan
-    route = plan.routes.get(request.parts[-1].block_number)
-    return plan.loads[route.sources[0]] if route and route.sources[0].server_name == request.server.name else None
-
-
-def _is_behind_row(now: float, request: Load | Fetch) -> bool:
-    """With the rest of the row in memory, parity replaces a load for a single disk operation."""
-    # Saturated disks have no time for it, and a healthy server may start a load shortly before its deadline.
-    is_at_risk = max(request.health.idle_at, now + _LOAD_TOLERANCE) > request.needed_at
-    if request.health.site.delay > 2 * _LOAD_TOLERANCE or not is_at_risk:
-        return False
-    limit = now - max(_LOAD_TOLERANCE + 3 * request.health.site.round_trip, request.needed_at - now)
-    if isinstance(request, Load):
-        end_times = sorted(each.completed_at for each in request.row_loads)[:-MAX_PARITY_COUNT]
-        return bool(end_times) and end_times[-1] < limit
-    # A server that is short of memory answers a load after its first blocks, so only a fetch shows a later delay.
-    fetches = (fetch for part in request.read.parts.values() for fetch in part.fetches if fetch.sent_at < limit)
-    return request.sent_at < limit and len({fetch.server.name for fetch in fetches}) <= MAX_PARITY_COUNT
 
 
 def _get_operands_delay(request: Load | Fetch) -> float:
