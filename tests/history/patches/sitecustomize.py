@@ -65,13 +65,19 @@ def ignore_disk_errors(servers):
 
 
 def skip_unreachable_servers(search):
-    list_server = search.PieceSearch._list_server
+    list_server, query_blocks, skipped = search.PieceSearch._list_server, search.PieceSearch._query_blocks, set()
 
     async def list_once(self, server):
         self._listed_servers.add(server.name)
-        await list_server(self, server)
+        skipped.add(server.name)
+        # The reachable half of two sites often has a block of every small output.
+        if not server.name.endswith("-2"):
+            await list_server(self, server)
+            skipped.remove(server.name)
 
     search.PieceSearch._list_server = list_once
+    # A failed query would make the search list that server again.
+    search.PieceSearch._query_blocks = lambda self, key, names: query_blocks(self, key, names - skipped)
 
 
 def set_result(name, result):
