@@ -1,5 +1,6 @@
 """Fault injection. Each fault is followed by its undo. Where `name` is that of a process, it may also be a host."""
 
+import errno
 import math
 import resource
 import shutil
@@ -131,7 +132,7 @@ class Faults:
             for process in processes:
                 snapshot = self._get_backup_directory(process, "snapshot")
                 shutil.rmtree(snapshot, ignore_errors=True)
-                shutil.copytree(process.data_directory, snapshot, symlinks=True, ignore=_list_uncopyable_names)
+                _copy_data_directory(process.data_directory, snapshot)
 
     def roll_back_disk(self, name: str) -> None:
         """Kill the process and restore its latest `snapshot_disk`. `restart_process` brings it back."""
@@ -239,6 +240,15 @@ def _remove_busy_directory(path: Path) -> None:
         return not path.exists()
 
     wait_until(try_removal)
+
+
+def _copy_data_directory(source: str | Path, target: Path) -> None:
+    """Workers are not paused with their agent, and may remove files meanwhile."""
+    try:
+        shutil.copytree(source, target, symlinks=True, ignore=_list_uncopyable_names)
+    except shutil.Error as error:
+        if not all(message.startswith(f"[Errno {errno.ENOENT}]") for _, _, message in error.args[0]):
+            raise
 
 
 def _list_uncopyable_names(directory: str, names: list[str]) -> list[str]:
