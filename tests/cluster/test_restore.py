@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 import costage
+from costage.blockserver.disk.store import parse_piece_name
 from costage.model.records import ServerState
 from costage.testbed import ArchiveFile, Server, Site, Tape, Topology, wait_until
 from costage.testbed.tape_content import generate_content
@@ -178,3 +179,29 @@ def test_restore_finishes_without_a_server_that_left_the_configuration_undrained
     testbed.faults.remove_server(name)
     run_admin_command(testbed, "restore", "--force", tmp_path / "backup")
     wait_for_state(testbed, lambda state: not state.recoveries)
+
+
+def test_copies_of_cached_files_take_no_more_space_while_the_search_is_open(testbed, tmp_path):
+    def list_keys():
+        directories = [Path(each.data_directory, "pieces") for each in testbed.config.servers if each.site == "east"]
+        return {parse_piece_name(path.name) for directory in directories for path in directory.rglob("*")} - {None}
+
+    paths = [f"/data/copied/{index}" for index in range(4)]
+    testbed.archive_files(ArchiveFile(path, FILE_SIZE) for path in paths)
+    run_admin_command(testbed, "backup", tmp_path / "backup")
+    name = testbed.faults.add_server("east")
+    wait_for_state(testbed, lambda state: any(name in layout.servers for layout in state.layouts.values()))
+    testbed.wait_until_ready()
+    earlier_ids = {key.content_id for key in list_keys()}
+    testbed.run_function("east", read_archive_files, paths)
+    old_keys = {key for key in list_keys() if key.content_id not in earlier_ids}
+    testbed.faults.kill_process("server-west-0")
+    run_admin_command(testbed, "restore", "--force", tmp_path / "backup")
+
+    def has_replaced_pieces():
+        keys = {key for key in list_keys() if key.content_id not in earlier_ids}
+        return keys != old_keys and len(keys) == len(paths)
+
+    wait_until(has_replaced_pieces, timeout=20)
+    testbed.run_function("east", read_archive_files, paths)
+    assert count_tape_reads(testbed, paths) == len(paths)

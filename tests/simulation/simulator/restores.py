@@ -47,6 +47,11 @@ class MockServerAdmin:
     async def list_tombstones(self, after_key):
         return [] if after_key else sorted(self._disk.tombstones)
 
+    async def delete_pieces(self, keys):
+        self._disk.tombstones.update(dict.fromkeys(keys))
+        for key in keys:
+            self._disk.pieces.pop(key, None)
+
     async def write_labels(self, values):
         self._restore.labels.update({(self._name, label.key): label.value for label in values})
 

@@ -393,6 +393,10 @@ class PieceSearch:
                     unmatched[generation, site] = holdings
         if not found and (copy := await self._copy_with_guessed_layouts(content_id, file, unmatched)):
             found[copy[1].site] = copy
+            # Otherwise a large cache would fill its disks, and no output could be copied until the search has ended.
+            for generation, site in () if is_output else unmatched:
+                if site == copy[1].site and generation != copy[0]:
+                    await self._delete_pieces(PieceKey(content_id, generation), candidate.holders[generation, site])
         if is_output and len(found) == 1:
             # If this fails, a repair gives the output its second replica.
             with contextlib.suppress(UnavailableError):
@@ -404,6 +408,12 @@ class PieceSearch:
             for site, (generation, each) in found.items()
             if (content_id, generation, site) not in self._tombstones
         ]
+
+    async def _delete_pieces(self, key: PieceKey, names: set[str]) -> None:
+        async def delete_piece(name: str) -> None:
+            await ServerAdmin(self._pool, self._state.servers[name]).delete_pieces([key])
+
+        await _run_concurrently(delete_piece, sorted(names & self._listed_servers), _SERVER_CONCURRENCY)
 
     async def _copy_with_guessed_layouts(
         self, content_id: int, file: UploadManifest | FileInfo, holdings: dict[_Source, list[Holding]]
