@@ -48,7 +48,7 @@ class MockServerAdmin:
         return [] if after_key else sorted(self._disk.tombstones)
 
     async def delete_pieces(self, keys):
-        self._disk.tombstones.update(dict.fromkeys(keys))
+        self._disk.tombstones |= frozenset(keys)
         for key in keys:
             self._disk.pieces.pop(key, None)
 
