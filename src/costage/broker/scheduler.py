@@ -237,7 +237,7 @@ class Scheduler:
                 now, site, f"it pins cache space that outputs or lost replicas need at {site}"
             )
         self.stager.full_sites.clear()
-        self._supervisor.relieve_outputs(now, self._space)
+        self._supervisor.relieve_outputs(now, self._space, self.stager)
         self._space.measure_activity(now)
         self._space.begin_round()
         planning_round = self._create_round(now)

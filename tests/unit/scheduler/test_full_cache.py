@@ -145,3 +145,12 @@ def test_buffered_files_leave_a_spool_whose_disk_is_smaller_than_configured(crea
     job_ids = [model.submit(f"/data/*/*[{digits}]") for digits in ("02468", "13579")]
     for job_id in job_ids:
         assert not model.wait_for_state(job_id, "completed", timeout=200).notices
+
+
+def test_save_waits_for_a_job_that_is_about_to_end(pinning_model):
+    model, saved_times = pinning_model, []
+    job_id = model.submit("/data/a", runtime=37)
+    model.wait_for_state(job_id, "running")
+    model.outputs.save_output(model.state.job_plans[job_id], 5 * 10**8, lambda: saved_times.append(model.now))
+    assert not model.wait_for_state(job_id, "completed").notices
+    model.advance_until(lambda: saved_times, timeout=5)

@@ -17,6 +17,7 @@ from costage.broker.admission.space import SpacePlanner
 from costage.broker.admission.timeline import Timeline
 from costage.broker.cache.eviction import UNNEEDED, UNPINNED
 from costage.broker.cache.replica_index import Booleans, ReplicaIndex, SiteMasks
+from costage.broker.cache.staging import Stager
 from costage.broker.context import SILENCE_TIMEOUT, BrokerContext
 from costage.broker.jobs.bookings import Booking
 from costage.broker.jobs.lifecycle import JobLifecycle
@@ -161,13 +162,16 @@ class Supervisor:
                 staging = self._proposer.propose_staging(now, job_input, proposal.site, get_capacity) or staging
         return booker.update_booking(booking, staging)
 
-    def relieve_outputs(self, now: float, space: SpacePlanner) -> None:
+    def relieve_outputs(self, now: float, space: SpacePlanner, stager: Stager) -> None:
         """A site takes no further pins while an output waits for pinned space; later their holders are revoked."""
         timeout = self._context.config.server_lost_timeout
         for site in self._index.site_bits:
             if space.list_output_blockers(now, site, timeout / 10):
                 space.closed_until[site] = now + SILENCE_TIMEOUT
             for booking in space.list_output_blockers(now, site, timeout):
+                end_time = (booking.started_at or math.inf) + self._lifecycle.runtimes.predict_runtime(booking.job)
+                if end_time < now + timeout and stager.may_outputs_wait(now, site, 2 * timeout):
+                    continue
                 size = format_size(booking.proposal.uses[site].size)
                 text = f"it pins {size} at {site}, where an output has waited for {format_duration(timeout)}"
                 if not self._lifecycle.is_stopping(booking):

@@ -1,5 +1,6 @@
 """Creates replicas once their space is free, and gives each one a source: a sealed replica or a recall."""
 
+import math
 from collections import Counter
 from collections.abc import Collection, Iterable, Sequence
 from functools import partial
@@ -55,6 +56,8 @@ class Stager:
         self.full_sites: set[str] = set()
         """Where an output or a promised replica has found no space, even by eviction."""
         self._shortages: dict[str, OutputShortage] = {}
+        self._repair_times: dict[str, float] = {}
+        """By site, when the repair of an output last found no space."""
         self._pending_sizes: Counter[str] = Counter()
         self._demands: dict[str, tuple[list[Layout], Counter[str]]] = {}
         self._remaining_count = _MAX_REPLICAS_PER_TICK
@@ -275,6 +278,11 @@ class Stager:
         is_overdue = start_time + timeout < end_time > now - _SHORTAGE_LIFETIME
         return demand if is_overdue else Counter()
 
+    def may_outputs_wait(self, now: float, site: str, timeout: float) -> bool:
+        """Return whether only saves wait for space, and for less than `timeout`."""
+        has_repair = now < self._repair_times.get(site, -math.inf) + _SHORTAGE_LIFETIME
+        return not (has_repair or self.get_overdue_demand(now, site, timeout))
+
     def _evict_for_outputs(self, now: float) -> None:
         """Make space for each request in one of its layouts. Retained files go only where no layout has other data."""
         context, served_ids = self._context, set[int]()
@@ -305,6 +313,8 @@ class Stager:
                     self._shortages.pop(layout.site, None)
                 else:
                     self.full_sites.add(layout.site)
+                    if any(each.is_urgent for each in requests):
+                        self._repair_times[layout.site] = now
 
     def _evict_for_requests(
         self, now: float, layout: Layout, requests: list[SpaceRequest], allowance: Allowance, is_urgent: bool
