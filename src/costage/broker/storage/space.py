@@ -202,7 +202,7 @@ class SpaceLedger:
             deleting = self._leased_replicas.get(layout.site, ([], Counter()))[1] & deleting
         fraction = 1 if for_output else 1 - OUTPUT_RESERVE
         return {
-            name: int(self._state.servers[name].capacity * fraction) - used[name] - deleting[name]
+            name: int(self._state.servers[name].capacity * fraction) - used.get(name, 0) - deleting.get(name, 0)
             for name in layout.servers
         }
 
