@@ -45,6 +45,7 @@ def _start_server(testbed: Testbed, tuning: Tuning, disk_index: int, dataset: cl
     host = testbed.get_process(name).host
     testbed.faults.kill_process(name)
     disk.set_read_ahead(tuning.read_ahead_size)
+    disk.mount_directory.chmod(0o711)  # The block server has closed it to other accounts.
     server = xrootd.XrootdServer(
         partial(testbed.start_command, host),
         f"{host}:{_FIRST_PORT + disk_index}",
