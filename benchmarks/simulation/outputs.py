@@ -36,7 +36,8 @@ class OutputModel:
         if not self.uses_space:
             sites = sorted({server.site for server in self._config.servers})
             return sorted(sites, key=partial(self._config.get_distance, plan.site))[:2]
-        identity, upload_id = Identity(self._state.jobs[plan.job_id].user), next(self._upload_ids)
+        identity = Identity(self._state.jobs[plan.job_id].user, job_id=plan.job_id, attempt=plan.attempt)
+        upload_id = next(self._upload_ids)
         spec = UploadSpec(upload_id, f"/outputs/{identity.user}/output{upload_id}", size, False, plan.site)
         replicas = self._call(ReserveUpload(spec), identity).replicas
         self._call(CommitUpload(spec, "adler32:1", True, replicas), identity)
