@@ -30,8 +30,6 @@ _DELIVERY_LEAD_TIME = 20.0
 """A buffered file gets its space this long before its planned use."""
 _USABLE_FRACTION = 0.85
 """The part of all caches that the plan counts on. Uneven servers, outputs and second replicas take the rest."""
-_SITE_FRACTION = 0.95
-"""The same for one site, with its second replicas."""
 _MAX_WAIT_FACTOR = 3
 """The plan may pass over the first job for this many of the times that a cartridge may wait."""
 _MODEL_INTERVAL = 2.0
@@ -173,8 +171,8 @@ class Prefetcher:
             [self._sum_ordered_size(mover) / tape.drive_rate for mover in movers],
             list(map(self._get_latest_cartridge, movers)),
             site_times,
-            capacity + _USABLE_FRACTION * self._get_buffer_capacity(),
-            [_SITE_FRACTION * self._space.get_input_capacity(site) or math.inf for site in sites],
+            capacity,
+            _USABLE_FRACTION * self._get_buffer_capacity(),
             tape.drive_rate,
             tape.mount_time,
             tape.seek_time,

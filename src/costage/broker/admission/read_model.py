@@ -17,6 +17,8 @@ _MAX_GROUP_FRACTION = 0.16
 """The part of all caches that one group may take, since the model reserves and releases whole groups."""
 _TASK_FRACTION = 0.3
 """The same for the tasks of one job, if each has several files."""
+_COPY_FRACTION = 0.35
+"""The part of the time for which a file that two sites read is cached at both."""
 _TURNAROUND_WEIGHT = 1.5
 """The weight of the mean end time, relative to that of the last."""
 
@@ -79,8 +81,8 @@ def group_files(
     bits[order] = np.diff(positions[order], prepend=0).clip(1, 2).cumsum()
     bits[order] -= bits[order][cartridge_codes[order].searchsorted(cartridge_codes[order])]
     # A sum of random numbers identifies the set of jobs that need a file.
-    site_masks = index.sealed[file_ids] | index.incomplete[file_ids] | index.pending[file_ids]
-    keys = (2 * cartridge_codes + index.is_deferred[file_ids] << len(index.site_bits)) + site_masks.astype(np.int64)
+    is_cached = index.sealed[file_ids] | index.incomplete[file_ids] | index.pending[file_ids] > 0
+    keys = 4 * cartridge_codes + 2 * is_cached + index.is_deferred[file_ids]
     np.add.at(keys, file_indexes, np.random.default_rng(0).integers(1 << 54, size=len(requests))[job_indexes])
     order, entry_order = np.lexsort((positions, keys)), file_indexes.argsort(kind="stable")
     entry_bounds, input_indexes = (
@@ -93,7 +95,6 @@ def group_files(
         sites = [requests[user].site for user in users]
         owner = sites.index(max(sites, key=sites.count))
         waiting = [user for user in users if requests[user].end_time is None]
-        holders = tuple(user for user in waiting if not inputs[user].job.spec.files_per_task)
         part_count = math.ceil(sizes[members].sum() / (_MAX_GROUP_FRACTION * capacity)) * bool(
             cartridge_codes[members[0]]
         )
@@ -101,7 +102,8 @@ def group_files(
             model = ModelGroup(
                 cartridge=names[cartridge_codes[rows[0]]],
                 size=int(sizes[rows].sum()),
-                site_mask=int(site_masks[rows[0]]) & index.build_mask(set(sites)),
+                cache_size=int(sizes[rows].sum()) * (1 + _COPY_FRACTION * (len(set(sites)) > 1)),
+                is_cached=bool(is_cached[rows[0]]),
                 position_mask=int.from_bytes(
                     np.packbits(np.bincount(bits[rows]), bitorder="little").tobytes(), "little"
                 ),
@@ -109,8 +111,7 @@ def group_files(
                     (index.retention_ends[file_ids[rows]] * index.is_deferred[file_ids[rows]]).max() - now
                 ),
                 earliest_release=max((requests[user].end_time or now) - now for user in users),
-                holder_indexes=holders,
-                holder_counts=tuple(map([requests[user].site for user in holders].count, index.site_bits)),
+                holder_indexes=tuple(user for user in waiting if not inputs[user].job.spec.files_per_task),
                 task_job_indexes=tuple(user for user in waiting if inputs[user].job.spec.files_per_task),
             )
             groups.append(

@@ -1,4 +1,4 @@
-"""Searches for the order of mounts, on a model of the drives, the spools, and each site's cache and throughput.
+"""Searches for the order of mounts, on a model of the drives, the spools, the pooled caches and each site.
 
 Mounting each cartridge once fills a small cache with parts of datasets, and reading job by job triples the mounts.
 Times are seconds from the present. Jobs and groups are indexes into the lists of the `ReadModel`.
@@ -7,7 +7,6 @@ Times are seconds from the present. Jobs and groups are indexes into the lists o
 import math
 import operator
 import random
-from collections.abc import Iterable
 from heapq import heappop, heappush
 from typing import NamedTuple
 
@@ -19,7 +18,7 @@ _OVERFLOW_PRICE = 4.0
 """The cost of space that no job will release, in multiples of the time to read as many bytes."""
 _MOUNT_PRICE = 2.5
 """The further cost of each second of mounts and seeks, which also delays the jobs that have yet to arrive."""
-_HOLDING_PRICE = 1.5
+_HOLDING_PRICE = 1.0
 """The cost of a second with full caches. Free space absorbs what the model lacks: arrivals, faults and copies."""
 _TEMPERATURE = 0.01
 """The typical increase in cost that the search accepts, as a fraction."""
@@ -45,15 +44,14 @@ class ModelGroup(NamedTuple):
     cartridge: str
     """Empty for files that need no further recall."""
     size: int
-    site_mask: int
-    """The sites that need it and have it."""
+    cache_size: float
+    """With the expected copies."""
+    is_cached: bool
     position_mask: int
     earliest_read: float
     earliest_release: float
     holder_indexes: tuple[int, ...]
     """The jobs that start only when they have all of their files."""
-    holder_counts: tuple[int, ...]
-    """By site."""
     task_job_indexes: tuple[int, ...]
 
 
@@ -66,8 +64,7 @@ class ReadModel(NamedTuple):
     site_times: list[float]
     """When each drive and each site has finished its present work."""
     capacity: float
-    """That of all caches and spools together."""
-    site_capacities: list[float]
+    buffer_capacity: float
     drive_rate: float
     mount_time: float
     seek_time: float
@@ -76,11 +73,9 @@ class ReadModel(NamedTuple):
 class _Space:
     """Space that is taken in the order of the calls, and released at known times."""
 
-    def __init__(self, free_size: float, releases: Iterable[tuple[float, float]] = (), time: float = 0) -> None:
-        self.free_size, self.releases, self.time, self.overflow_size = free_size, list(releases), time, 0.0
-
-    def copy(self) -> "_Space":
-        return _Space(self.free_size, self.releases, self.time)
+    def __init__(self, free_size: float, releases: list[tuple[float, float]]) -> None:
+        self.free_size, self.releases = free_size, releases
+        self.time = self.overflow_size = 0.0
 
     def take_space(self, size: float) -> float:
         """Return when `size` is free."""
@@ -94,51 +89,56 @@ class _Space:
 
 
 class _Schedule:
-    """The jobs and the space after some groups are read. A group is in a spool or anywhere until a site needs it."""
+    """The jobs and the space after some groups are read."""
 
     def __init__(self, model: ReadModel) -> None:
-        self._jobs, self._groups = model.jobs, model.groups
-        self._delivery_rate = _DELIVERY_SPEEDUP * model.drive_rate * len(model.drive_times)
+        self._jobs, self._groups, self._delivery_rate = (
+            model.jobs,
+            model.groups,
+            _DELIVERY_SPEEDUP * model.drive_rate * len(model.drive_times),
+        )
         self.end_times, self._site_times = [0.0] * len(model.jobs), model.site_times.copy()
         self._missing_counts = [len(job.group_indexes) for job in model.jobs]
         self._holder_counts = [len(group.holder_indexes) for group in model.groups]
-        self._site_holder_counts = [count for group in model.groups for count in group.holder_counts]
-        self._site_masks = [group.site_mask for group in model.groups]
         self.release_times = [group.earliest_release for group in model.groups]
-        self.entry_times = [math.inf] * len(model.groups)
-        """When each group is first sent to a site."""
-        self.total = _Space(model.capacity - sum(group.size for group in model.groups if not group.cartridge))
-        self.caches = [
-            _Space(capacity - sum(group.size for group in model.groups if group.site_mask >> site & 1))
-            for site, capacity in enumerate(model.site_capacities)
-        ]
-        for index, group in sorted(enumerate(model.groups), key=lambda item: not item[1].site_mask):
-            if not group.cartridge:
+        self.entry_times = [0.0 if group.is_cached else math.inf for group in model.groups]
+        """When each group must have left the spool for a cache."""
+        self.cache = _Space(model.capacity - sum(group.cache_size for group in model.groups if group.is_cached), [])
+        read_size = sum(group.size for group in model.groups if not group.cartridge)
+        self.disks = _Space(model.capacity + model.buffer_capacity - read_size, [])
+        """The caches and the spools together."""
+        for index in sorted(range(len(model.groups)), key=self.entry_times.__getitem__):
+            if not model.groups[index].cartridge:
                 self.add_group(index, _DELIVERY_TIME)
 
     def copy(self) -> "_Schedule":
         schedule = object.__new__(_Schedule)
-        vars(schedule).update({name: each.copy() if type(each) is list else each for name, each in vars(self).items()})
-        schedule.total, schedule.caches = self.total.copy(), [cache.copy() for cache in self.caches]
+        vars(schedule).update(
+            {name: value.copy() if type(value) is list else value for name, value in vars(self).items()}
+        )
+        schedule.cache, schedule.disks = (
+            _Space(each.free_size, each.releases.copy()) for each in (self.cache, self.disks)
+        )
+        schedule.cache.time = self.cache.time
         return schedule
+
+    def _release_group(self, index: int) -> None:
+        group, time = self._groups[index], self.release_times[index]
+        heappush(self.cache.releases, (time, group.cache_size))
+        heappush(self.disks.releases, (time, group.size))
 
     def add_group(self, index: int, time: float) -> None:
         group, site_times, release_times = self._groups[index], self._site_times, self.release_times
+        if self.entry_times[index] == math.inf and (group.task_job_indexes or not group.holder_indexes):
+            time = self.entry_times[index] = max(time, self.cache.take_space(group.cache_size) + _DELIVERY_TIME)
         for job_index in group.task_job_indexes:
             site, runtime, load, _, _ = self._jobs[job_index]
-            if not self._site_masks[index] >> site & 1:
-                self._site_masks[index] |= 1 << site
-                time = max(time, self.caches[site].take_space(group.size) + _DELIVERY_TIME)
-                self.entry_times[index] = min(self.entry_times[index], time)
             site_times[site] = end = (site_times[site] if site_times[site] > time else time) + load * group.size
             self.end_times[job_index] = end = end if end > time + runtime else time + runtime
             if end > release_times[index]:
                 release_times[index] = end
-        for site, cache in enumerate(self.caches):
-            if self._site_masks[index] >> site & 1 and not group.holder_counts[site]:
-                heappush(cache.releases, (release_times[index], group.size))
         if not group.holder_indexes:
-            heappush(self.total.releases, (release_times[index], group.size))
+            self._release_group(index)
         for job_index in group.holder_indexes:
             self._missing_counts[job_index] -= 1
             if not self._missing_counts[job_index]:
@@ -146,30 +146,25 @@ class _Schedule:
 
     def _start_job(self, job_index: int, time: float) -> None:
         site, runtime, load, _, group_indexes = self._jobs[job_index]
-        groups, cache, release_times = self._groups, self.caches[site], self.release_times
-        new_indexes = [index for index in group_indexes if not self._site_masks[index] >> site & 1]
-        if size := sum([groups[index].size for index in new_indexes]):
-            time = max(time, cache.take_space(size) + size / self._delivery_rate)
+        entry_times, release_times, holder_counts = self.entry_times, self.release_times, self._holder_counts
+        if size := sum([self._groups[index].cache_size for index in group_indexes if entry_times[index] == math.inf]):
+            time = max(time, self.cache.take_space(size) + size / self._delivery_rate)
         self._site_times[site] = max(self._site_times[site], time) + load
         self.end_times[job_index] = end = max(self._site_times[site], time + runtime)
-        for index in new_indexes:
-            self._site_masks[index] |= 1 << site
-            self.entry_times[index] = min(self.entry_times[index], end - runtime - size / self._delivery_rate)
         for index in group_indexes:
+            if entry_times[index] == math.inf:
+                entry_times[index] = end - runtime - size / self._delivery_rate
             if end > release_times[index]:
                 release_times[index] = end
-            self._holder_counts[index] -= 1
-            self._site_holder_counts[key := index * len(self.caches) + site] -= 1
-            if not self._site_holder_counts[key]:
-                heappush(cache.releases, (end, groups[index].size))
-            if not self._holder_counts[index]:
-                heappush(self.total.releases, (release_times[index], groups[index].size))
+            holder_counts[index] -= 1
+            if not holder_counts[index]:
+                self._release_group(index)
 
 
 class ReadPlanSearch:
     def __init__(self, model: ReadModel, mounts: Mounts) -> None:
         self._model, self._initial = model, _Schedule(model)
-        self._sizes = [group.size for group in model.groups]
+        self._sizes = [group.cache_size for group in model.groups]
         self.best_mounts = self._mounts = self._join_mounts(mounts)
         self._cost, self.best_schedule = self._simulate_plan(self._mounts)
         """When the best plan needs each group in a cache."""
@@ -192,18 +187,14 @@ class ReadPlanSearch:
             byte_time = 1 / model.drive_rate + seek_time / size
             for index in mount:
                 group = groups[index]
-                time = max(time, group.earliest_read, schedule.total.take_space(group.size))
+                time = max(time, group.earliest_read, schedule.disks.take_space(group.size))
                 time, mount_time = time + mount_time + group.size * byte_time, 0
-                held_area -= group.size * time
+                held_area -= group.cache_size * time
                 schedule.add_group(index, time + _DELIVERY_TIME)
             times[drive], cartridges[drive] = time, cartridge
         held_area += sum(map(operator.mul, self._sizes, schedule.release_times))
         cost += max(schedule.end_times, default=0) + _HOLDING_PRICE * held_area / max(model.capacity, 1)
-        cost += (
-            _OVERFLOW_PRICE
-            * sum([each.overflow_size for each in (schedule.total, *schedule.caches)])
-            / model.drive_rate
-        )
+        cost += _OVERFLOW_PRICE * (schedule.cache.overflow_size + schedule.disks.overflow_size) / model.drive_rate
         cost += sum([job.weight * end for job, end in zip(model.jobs, schedule.end_times, strict=True)])
         return cost, schedule
 
