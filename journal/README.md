@@ -48,6 +48,7 @@ One entry for each design decision, with its options, numbers and failures. Star
 | [large-inputs](large-inputs.md) | User commands on large inputs |
 | [sharing-and-quotas](sharing-and-quotas.md) | Sharing and quotas |
 | [limit-rows](limit-rows.md) | Which limits of the guarantees are bugs |
+| [makespan](makespan.md) | The makespan at full rate, and standstills of a full cache |
 | [missed-faults](missed-faults.md) | What the random checks missed |
 | [monitoring](monitoring.md) | Where metrics and the status page are served |
 | [mount](mount.md) | The mount |

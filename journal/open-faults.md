@@ -12,19 +12,15 @@ workload now accepts, and 4572. None of three histories of 200 s was clean, thou
 Their violations were a fault of the testbed's erasure (fixed), a restore that waits for a server that was removed without a
 drain (fixed), and an HTTPS read that failed while its gateway was killed.
 
-These tests became weaker in the rewrites, and need their strictness back:
-backfill during planning, the deletion of eviction candidates, and the
-sizing test's job count and hit fraction.
-
 ## Speed
 
-- At full rate the drive streams about 40% of the time, limited by cache space, and mounted scans wait 10 to 14%. On separate
-  machines, 99 GB of cache ended up kept for queued jobs or not recallable while none could start. One run fell from 33.9% of the
+- At full rate the drive streams about 40% of the time, limited by cache space, and mounted scans wait 10 to 14%. The simulated
+  makespan is still [twice the bound](makespan.md). One run fell from 33.9% of the
   bound (448eca7) to 25.0% (75b3c40); the mount plan came in between. Seed 101 has been tuned on, so report on others.
 - The small-file benchmark fell from 61% of the bound to 29 to 38%, on another machine, and one cached reader from 65 to 77% of a
   raw socket to 40 to 54%. The mechanisms of the old read path were deleted on the figures of single jobs, not of both
   benchmarks; the direct reader at least is needed by a target.
-- Planning slices have a p99 of 197 ms, and simulated mean turnaround rose from 1,973 to 3,630 s.
+- Planning slices have a p99 of 197 ms, and simulated mean turnaround rose from 1,973 to 3,806 s.
 - The control plane was not run at the design target after the scheduler's rewrite, and the new write path has had no real
   power loss.
 - 500 concurrent downloads are slower than before their memory was bounded, and each close of an output on the mount scans all of its
