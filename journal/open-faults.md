@@ -17,9 +17,8 @@ drain (fixed), and an HTTPS read that failed while its gateway was killed.
 - At full rate the drive streams about 40% of the time, limited by cache space, and mounted scans wait 10 to 14%. The simulated
   makespan is still [twice the bound](makespan.md). One run fell from 33.9% of the
   bound (448eca7) to 25.0% (75b3c40); the mount plan came in between. Seed 101 has been tuned on, so report on others.
-- The small-file benchmark fell from 61% of the bound to 29 to 38%, on another machine, and one cached reader from 65 to 77% of a
-  raw socket to 40 to 54%. The mechanisms of the old read path were deleted on the figures of single jobs, not of both
-  benchmarks; the direct reader at least is needed by a target.
+- The [small-file benchmark](small-file-reads.md) gives 46% of the bound, where the release gives 51% on the same machine; its makespan is longer.
+- [One cached reader](read-cost.md) gets 54% of a raw socket, sparse cached reads less than half of the release's rate, and paced reads cost 3.1 CPU-s/GB.
 - Planning slices have a p99 of 197 ms, and simulated mean turnaround rose from 1,973 to 3,806 s.
 - The control plane was not run at the design target after the scheduler's rewrite, and the new write path has had no real
   power loss.

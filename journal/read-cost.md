@@ -31,7 +31,7 @@ that bypasses the planner has reached 70%: the release gets 71, 88 and 114% here
 It gains nothing for a worker at 50 MB/s, so we kept one client.
 
 Sparse reads have the same cause: 0.38 to 0.60 of XCache's rate, against the release's 0.64 to 1.08. Verifying a whole reply in one pass
-gained nothing and was dropped. One probe of the page cache for a request halved that step's share of the server's time, from 16 to 8%.
+gained nothing and was dropped. Probing the page cache once a request, not twice an extent, left the rate within the noise.
 
 ## Paced reads
 

@@ -43,3 +43,16 @@ Agents also learn the other sites' slow servers from the broker, which replaces 
 
 ## The whole benchmark
 
+The regression was mostly one of machines. The benchmark fills these 8 cores, and under that load a job's start takes two or three times as long.
+
+| Of the bound; makespan | Seed 1 | 401 | 402 | 403 |
+| --- | --- | --- | --- | --- |
+| Release | 33%; 181 s | 43%; 153 s | 57%; 133 s | 51%; 160 s |
+| Before these changes | 29%; 195 s | | | |
+| During them | 32, 23, 11 and 20%; 176 to 222 s | | | |
+| After them (2b01692) | | 48%; 164 s | 46%; 139 s | 45%; 190 s |
+
+The hypervisor took up to a fifth of the CPU time in the later runs of seed 1, the release's included, and at most 2% on the other seeds.
+The scheduler and the write path changed meanwhile, so the read path's own part of the gain is unknown. The target of 55% is missed.
+About as many jobs are now on rate as with the release (148 and 145 of 180); the remaining difference is the makespan. On seed 403,
+66 s pass after the last tape read, against the release's 34.
