@@ -45,6 +45,7 @@ class CartridgeQueue:
     load: CartridgeLoad = field(default=CartridgeLoad(0, 0))
     """That of the unread files. The others only wait for the link, or for cache space."""
     max_file_size: int = 0
+    _unread_counts: Counter[str | None] = field(default_factory=Counter)
     _positions: Counter[int] = field(default_factory=Counter)
 
     def list_movers(self) -> list[str]:
@@ -52,11 +53,13 @@ class CartridgeQueue:
 
     def list_readers(self) -> list[str]:
         """Return the movers that still need the cartridge."""
-        return sorted(filter(None, set(self.unread_movers.values())))
+        return sorted([mover for mover, file_count in self._unread_counts.items() if mover and file_count])
 
     def set_unread(self, file: FileInfo, is_unread: bool, mover: str | None = None) -> None:
-        was_unread = self.unread_movers.pop(file.file_id, "") != ""
+        if was_unread := file.file_id in self.unread_movers:
+            self._unread_counts[self.unread_movers.pop(file.file_id)] -= 1
         if is_unread:
+            self._unread_counts[mover] += 1
             self.unread_movers[file.file_id], self.max_file_size = mover, max(self.max_file_size, file.size)
         if is_unread != was_unread:
             positions, sign = self._positions, 1 if is_unread else -1
