@@ -67,15 +67,19 @@ def add_servers(state: ClusterState, scale: Scale, hosts: list[str], output_coun
     capacity = int(
         (cached_size + 2 * output_count * _MEAN_OUTPUT_SIZE / len(SITES)) * 10 / 8 / 0.93 / scale.site_server_count
     )
-    # Admission keeps one host of a site in reserve, and each server is a host.
-    rate = (scale.site_job_count + 0.9) * WORKERS_PER_JOB * WORKER_RATE / 0.9 / max(scale.site_server_count - 1, 1)
+    site_rate = (scale.site_job_count + 0.5) * WORKERS_PER_JOB * WORKER_RATE / 0.9
     for site, host in zip(SITES, hosts, strict=True):
         names = [f"emulated-{site}-{index}" for index in range(scale.site_server_count)]
+        groups = enumerate(divide_servers(dict.fromkeys(names, capacity), {}), state.next_layout_id)
+        layouts = [build_layout(layout_id, site, capacities) for layout_id, capacities in groups]
+        # The busiest server limits a layout. Admission also keeps one host in reserve, and each server is a host.
+        usable_count = sum(1 / max(layout.read_shares.values()) for layout in layouts)
+        rate = site_rate / usable_count * len(names) / max(len(names) - 1, 1)
         for index, name in enumerate(names):
             address = f"{host}:{_FIRST_PORT + index}"
             state.apply(Server(name, site, address, capacity, rate, name, inventory_id=name, host=name))
-        for capacities in divide_servers(dict.fromkeys(names, capacity), {}):
-            state.apply(build_layout(state.next_layout_id, site, capacities))
+        for layout in layouts:
+            state.apply(layout)
 
 
 class ReplicaSeeder:
