@@ -30,7 +30,7 @@ from costage.worker.errors import ShareError
 from costage.worker.first_reads import load_first_blocks
 from costage.worker.job_directory import STREAMS, JobDirectory, Launch, Share, ShareResult
 from costage.worker.meter import SupervisorMeter
-from costage.worker.mount import MAX_MOUNT_RATE, Mount
+from costage.worker.mount import MAX_MOUNT_RATE, UNMOUNT_TIMEOUT, Mount
 from costage.worker.outputs import find_outputs, has_linked_output
 from costage.worker.overwrites import detect_overwrites
 from costage.worker.private_directory import PrivateDirectories, PrivateDirectory
@@ -121,7 +121,9 @@ class Supervisor:
             mount = stack.enter_context(contextlib.closing(self._start_mount(shares)))
             self._mounts |= {share.index: mount for share in shares}
             self._meter.watch_mount([share.index for share in shares], mount.is_running)
-        threading.Thread(target=remove_stale_mounts, daemon=True).start()
+        cleanup_thread = threading.Thread(target=remove_stale_mounts, daemon=True)
+        cleanup_thread.start()
+        stack.callback(cleanup_thread.join, UNMOUNT_TIMEOUT)  # A short job would otherwise exit first.
         for mount in set(self._mounts.values()):
             mount.wait_until_ready(lambda: self._check_outcome(0, self._mount_incident_path))
 
