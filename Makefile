@@ -1,7 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 # Each test process runs a whole cluster, which needs up to two cores.
-TEST_PROCESSES ?= $(shell echo $$(( ($$(nproc) * 5 + 4) / 8 )))
+TEST_PROCESSES ?= $(shell echo $$(( ($$(nproc) * 6 + 4) / 8 )))
 
 .PHONY: install install-dev demo test lint pin
 
@@ -26,7 +26,7 @@ install-dev: install .venv/installed-dev
 demo: install
 	$(BIN)/costage demo
 
-# In collection order, the long cluster tests run first and the short unit tests last.
+# In collection order, the long test files run first and the short unit tests last.
 test: install-dev
 	$(BIN)/pytest -n $(TEST_PROCESSES) --dist loadfile --no-loadscope-reorder
 
