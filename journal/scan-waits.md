@@ -52,6 +52,8 @@ The program is not held back until its first blocks have arrived. That would mov
 
 ## What remains
 
+- Six vector scans on ten disks with 150 MB each wait 18 to 35% when a disk slows or a host fails. With the host down they read 4.0 disk bytes a byte
+  instead of 2.9. We suspect that servers evict blocks which a reconstruction still needs as operands, and did not confirm it.
 - A random read of 1 MB takes a seek and a transfer, about 17 of the 20 ms that 50 MB/s allows. Any queueing, and each reconstruction, is a wait.
 - uproot first reads a header of every basket, across the whole file of 267 MB, so the mount fetches all of it before the analysis starts.
 - A vector reader that reconstructs around a slow disk transfers 1.8 times its bytes, also over a link. Five remote ones then waited 32%,
