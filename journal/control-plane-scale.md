@@ -140,3 +140,28 @@ A quarter of what remains is catalog queries, on a page cache smaller than the c
 
 The slowest failover went to a broker that had only just finished its own restart. Of the median 4.0 s, 2.5 s is the
 timeout, and about 0.8 s builds the movers' orders and restarts the staging.
+
+## After the scheduler's rewrite
+
+The benchmark no longer imported, so nobody had seen that the rewrite dropped the early backfill of new jobs. A unit test of it still passed, because
+its round was short. Unless stated, each figure is one run at a tenth of the size, with 1,000 queued jobs, and runs were not alternated.
+
+| Change | Figure | Before | After |
+| --- | --- | --- | --- |
+| Plan a new job that can start within the active round, once its site's first waiting job has a guaranteed start. Measured with [timed ticks](planning-slices.md#after-the-schedulers-rewrite). | Median start of a small job; failover | 3.2 s; 8.2 s | 0.22 s; 5.8 s |
+| A new leader orders the queue before it requests all pending replicas again | Failover | 5.8 s | 3.1 to 3.8 s |
+| Preview a job that arrives in another user's burst, since only a preview leads to early backfill | Slowest start behind 5,000 jobs | 5.0 s (with tasks) | 0.35 s (without) |
+| Count a cartridge's unread files by mover. Scanning them took 10% of the broker's CPU time. | p99 of the burst at full size, with tasks | 1.02 s | 0.79 s |
+| Space an agent's reports by 0.3 ms for each server and worker, since a large site always has a task exit to report | Not measured alone | | |
+
+The release backfilled on the previous round's timeline. That is unsafe once the next round has begun to book, so the active round now does it.
+
+Wrong guesses and failures:
+
+- A burst of task jobs had a p99 of 9.8 s at 0.4 of the size. Their submissions cost no more than others': the 8-core machine, which also ran tests, had a load of 30.
+- The first full-size run never started its small job. Uneven read shares had taken the spare disk time that the benchmark meant to leave.
+- With tasks, the backlog phase at a tenth of the size once had not ended after about 150 s. Its logs were lost.
+
+What remains at full size with tasks: a small job behind 5,000 more takes 2.3 s (at most 4.0 s), although the broker starts it within 0.1 s of its arrival. The site's
+agent used 130% of a core, and three of six stack samples were in `Inspector._judge_replica`, which lists every block of a replica. A round over 170 running
+task jobs takes 1.5 s. The emulated tasks save no outputs, so `FinishTask` has not run at this rate.

@@ -19,8 +19,9 @@ drain (fixed), and an HTTPS read that failed while its gateway was killed.
   bound (448eca7) to 25.0% (75b3c40); the mount plan came in between. Seed 101 has been tuned on, so report on others.
 - The [small-file benchmark](small-file-reads.md) gives 46% of the bound, where the release gives 51% on the same machine; its makespan is longer.
 - [One cached reader](read-cost.md) gets 54% of a raw socket, sparse cached reads less than half of the release's rate, and paced reads cost 3.1 CPU-s/GB.
-- Planning slices have a p99 of 197 ms, and simulated mean turnaround rose from 1,973 to 3,806 s.
-- The control plane was not run at the design target after the scheduler's rewrite, and the new write path has had no real
+- Planning slices have a p99 of 62 to 82 ms, and simulated mean turnaround rose from 1,973 to 3,806 s.
+- At the [design target](control-plane-scale.md#after-the-schedulers-rewrite) with tasks, a saturated agent makes a small job behind 5,000 others take 2.3 s.
+- The new write path has had no real
   power loss.
 - 500 concurrent downloads are slower than before their memory was bounded, and each close of an output on the mount scans all of its
   writer's descriptors; see [large inputs](large-inputs.md).

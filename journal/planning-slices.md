@@ -36,3 +36,17 @@ and 178 ms at p99. The parts were timed inside the slowest ticks:
 | Count work in estimated milliseconds, and charge placements, budgets, timelines and release curves | up to 107 ms of decisions | up to 34 ms |
 
 Together they give 20 ms at the median and 41 ms at p99. The longest tick, 85 ms, contained 53 ms of garbage collection.
+
+## After the scheduler's rewrite
+
+The work estimates no longer matched the code, and cannot match every machine. The shell now also gives the core a predicate that becomes true after 20 ms of CPU
+time. Simulations leave it false, and so stay deterministic. Each row adds to the previous one; the 8-core machine had other load.
+
+| Change | Median | p99 |
+| --- | --- | --- |
+| None | 31 to 34 ms | 132 to 152 ms |
+| End staging and the slice after 20 ms; check only the recalls that may lack a destination | 24 ms | 121 ms |
+| A space check sums all candidates once, instead of searching for victims at each of up to 20 tries | 25 ms | 75 ms |
+| Estimate no remote budget for a task job with local tasks (four runs) | 22 to 24 ms | 62 to 82 ms |
+
+The target is still missed. One decision is atomic, and a job that finds no space retries its placement four times for each allowance, a task job twice over.
