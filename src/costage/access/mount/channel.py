@@ -27,6 +27,8 @@ _SOLE_CALLER_REQUEST_COUNT = 8
 _TAKEOVER_DELAY = 0.005
 _MAX_POLL_TIME = 0.0003
 """A sole caller whose last request came within this time is awaited without sleeping; see journal/mount.md."""
+_MAX_DEFERRAL_TIME = 0.5
+"""A thread that yields to a pending request blocks in `readv` if that request's caller is killed first."""
 _SIGNAL_POLL_INTERVAL = 0.1
 _RESTARTABLE_OPCODES = (Opcode.LOOKUP, Opcode.OPEN, Opcode.READ, Opcode.READDIRPLUS)
 _ERROR_NUMBERS: dict[type[Exception], int] = {
@@ -114,7 +116,9 @@ class Channel:
         """Return when the directory is unmounted."""
         self._start_thread()
         while not self._is_unmounted:
-            self._needs_attention.wait()
+            while not self._needs_attention.wait(_MAX_DEFERRAL_TIME):
+                while self._deferred_requests:
+                    self._answer_deferred_request()
             self._needs_attention.clear()
             request_id = self._last_request_id
             time.sleep(_TAKEOVER_DELAY)
