@@ -51,8 +51,11 @@ The broker refused an overwrite only if the request named its task. Removals (RO
 | A refusal fails the task. | ROOT continues after a failed `unlink`, and `curl` exits with 0. |
 | On a mount, each task has its own inode and spool for an output. | A shared spool hid the second writer from the broker, and needed a check for each operation. It also failed the first of two appenders to exit. |
 
-The price of the last row is that `flock` on an output no longer excludes the other tasks of the same mount. It never
-excluded those of other mounts, and an update that loses a race still fails.
+The kernel's locks apply to one inode, so the last row ended their effect between tasks. We guessed that this was harmless,
+because an update that loses a race fails. An append does not: two tasks that numbered their rows under a lock both wrote row 0,
+and the job completed. A mount with several workers now implements `flock` and `fcntl` locks by path. A lock also reloads a spool
+that is still unused, and an append that may derive from a read under a lock counts as an update. Refusing locks would have been
+shorter, but SQLite needs them. Locks between machines would need leases in the broker, and do not exist.
 
 ## A full job directory (A28)
 

@@ -1,5 +1,6 @@
 """A job's directory holds its whole result and nothing else, or its use fails."""
 
+import contextlib
 import glob
 import subprocess
 import sys
@@ -204,6 +205,76 @@ def test_each_task_counts_once_after_a_retry(testbed, tmp_path, command, failing
         assert (tmp_path / "runs").read_text() == "\n" * expected_run_count
 
     testbed.run_function("east", run_job)
+
+
+LOCKED_UPDATE = """
+import fcntl, os, pathlib, sys, time
+shared, index, function, lock_name = pathlib.Path(sys.argv[1]), *sys.argv[2:5]
+os.chdir(os.environ["COSTAGE_MOUNT"] + os.environ["COSTAGE_OUTPUT_DIRECTORY"] + "/..")
+with open(lock_name, "a+") as lock_file:
+    (shared / f"opened{index}").touch()
+    while len(list(shared.glob("opened*"))) < 2:
+        time.sleep(0.01)
+    getattr(fcntl, function)(lock_file, fcntl.LOCK_EX)
+    with lock_file if lock_name == "rows" else open("rows", "a+") as file:
+        file.seek(0)
+        row_count = len(file.readlines())
+        time.sleep(0.3)
+        print(row_count, file=file)
+"""
+
+
+@pytest.mark.parametrize("lock_name", ["lock", "rows"])
+@pytest.mark.parametrize("function", ["flock", "lockf"])
+def test_lock_on_an_output_excludes_the_other_tasks_of_the_mount(testbed, tmp_path, function, lock_name):
+    def run_job():
+        (tmp_path / "update.py").write_text(LOCKED_UPDATE)
+        script = f"{sys.executable} update.py $shared {{index}} {function} {lock_name} {{files}}"
+        status = submit_command(script, tmp_path).wait(TIMEOUT)
+        assert status.state == "completed", status.reason
+        assert costage.open(f"/outputs/demo/{status.id}/rows").read() == b"0\n1\n"
+
+    testbed.run_function("east", run_job)
+
+
+def test_wait_for_a_lock_ends_with_a_signal_or_the_death_of_its_holder(testbed, tmp_path):
+    def run_job():
+        script = """flock -s {files} true; cd $COSTAGE_MOUNT$COSTAGE_OUTPUT_DIRECTORY/..
+            if [ {index} = 0 ]; then
+                touch lock; (exec 9< lock; flock 9; touch $shared/locked; exec sleep 60) &
+                until [ -e $shared/refused ]; do sleep 0.1; done; kill -9 $!; wait
+            else
+                until [ -e $shared/locked ]; do sleep 0.1; done
+                for option in -n -w0.1; do flock -E 7 $option lock true || echo $? >> $shared/statuses; done
+                touch $shared/refused; flock lock true; flock -n lock true
+            fi
+        """
+        status = submit_command(script, tmp_path).wait(TIMEOUT)
+        assert status.state == "completed", status.reason
+        assert (tmp_path / "statuses").read_text() == "7\n7\n"
+
+    testbed.run_function("east", run_job)
+
+
+def test_update_of_an_empty_output_does_not_undo_a_concurrent_save(testbed, mount):
+    def update_output():
+        save_output(path := "/outputs/demo/counter", b"")
+        with contextlib.suppress(OSError), open(f"{mount}{path}", "r+b") as file:
+            assert file.read() == b""
+            with costage.open(path, "ab") as other_file:
+                other_file.write(b"other")
+            file.truncate(0)
+            file.write(b"own")
+        # An empty output that is reopened stays incomplete if that writer fails.
+        assert costage.open(path, allow_incomplete=True).read() == b"other"
+        with contextlib.suppress(OSError), open(f"{mount}{path}.new", "a+b") as file:
+            assert file.read() == b""
+            save_output(f"{path}.new", b"other")
+            file.truncate(0)
+            file.write(b"own")
+        assert costage.open(f"{path}.new").read() == b"other"
+
+    testbed.run_function("east", update_output)
 
 
 def test_task_that_renames_another_tasks_output_fails(testbed, tmp_path):

@@ -28,6 +28,9 @@ class Opcode(enum.IntEnum):
     INIT = 26
     OPENDIR = 27
     RELEASEDIR = 29
+    GETLK = 31
+    SETLK = 32
+    SETLKW = 33
     CREATE = 35
     INTERRUPT = 36
     BATCH_FORGET = 42
@@ -37,8 +40,10 @@ class Opcode(enum.IntEnum):
 
 class Feature(enum.IntFlag):
     ASYNC_READ = 1 << 0
+    POSIX_LOCKS = 1 << 1
     ATOMIC_O_TRUNC = 1 << 3
     BIG_WRITES = 1 << 5
+    FLOCK_LOCKS = 1 << 10
     DO_READDIRPLUS = 1 << 13
     PARALLEL_DIROPS = 1 << 18
     MAX_PAGES = 1 << 22
@@ -74,6 +79,9 @@ OPEN_OUT = Struct("=QI4x")  # fh, open_flags
 WRITE_FILE_FLAGS_IN = Struct("=32xI")
 """The present flags of the descriptor, such as O_APPEND."""
 TRANSFER_IN = Struct("=QQI20x")  # fh, offset and size of a read or a write
+FLUSH_IN = Struct("=Q8xQ")  # fh, lock_owner
+LOCK_IN = Struct("=4Q3I")  # fh, owner, start, end, type, pid, lk_flags
+LOCK_OUT = Struct("=QQII")  # start, end, type, pid
 GETXATTR_IN = SIZE_OUT = Struct("=I4x")  # size
 DIRENT = Struct("=QQII")  # ino, off, namelen, type
 STATFS_OUT = Struct("=5Q3I28x")  # blocks, bfree, bavail, files, ffree, bsize, namelen, frsize

@@ -142,7 +142,8 @@ class Channel:
     def _require_waiting_caller(self, is_final: bool) -> None:
         thread = threading.get_ident()
         if (request := self._active_requests.get(thread)) and request.id == self._abandoned_request_ids.get(thread):
-            raise OSError(errno.EIO, f"a signal interrupted thread {request.thread_id}, which requested the change")
+            number = errno.EINTR if request.opcode == Opcode.SETLKW else errno.EIO
+            raise OSError(number, f"a signal interrupted thread {request.thread_id}, which requested the change")
 
     def _run_thread(self) -> None:
         current_caller_check.set(self._require_waiting_caller)
@@ -220,6 +221,10 @@ class Channel:
         """Free a caller that is told to stop. Other signals wait, because programs expect no EINTR from a file."""
         (request_id,) = abi.UINT64_IN.unpack_from(interrupt.body)
         for thread, request in list(self._active_requests.items()):
+            if request.id == request_id and request.opcode == Opcode.SETLKW:
+                # Any signal ends the wait for a lock. Only its handler knows whether it was acquired first.
+                self._abandoned_request_ids[thread] = request_id
+                return
             # An exiting caller stays blocked, or /proc would lose its exit status before its FLUSH is handled.
             caller = request.thread_id
             if request.id == request_id and has_termination_signal(caller) and get_exit_status(caller) is None:

@@ -2,12 +2,14 @@
 
 import contextlib
 import errno
+import fcntl
 import os
 from typing import NamedTuple
 
 from costage.access.mount import abi
 from costage.access.mount.cache_policy import CachePolicy
 from costage.access.mount.channel import Reply, Request
+from costage.access.mount.locks import LockTable, decode_lock
 from costage.access.mount.nodes import Node, NodeTable
 from costage.access.mount.page_cache import PageCache, PageCacheSink
 from costage.access.mount.spool import Spool
@@ -48,6 +50,9 @@ class OpenFiles:
         self._nodes = nodes
         self._tree = tree
         self._handles: dict[int, _Handle] = {}
+        self._locks = LockTable()
+        self._exclusive_task_indexes: dict[str, int | None] = {}
+        """By an output's path, the task that last had an exclusive lock on it."""
         self._unflushed_nodes: dict[int, Node] = {}
         """By the id of a writable handle. One that ends without a FLUSH belongs to an interrupted open."""
         self._stale_paths: dict[int, str] = {}
@@ -172,8 +177,9 @@ class OpenFiles:
 
     def _find_spool(self, request: Request) -> Spool | None:
         """Return the spool of the request's handle, if that is writable."""
-        handle = self._handles[abi.UINT64_IN.unpack_from(request.body)[0]]
-        return handle.node.spool if handle.is_writable else None
+        # Kernels before 5.16 ignore FOPEN_NOFLUSH, and so flush `_REQUESTER_HANDLE_ID`.
+        handle = self._handles.get(abi.UINT64_IN.unpack_from(request.body)[0])
+        return handle.node.spool if handle and handle.is_writable else None
 
     def write_file(self, request: Request) -> Reply:
         _, offset, length = abi.TRANSFER_IN.unpack_from(request.body)
@@ -182,7 +188,7 @@ class OpenFiles:
         assert spool is not None
         spool.writers.record_write(request.thread_id)
         self._record_copy(request.thread_id, self._nodes.get_node(request.node_id))
-        spool.write_data(offset, request.body[abi.TRANSFER_IN.size :], is_append=bool(flags & os.O_APPEND))
+        spool.write_data(offset, request.body[abi.TRANSFER_IN.size :], flags)
         return [abi.SIZE_OUT.pack(length)]
 
     def truncate_node(self, request: Request, node: Node, size: int, has_handle: bool) -> None:
@@ -204,14 +210,33 @@ class OpenFiles:
 
     def flush_file(self, request: Request) -> Reply:
         """Save here and not in RELEASE, whose result the kernel discards."""
-        self._unflushed_nodes.pop(handle_id := abi.UINT64_IN.unpack_from(request.body)[0], None)
-        if spool := self._find_spool(request):
-            try:
+        handle_id, owner_id = abi.FLUSH_IN.unpack_from(request.body)
+        self._unflushed_nodes.pop(handle_id, None)
+        try:
+            if spool := self._find_spool(request):
                 spool.handle_close(request.thread_id, (self.device_id, request.node_id))
-            except CostageError as error:
-                # Shells ignore the result of `close`, and an exiting process cannot receive it.
-                record_incident("output_failed", str(error), get_task_index(self._handles[handle_id].worker_id))
-                raise
+        except CostageError as error:
+            # Shells ignore the result of `close`, and an exiting process cannot receive it.
+            record_incident("output_failed", str(error), get_task_index(self._handles[handle_id].worker_id))
+            raise
+        finally:
+            self._locks.release_locks(self._nodes.get_node(request.node_id), owner_id=owner_id)
+        return []
+
+    def get_lock(self, request: Request) -> Reply:
+        if lock := self._locks.find_conflict(decode_lock(request, self._nodes.get_node(request.node_id))):
+            return [abi.LOCK_OUT.pack(lock.first_offset, lock.last_offset, lock.lock_type, lock.process_id)]
+        return [abi.LOCK_OUT.pack(0, 0, fcntl.F_UNLCK, 0)]
+
+    def set_lock(self, request: Request) -> Reply:
+        lock = decode_lock(request, node := self._nodes.get_node(request.node_id))
+        self._locks.set_lock(lock, is_blocking=request.opcode == abi.Opcode.SETLKW)
+        if lock.lock_type != fcntl.F_UNLCK and (spool := node.spool):
+            spool.was_locked = True
+            if self._exclusive_task_indexes.get(node.path, node.task_index) != node.task_index:
+                spool.reload_unused_content()
+        if lock.lock_type == fcntl.F_WRLCK and is_output_path(node.path):
+            self._exclusive_task_indexes[node.path] = node.task_index
         return []
 
     def release_file(self, request: Request) -> Reply:
@@ -221,6 +246,7 @@ class OpenFiles:
     def close_handle(self, handle_id: int) -> None:
         if (handle := self._handles.pop(handle_id, None)) is None:
             return
+        self._locks.release_locks(handle.node, handle_id=handle_id)
         if handle.source:
             handle.source.close()
         with handle.node.lock:

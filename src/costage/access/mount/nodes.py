@@ -34,6 +34,7 @@ class Node:
     """None if all tasks share the node."""
     lookup_count: int = 0
     handle_count: int = 0
+    is_unlinked: bool = False
     listing_id: int | None = None
     """The directory handle that last listed the node."""
     spool: Spool | None = None
@@ -140,13 +141,17 @@ class NodeTable:
         node = self.find_node(path)
         return node and self._nodes_by_path.pop((node.task_index, path))
 
+    def _unlink_node(self, path: str) -> None:
+        if node := self._pop_node(path):
+            node.is_unlinked = True
+
     def remove_path(self, path: str) -> None:
         with self._lock:
-            self._pop_node(path)
+            self._unlink_node(path)
 
     def move_path(self, path: str, new_path: str) -> None:
         with self._lock:
-            self._pop_node(new_path)
+            self._unlink_node(new_path)
             if node := self._pop_node(path):
                 node.entry = replace(node.entry, path=new_path)
                 self._nodes_by_path[node.task_index, new_path] = node

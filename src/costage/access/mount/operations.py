@@ -71,7 +71,7 @@ def serve_mount(
     if has_tasks:
         follow_task_starts(client.session, tree, page_cache)
     files = OpenFiles(client.session, nodes, tree, CachePolicy(direct_io), page_cache)
-    operations = _Operations(nodes, tree, files)
+    operations = _Operations(nodes, tree, files, has_concurrent_tasks=len(shares) > 1)
     with open_device(directory) as descriptor:
         page_cache.start()
         files.device_id, _ = get_cached_file_identity(directory)
@@ -84,7 +84,8 @@ def _decode_names(data: memoryview) -> list[str]:
 
 
 class _Operations:
-    def __init__(self, nodes: NodeTable, tree: Tree, files: OpenFiles) -> None:
+    def __init__(self, nodes: NodeTable, tree: Tree, files: OpenFiles, *, has_concurrent_tasks: bool) -> None:
+        self._has_concurrent_tasks = has_concurrent_tasks
         self._nodes = nodes
         self._tree = tree
         self._files = files
@@ -112,6 +113,9 @@ class _Operations:
             Opcode.WRITE: self._files.write_file,
             Opcode.FSYNC: self._files.fsync_file,
             Opcode.FLUSH: self._files.flush_file,
+            Opcode.GETLK: self._files.get_lock,
+            Opcode.SETLK: self._files.set_lock,
+            Opcode.SETLKW: self._files.set_lock,
             Opcode.RELEASE: self._files.release_file,
         }
 
@@ -121,6 +125,8 @@ class _Operations:
     def _negotiate_features(self, request: Request) -> Reply:
         max_readahead, features = abi.INIT_IN.unpack_from(bytes(request.body).ljust(abi.INIT_IN.size, b"\0"))
         features &= sum(Feature)
+        if not self._has_concurrent_tasks:
+            features -= features & (Feature.POSIX_LOCKS | Feature.FLOCK_LOCKS)  # The kernel's own locks suffice.
         self._files.cache_policy.can_map_direct_files = bool(features & Feature.DIRECT_IO_ALLOW_MMAP)
         high_flags, low_flags = divmod(features, 2**32)
         queue_limits = [_MAX_BACKGROUND_REQUEST_COUNT] * 2

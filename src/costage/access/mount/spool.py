@@ -29,12 +29,12 @@ class Spool:
         """The content has changed, and the last writer has not closed the file yet."""
         self.is_discarded = False
         """Some content is lost, so nothing more is saved."""
-        self.is_unlinked = False
+        self.is_unlinked = self.was_locked = False
         self.incomplete_source_size: int | None = None
         """The size of an incomplete output that a writer was reading. Content of this size counts as its copy."""
         self._session = session
         self._worker_id = current_worker.get()
-        self._was_read = False
+        self._was_read = self._was_written = False
         self._may_overwrite = overwrite
         self._on_save = on_save
         self._uploader = UpdateUploader(session, path, overwrite=overwrite)
@@ -53,6 +53,13 @@ class Spool:
     def load_latest_content(self) -> None:
         """An append does not depend on the version that the kernel has looked up."""
         self._uploader.load_base(self._file, is_append=True)
+
+    def reload_unused_content(self) -> None:
+        """Another task may have saved a version between this spool's open and its lock."""
+        with self._lock:
+            if self._may_overwrite and not (self._was_read or self._was_written or self.is_unlinked):
+                with self._discard_on_error():
+                    self.load_latest_content()
 
     def create_content(self) -> None:
         """Start an output that did not exist at its lookup. An exclusive creation has a check of its own."""
@@ -82,9 +89,12 @@ class Spool:
         self._was_read = True
         return os.pread(self._file.fileno(), length, offset)
 
-    def write_data(self, offset: int, data: memoryview, *, is_append: bool) -> None:
+    def write_data(self, offset: int, data: memoryview, flags: int) -> None:
+        is_append = bool(flags & os.O_APPEND)
         with self._change_content():
-            self._uploader.is_append_only &= is_append
+            # An append under a lock may derive from what was read, so it must not move to the end of a newer version.
+            is_update = self.was_locked and (self._was_read or flags & os.O_RDWR)
+            self._uploader.is_append_only &= is_append and not is_update
             # The kernel's offset may count bytes that another writer appended.
             offset = self.get_size() if is_append else offset
             while data:
@@ -93,7 +103,8 @@ class Spool:
 
     def truncate_data(self, size: int) -> None:
         with self._change_content():
-            if not (size or self._was_read):
+            # The kernel answers a read of an empty file itself.
+            if self.get_size() and not (size or self._was_read):
                 self._uploader.set_base(None)  # The new content does not derive from the saved version.
             self._uploader.is_append_only = False
             os.ftruncate(self._file.fileno(), size)
@@ -104,6 +115,7 @@ class Spool:
             if self._looks_complete:
                 self._save_version(is_complete=False)
             self._record_change()
+            self._was_written = True
             yield
 
     @contextmanager
