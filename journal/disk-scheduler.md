@@ -24,6 +24,21 @@ The CPU target is missed. On this machine a bare loop of direct reads and sends 
 block, at 0.6 s/GB with the testbed's shaping, and about 0.5 s/GB is Python. Not tried: `vmsplice` would save the copy, but a
 buffer could then not be reused until the client has read it.
 
+## Results with just-in-time runs
+
+After [run timing](run-timing.md), on 10 disks. The default size of 1 GB files needs more than this machine's 31 GB.
+
+| Benchmark | Runs | Target |
+| --- | --- | --- |
+| `sequential --file-size 800MB` (217 MB of buffers) | **167.5, 168.0, 169.9**; a few commits earlier **168.2, 160.0**, 170.0 | 170 |
+| `sparse`, the same | **56.7, 52.8**, 59.7; earlier **54.6, 55.3, 56.3** | 58 |
+| Files of 760 MB with the default size's memory, 5 s after staging, in variants of the present rule | 173 to 178; 58.2 to 60.2 | 170; 58 |
+| `straggler --disk-count 10`, alternately with XRootD's 26.4 s | 11.5, 11.2, 11.2 s | half |
+| `greedy_readers --duration 20`, the worst case of each run | **2.2**, 1.8, 1.6% | 2% |
+
+The first two rows read 8 to 10 MB a seek, and the third 12. It was measured before writes borrowed run buffers, so the memory is not
+proven to be the whole difference.
+
 ## Page cache or own buffers; reading through or skipping
 
 `benchmarks.disks.run_loading` has all three designs, outside the server. One run, in MB/s and CPU s for each GB sent:
