@@ -237,7 +237,15 @@ def test_threads_share_one_handle(session):
         assert all(pool.map(lambda offset: file.pread(offset, 300_000) == CONTENT[offset : offset + 300_000], offsets))
 
 
-def test_random_reads_cause_no_read_ahead(session):
+@pytest.fixture
+def disable_stall_failover(session, monkeypatch):
+    """The servers share this process's GIL. A late ping, also in an earlier test, would change the bytes they send."""
+    monkeypatch.setattr(session, "key", object())
+    for name in ("_PING_TOLERANCE", "_FAILOVER_DELAY"):
+        monkeypatch.setattr(f"costage.transfer.read.stalls.{name}", 20)
+
+
+def test_random_reads_cause_no_read_ahead(session, disable_stall_failover):
     offsets = random.Random(2).sample(range(len(CONTENT) - 30000), 200)
     initial_bytes = count_sent_bytes(session)
     with open_input(session, "/data/large") as file:
@@ -247,7 +255,9 @@ def test_random_reads_cause_no_read_ahead(session):
     assert count_sent_bytes(session) - initial_bytes < 1.35 * 200 * 30000
 
 
-def test_readers_of_a_small_file_spread_over_its_copies_and_survive_the_loss_of_its_server(session, monkeypatch):
+def test_readers_of_a_small_file_spread_over_its_copies_and_survive_the_loss_of_its_server(
+    session, monkeypatch, disable_stall_failover
+):
     def read_as_new_workers(count):
         for index in range(count):
             monkeypatch.setattr(session, "key", object())
