@@ -145,6 +145,19 @@ def test_task_that_overwrites_another_tasks_output_fails(testbed, tmp_path, comm
     testbed.run_function("east", run_job)
 
 
+@pytest.mark.parametrize("command", ["echo new > rows", "rm rows", "echo new > other; mv other rows"])
+def test_task_cannot_overwrite_an_output_after_it_appends_to_it(testbed, tmp_path, command):
+    def run_job():
+        script = f""": {{files}}; cd $COSTAGE_MOUNT$COSTAGE_OUTPUT_DIRECTORY/..
+            echo {{index}} >> rows; [ {{index}} = 0 ] || ({command})
+        """
+        status = submit_command(script, tmp_path, workers=1, files_per_task=1).wait(TIMEOUT)
+        assert status.state == "failed"
+        assert costage.open(f"/outputs/demo/{status.id}/rows").read() == b"0\n1\n"
+
+    testbed.run_function("east", run_job)
+
+
 def test_tasks_append_to_one_output_and_overwrite_their_own(testbed, tmp_path):
     def run_job():
         script = ": {files}; cd $COSTAGE_MOUNT$COSTAGE_OUTPUT_DIRECTORY; echo a > own; echo b > own; echo c >> ../log"

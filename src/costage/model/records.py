@@ -207,6 +207,8 @@ class Output(Record, frozen=True):
     task_index: int | None = None
     """None if the writer does not know it, as a job's mount does not."""
     renamed_at: float = 0.0
+    has_several_writers: bool = False
+    """Task `task_index` has appended to another task's version, or updated it."""
 
     @property
     def named_at(self) -> float:

@@ -50,16 +50,20 @@ class OutputNames:
             self._require_unused([existing])
         return existing
 
-    def check_task_overwrite(self, identity: Identity, task_index: int | None, replaced: Output) -> None:
-        """Raise if task `task_index` would delete a part of its job's result that another task has saved."""
-        if task_index is None or replaced.job_id != identity.job_id or replaced.task_index in (None, task_index):
-            return
-        is_superseded = select_superseded_outputs(self._context.state, identity.job_id, [replaced])
+    def has_other_tasks_data(self, identity: Identity, task_index: int | None, output: Output) -> bool:
+        """Return whether `output` holds a part of the job's result that a task other than `task_index` has saved."""
         # An empty file, such as a lock or a marker, holds no result.
-        if identity.job_id and replaced.size and not is_superseded:
+        if task_index is None or not identity.job_id or output.job_id != identity.job_id or not output.size:
+            return False
+        has_other_writer = output.has_several_writers or output.task_index not in (None, task_index)
+        return has_other_writer and not select_superseded_outputs(self._context.state, identity.job_id, [output])
+
+    def check_task_overwrite(self, identity: Identity, task_index: int | None, replaced: Output) -> None:
+        if self.has_other_tasks_data(identity, task_index, replaced):
+            writers = "several tasks" if replaced.has_several_writers else f"task {replaced.task_index}"
             raise TaskOverwriteError(
-                f"{replaced.path}: task {task_index} would overwrite, rename or remove the output of task "
-                f"{replaced.task_index}; use {{index}} in the name"
+                f"{replaced.path}: task {task_index} would overwrite, rename or remove the output of {writers}; "
+                "use {index} in the name"
             )
 
     def couple_tasks(self, output: Output, replaced: Output) -> None:

@@ -266,6 +266,9 @@ class UploadManager:
             request.spec.task_index,
             # The resulting label tells a recovery that the commit succeeded, also if the old version's pieces remain.
             renamed_at=now if replaced and not upload.is_staged else 0.0,
+            has_several_writers=bool(
+                replaced and self._names.has_other_tasks_data(identity, request.spec.task_index, replaced)
+            ),
         )
         state = UploadState.STAGED if upload.is_staged else UploadState.COMMITTED
         self._put_upload(replace(upload, state=state, updated_at=now, output=output))
