@@ -20,7 +20,7 @@ drain (fixed), and an HTTPS read that failed while its gateway was killed.
 - The [small-file benchmark](small-file-reads.md) gives 46% of the bound, where the release gives 51% on the same machine; its makespan is longer.
 - [One cached reader](read-cost.md) gets 54% of a raw socket, sparse cached reads less than half of the release's rate, and paced reads cost 3.1 CPU-s/GB.
 - Planning slices have a p99 of 62 to 82 ms, and simulated mean turnaround rose from 1,973 to 3,806 s.
-- At the [design target](control-plane-scale.md#after-the-schedulers-rewrite) with tasks, a saturated agent makes a small job behind 5,000 others take 2.3 s.
+- At the [design target](control-plane-scale.md#after-the-schedulers-rewrite) with tasks, a saturated agent makes a small job behind 5,000 others take 2.3 s. At a tenth of the size, that phase timed out in one of three runs, cause unknown.
 - The new write path has had no real
   power loss.
 - 500 concurrent downloads are slower than before their memory was bounded, and each close of an output on the mount scans all of its
