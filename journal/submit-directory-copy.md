@@ -19,3 +19,15 @@ overwritten by all workers; copied, a `>>` would repeat its content in every tas
 
 A snapshot's name includes the hour. Without that, the collector could remove an old snapshot between a client's check
 that it exists and the client's submission.
+
+## What other cases showed
+
+| Case | Result | Change |
+| --- | --- | --- |
+| A 6 MB intermediate file of a local trial, which `--output` does not match | Four workers wrote through the link: `completed`, with one share's data four times. | A task fails if a linked file changes other than by an append. The writer is unknown, so the user's own overwrite fails it too. |
+| `calib.txt` is a link, with `--output '*.txt'` | Omitted without a message. | Copied, or listed if too large. |
+| `env $PWD/analysis`, or a `$PWD` that contains a link | The edited script ran. | Paths are resolved, also inside other text. |
+| `plots` is a link, with `--output '**/*.txt'` | `completed` without `plots/p.txt`. | The task fails. |
+
+Still open: tasks can overwrite each other's intermediate files below a linked directory, and `--output '*'` skips that directory.
+`--cuts=$PWD/cuts.txt` reads the edited file; pointing it at the copy would discard what a command writes to such a path.

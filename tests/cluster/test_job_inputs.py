@@ -150,3 +150,19 @@ def test_task_sees_no_change_of_an_earlier_task_in_its_directory(testbed, tmp_pa
     options = ["--files-per-task", 1, "--workers", 1, "--output", "list"]
     job_id = run_costage("submit", "/data/reuse", *options, "--", "sh", "-ec", script)
     assert testbed.run_function("east", read_lists, job_id) == sorted(paths)
+
+
+def test_retry_requeues_a_dependency_before_its_dependent(testbed, tmp_path, run_costage):
+    paths = archive_files(testbed, "/data/order", 2)
+    (directory := tmp_path / "code").mkdir()
+
+    def run_first_attempts():
+        first = submit_script(paths, f"[ -e {tmp_path}/fixed ]; {LIST_SCRIPT}", directory)
+        second = submit_script(paths, LIST_SCRIPT, directory, after=first.id)
+        assert second.wait(TIMEOUT).reason_code == "dependency_failed"
+        return first.id, second.id
+
+    first_id, second_id = testbed.run_function("east", run_first_attempts)
+    (tmp_path / "fixed").touch()
+    assert run_costage("retry", second_id, first_id).split() == [str(first_id), str(second_id)]
+    assert testbed.run_function("east", read_lists, second_id) == paths

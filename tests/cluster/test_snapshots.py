@@ -78,3 +78,43 @@ def test_job_directories_below_the_submit_directory_are_not_taken_for_results(te
     directory = testbed.get_process("agent-east").data_directory
     status = testbed.run_function("east", lambda: submit_job(["sleep", "0.5"], directory, output=()).wait(TIMEOUT))
     assert status.state == "completed", status.reason
+
+
+@pytest.mark.parametrize(("redirection", "expected_state"), [(">", "failed"), (">>", "completed")])
+def test_tasks_that_overwrite_a_file_used_in_place_fail(testbed, tmp_path, redirection, expected_state):
+    (tmp_path / "skim").write_bytes(bytes(6 * 10**6))
+    # A file that the command itself names would be copied.
+    (tmp_path / "run.sh").write_text(f"cat $COSTAGE_FILE_LIST {redirection} skim; tail -c 9 skim > result.txt")
+    command = ["sh", "run.sh"]
+    status = testbed.run_function("east", lambda: submit_job(command, tmp_path).wait(TIMEOUT))
+    assert status.state == expected_state, status.reason
+    assert expected_state == "completed" or "'skim' was overwritten" in status.reason
+
+
+def test_output_glob_with_a_placeholder_is_refused(testbed, tmp_path):
+    with pytest.raises(costage.UsageError, match=r"h_\*\.txt"):
+        testbed.run_function("east", lambda: submit_job(["true"], tmp_path, output="h_{index}.txt").id)
+
+
+def test_argument_with_a_null_character_is_refused(testbed, tmp_path):
+    with pytest.raises(costage.UsageError, match="null character"):
+        testbed.run_function("east", lambda: submit_job(["cat", "/a\0b"], tmp_path).id)
+
+
+def test_snapshot_above_the_quota_is_refused_with_its_cause(testbed, tmp_path):
+    (tmp_path / "table").write_bytes(os.urandom(100_000))
+    quota_command = ["costage", "admin", "quota", "demo", "--outputs"]
+    testbed.run_command("east", [*quota_command, "50kB"], user="admin", check=True)
+    result = testbed.run_command("east", ["costage", "run", "/data/run", "--output", "a", "--", "true"], cwd=tmp_path)
+    testbed.run_command("east", [*quota_command, "default"], user="admin", check=True)
+    [message] = result.stderr.splitlines()
+    assert result.returncode == 1 and f"copy of {tmp_path}" in message and "quota" in message
+
+
+def test_match_below_a_linked_directory_fails_the_task(testbed, tmp_path):
+    (source := tmp_path / "source").mkdir()
+    (tmp_path / "scratch").mkdir()
+    (source / "plots").symlink_to(tmp_path / "scratch")
+    command = ["sh", "-c", "sleep 0.1; echo 1 | tee plots/mass.txt > sum.txt"]
+    status = testbed.run_function("east", lambda: submit_job(command, source, output="**/*.txt").wait(TIMEOUT))
+    assert status.state == "failed" and "'plots/mass.txt'" in status.reason

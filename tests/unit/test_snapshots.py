@@ -124,3 +124,40 @@ def test_next_task_gets_the_snapshot_again_without_a_copy_of_unchanged_files(tmp
     assert describe_tree(directory.path) == describe_tree(source) == expected_tree
     assert (directory.path / "kept").stat().st_ctime_ns == kept_status.st_ctime_ns
     assert find_outputs(directory.path, ["*"], directory.is_unchanged, may_be_empty=True) == []
+
+
+def test_linked_input_that_matches_the_output_glob_is_copied_or_reported(run_task):
+    setup_script = "echo 9 > ../small; seq 99 > ../large; ln -s ../small scale.txt; ln -s ../large table.txt"
+    assert run_task(setup_script, "*.txt", "cat scale.txt > sum.txt") == ({"sum.txt": "9\n"}, ["table.txt"])
+
+
+def test_output_directory_keeps_its_subdirectories_without_their_files(run_task):
+    setup_script = "mkdir -p out/plots/pdf out/.logs; echo old | tee out/plots/pdf/a > out/.logs/a"
+    outputs, _ = run_task(setup_script, "out", "echo new | tee -a out/plots/pdf/a >> out/.logs/a")
+    assert outputs == {"out/plots/pdf/a": "new\n", "out/.logs/a": "new\n"}
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        ["env", "{root}/source/analysis", "1"],
+        ["sh", "-c", "{root}/source/analysis 1"],
+        ["{root}/alias/analysis", "1"],
+        ["../source/analysis", "1"],
+        ["analysis", "1"],
+        ["sh", "-c", 'echo submitted $(cat "${0#*=}")', "--cuts=../cuts"],
+    ],
+)
+def test_every_path_to_a_script_runs_its_submitted_version(tmp_path, command):
+    (source := tmp_path / "source").mkdir()
+    (tmp_path / "alias").symlink_to(source)
+    (tmp_path / "cuts").write_text("1")
+    (script := source / "analysis").write_text("#!/bin/sh\necho submitted $1")
+    script.chmod(0o755)
+    command = [argument.replace("{root}", str(tmp_path)) for argument in command]
+    snapshot = snapshots.SnapshotBuilder(str(source), command, ["out"]).build_snapshot()
+    script.write_text("#!/bin/sh\necho edited $1")
+    directory = PrivateDirectory(tmp_path / "alias/work", snapshot, str(source))
+    environment = directory.translate_search_paths({"PATH": f"{tmp_path}/alias:/usr/bin:/bin"})
+    output = subprocess.check_output(directory.translate_command(command), cwd=directory.path, env=environment)
+    assert output == b"submitted 1\n"

@@ -27,7 +27,7 @@ def command(references: tuple[str, ...], label: str | None, exclude: tuple[str, 
 
     With --label, only failed and revoked jobs are retried.
     """
-    jobs = select_jobs(references, label, [JobState.FAILED, JobState.REVOKED])
+    jobs = sorted(select_jobs(references, label, [JobState.FAILED, JobState.REVOKED]), key=lambda job: job.id)
     if not jobs:
         print_message(f"no job with the label {label!r} has failed or was revoked")
 

@@ -148,6 +148,9 @@ def _check_count(option: str, count: int | None) -> int | None:
 def _check_output_glob(pattern: str) -> str:
     if not pattern or os.path.isabs(pattern) or ".." in pattern.split("/"):
         raise UsageError(f"invalid output {pattern!r}: expected a glob inside the worker's directory, such as '*.root'")
+    if list_placeholders([pattern]):
+        suggestion = PLACEHOLDER.sub("*", pattern)
+        raise UsageError(f"invalid output {pattern!r}: placeholders expand only in the command; write {suggestion!r}")
     return pattern
 
 
@@ -207,6 +210,8 @@ def _check_command(command: Sequence[PathArgument], directory: str, environment:
         raise UsageError(f"invalid command {command!r}: expected a list of arguments, such as ['python', 'run.py']")
     arguments = tuple(map(str, command))
     for argument in arguments:
+        if "\0" in argument:
+            raise UsageError(f"the argument {argument[:80]!r} contains a null character")
         if _MISSPELLED_PLACEHOLDER.fullmatch(argument) and not PLACEHOLDER.fullmatch(argument):
             raise UsageError(
                 f"unknown placeholder {argument}: expected {{files}}, {{file}}, {{file_list}} or {{index}}"

@@ -17,7 +17,7 @@ from typing import TYPE_CHECKING
 
 import msgspec
 
-from costage.model.errors import PathNotFoundError, UsageError
+from costage.model.errors import PathNotFoundError, QuotaExceededError, UsageError
 from costage.model.jobs import JobSpec
 from costage.model.paths import SNAPSHOT_ROOT, SNAPSHOT_VARIABLE
 from costage.model.units import format_size
@@ -42,6 +42,8 @@ class SnapshotEntry(msgspec.Struct, frozen=True, array_like=True):
     """In nanoseconds. make and ROOT's ACLiC compare it."""
     data: bytes = b""
     """A file's content, or a link's target."""
+    is_shared_file: bool = False
+    """Whether this is a link to a regular file that no task may overwrite."""
 
 
 class Snapshot(msgspec.Struct, frozen=True):
@@ -67,6 +69,7 @@ class SnapshotBuilder:
         self._words = set(re.findall(r"[\w.+-]+", text := " ".join(command))) | set(re.findall(r"\w+", text))
         self._words.update(command)
         self._globs = [PurePath(pattern) for pattern in output_globs]
+        self._token_path = os.path.realpath(os.environ.get("BEARER_TOKEN_FILE", "/"))
         self._entries: list[SnapshotEntry] = []
         self._remaining_size, self._remaining_count = MAX_TOTAL_SIZE, MAX_ENTRY_COUNT
 
@@ -90,6 +93,12 @@ class SnapshotBuilder:
     def _is_named(self, name: PurePath) -> bool:
         return not self._words.isdisjoint(name.parts[:1])
 
+    def _is_in_output_directory(self, name: PurePath) -> bool:
+        return any(pattern.parts and name.is_relative_to(pattern) for pattern in self._globs)
+
+    def _is_token(self, name: PurePath) -> bool:
+        return os.path.realpath(self._root / name) == self._token_path
+
     def _rank_file(self, name: PurePath, status: os.stat_result) -> int:
         is_code = name.suffix in CODE_SUFFIXES or ".so." in name.name or status.st_mode & stat.S_IXUSR
         return 0 if name.name in self._words else 1 if is_code else 2
@@ -100,7 +109,9 @@ class SnapshotBuilder:
         if directory.name == "__pycache__":
             return []
         try:
-            names = [] if directory in self._globs and directory.parts else sorted(os.listdir(path))
+            names = sorted(os.listdir(path))
+            if self._is_in_output_directory(directory):
+                names = sorted(child.name for child in os.scandir(path) if child.is_dir(follow_symlinks=False))
         except OSError as error:
             if not directory.parts:
                 raise UsageError(f"cannot list the working directory {path}: {error.strerror}") from None
@@ -121,12 +132,13 @@ class SnapshotBuilder:
     def _use_in_place(self, name: PurePath) -> list[tuple[PurePath, os.stat_result]]:
         """Through a link, workers would write their outputs over each other's and over the user's files."""
         if os.path.isdir(self._root / name):
-            if any(pattern.is_relative_to(name) for pattern in self._globs):
+            if self._is_in_output_directory(name) or any(pattern.is_relative_to(name) for pattern in self._globs):
                 self._entries.append(SnapshotEntry(bytes(name), stat.S_IFDIR))
                 return []
         elif self._may_be_output(name):
             return []
-        self._entries.append(SnapshotEntry(bytes(name), stat.S_IFLNK, data=bytes(self._root / name)))
+        is_shared_file = os.path.isfile(path := self._root / name) and not self._is_token(name)
+        self._entries.append(SnapshotEntry(bytes(name), stat.S_IFLNK, data=bytes(path), is_shared_file=is_shared_file))
         return []
 
     def _may_be_output(self, name: PurePath) -> bool:
@@ -138,17 +150,18 @@ class SnapshotBuilder:
         path = self._root / name
         if name in self._globs:
             return  # The result of an earlier run.
+        if stat.S_ISLNK(status.st_mode) and self._may_be_output(name) and os.path.isfile(path):
+            status = path.stat()  # It may be an input, and cannot stay a link.
         size_limit = min(
             self._remaining_size, MAX_DATA_FILE_SIZE if self._rank_file(name, status) == 2 else MAX_TOTAL_SIZE
         )
-        is_token = str(path) == os.path.abspath(os.environ.get("BEARER_TOKEN_FILE", "/"))
         with contextlib.suppress(OSError):
             if stat.S_ISLNK(status.st_mode) and not self._may_be_output(name):
                 target = os.path.relpath(os.path.realpath(path), os.path.realpath(self._root))
                 if not target.startswith(".."):
                     link = os.path.relpath(self._root / target, path.parent)
                     return self._entries.append(SnapshotEntry(bytes(name), stat.S_IFLNK, data=os.fsencode(link)))
-            elif stat.S_ISREG(status.st_mode) and not is_token:
+            elif stat.S_ISREG(status.st_mode) and not self._is_token(name):
                 if status.st_size <= size_limit and self._remaining_count:
                     self._entries.append(
                         SnapshotEntry(bytes(name), status.st_mode, status.st_mtime_ns, path.read_bytes())
@@ -163,6 +176,19 @@ class SnapshotBuilder:
 def _format_names(names: Sequence[str]) -> str:
     first_names, other_count = sorted(names)[:5], len(names) - 5
     return ", ".join(map(repr, first_names)) + (f" and {other_count} more" if other_count > 0 else "")
+
+
+def _save_snapshot(client: "Client", path: str, data: bytes, directory: str) -> None:
+    try:
+        with contextlib.suppress(FileExistsError):
+            file = client.open(path, "xb", timeout=_SAVE_TIMEOUT)
+            try:
+                with file:
+                    file.write(data)
+            finally:
+                file.abort()  # A failed save leaves the file open.
+    except QuotaExceededError as error:
+        raise QuotaExceededError(f"cannot save the job's copy of {directory}: {error}") from None
 
 
 def attach_snapshot(client: "Client", spec: JobSpec, *, is_dry_run: bool) -> JobSpec:
@@ -189,8 +215,7 @@ def attach_snapshot(client: "Client", spec: JobSpec, *, is_dry_run: bool) -> Job
         try:
             client.stat(reference)
         except PathNotFoundError:
-            with contextlib.suppress(FileExistsError), client.open(reference, "xb", timeout=_SAVE_TIMEOUT) as file:
-                file.write(data)
+            _save_snapshot(client, reference, data, spec.working_directory)
     return msgspec.structs.replace(spec, environment=spec.environment | {SNAPSHOT_VARIABLE: reference})
 
 

@@ -32,7 +32,7 @@ class _FileHistory:
     written_at: float = 0.0
 
 
-def _read_sample(descriptor: int, size: int) -> bytes:
+def read_sample(descriptor: int, size: int) -> bytes:
     length = min(size, _SAMPLE_SIZE)
     return os.pread(descriptor, length, 0) + os.pread(descriptor, length, size - length)
 
@@ -93,10 +93,10 @@ class CollisionWatcher:
             return
         with path.open("rb") as file:
             # SQLite updates a shared file in place, under a lock.
-            if (sample := _read_sample(file.fileno(), history.size)) and not sample.startswith(b"SQLite format"):
+            if (sample := read_sample(file.fileno(), history.size)) and not sample.startswith(b"SQLite format"):
                 history.is_replaced |= hash(sample) != history.sample_hash
             size = os.fstat(file.fileno()).st_size
-            if sample := _read_sample(file.fileno(), size):
+            if sample := read_sample(file.fileno(), size):
                 history.size, history.sample_hash = size, hash(sample)
 
     def list_replaced_files(self, worker_count: int, command_count: int) -> list[str]:

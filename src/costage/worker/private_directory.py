@@ -1,7 +1,9 @@
 """The working directory of a task with `--output`: a copy of the submit directory, as it was at the submission."""
 
 import contextlib
+import glob
 import os
+import re
 import shutil
 import stat
 import threading
@@ -13,6 +15,10 @@ from costage.model.errors import CostageError
 from costage.model.paths import SNAPSHOT_VARIABLE
 from costage.worker.errors import ShareError
 from costage.worker.job_directory import Launch
+from costage.worker.linked_files import LinkedFiles
+
+_OPTION_PREFIX = re.compile(r"[\w-]+=")
+_ABSOLUTE_PATH = re.compile(r"""(?<![^\s"'=;&|(])/[\w@./-]+(?![^\s"';&|()+<>])""")
 
 
 def _get_version(status: os.stat_result) -> tuple[int, ...]:
@@ -30,6 +36,7 @@ class PrivateDirectory:
         self._versions: dict[str, tuple[int, ...]] = {}
         path.mkdir()
         self._root_version = _get_version(path.lstat())
+        self._started_at = path.lstat().st_ctime_ns
         for name in self._entries:
             self._create_entry(name)
 
@@ -44,6 +51,11 @@ class PrivateDirectory:
             path.chmod(stat.S_IMODE(entry.mode) & 0o777 | stat.S_IRUSR)
             os.utime(path, ns=(entry.modified_at, entry.modified_at))
         self._versions[name] = _get_version(path.lstat())
+
+    def move_directory(self, path: Path) -> None:
+        """Assign the directory to the next task."""
+        self.path = self.path.rename(path)
+        self._started_at = path.lstat().st_ctime_ns
 
     def restore_snapshot(self) -> None:
         """Undo every change that a task has made."""
@@ -81,22 +93,51 @@ class PrivateDirectory:
                             "whose content every task would repeat: remove that file",
                         )
 
+    def check_linked_directories(self, output_globs: Sequence[str]) -> None:
+        """Raise if a match was written through a link to the submit directory, from which nothing is saved."""
+        for pattern in output_globs:
+            for name in glob.iglob(pattern, root_dir=self.path, recursive=True) if "/" in pattern else ():
+                link = next((parent for parent in Path(name).parents if self.is_unchanged(self.path / parent)), None)
+                is_external = link and os.path.isabs(self._entries[str(link)].data)
+                if is_external and (path := self.path / name).is_file() and path.stat().st_ctime_ns > self._started_at:
+                    raise ShareError(
+                        "output_failed",
+                        f"the output {name!r} cannot be saved, because all tasks share the linked directory "
+                        f"{str(link)!r}: begin an --output with that name, and submit the job again",
+                    )
+
     def _find_copy(self, text: str) -> Path | None:
-        if not Path(text).is_relative_to(self._submit_directory):
+        if not (path := Path(text)).is_absolute():
             return None
-        name = str(Path(text).relative_to(self._submit_directory))
+        root = self._submit_directory
+        if ".." in path.parts or not path.is_relative_to(root):
+            # A shell's $PWD keeps the symbolic links that `getcwd` resolves.
+            path, root = Path(os.path.realpath(path)), Path(os.path.realpath(root))
+        if not path.is_relative_to(root):
+            return None
+        name = str(path.relative_to(root))
         is_copied = name == "." or (name in self._entries and not stat.S_ISLNK(self._entries[name].mode))
         return self.path / name if is_copied else None
+
+    def _translate_code_path(self, text: str) -> str:
+        """The absolute path of a data file stays, because the command may write to it."""
+        copy = self._find_copy(text)
+        is_code = copy and copy.is_file() and (text.endswith(CODE_SUFFIXES) or copy.stat().st_mode & stat.S_IXUSR)
+        return str(copy) if is_code else text
 
     def translate_command(self, command: Sequence[str]) -> list[str]:
         """Point absolute paths of code at its copy, and relative paths that leave the directory at the originals."""
         arguments = []
-        for position, argument in enumerate(command):
-            if position == 0 or argument.endswith(CODE_SUFFIXES):
-                argument = str(self._find_copy(argument) or argument)
-            if ".." in Path(argument).parts and os.path.exists(self._submit_directory / argument):
-                argument = str(self._submit_directory / argument)
-            arguments.append(argument)
+        for argument in command:
+            option = match[0] if (match := _OPTION_PREFIX.match(argument)) else ""
+            value = argument.removeprefix(option)
+            if ".." in Path(value).parts and os.path.exists(self._submit_directory / value):
+                value = str(self._submit_directory / value)
+            translated = self._translate_code_path(value)
+            # Inside other text, only a path that needs no quoting is safe.
+            if translated == value and _ABSOLUTE_PATH.fullmatch(str(self.path)):
+                translated = _ABSOLUTE_PATH.sub(lambda path: self._translate_code_path(path[0]), value)
+            arguments.append(option + translated)
         return arguments
 
     def translate_search_paths(self, environment: Mapping[str, str]) -> dict[str, str]:
@@ -114,6 +155,7 @@ class PrivateDirectories:
         self._launch = launch
         self._reference = launch.environment.pop(SNAPSHOT_VARIABLE, None)
         self._snapshot: Snapshot | None = None
+        self._linked_files: LinkedFiles | None = None
         self._unused_directories: list[PrivateDirectory] = []
         self._lock = threading.Lock()
         self._restore_lock = threading.Lock()
@@ -121,11 +163,18 @@ class PrivateDirectories:
     def create_directory(self, path: Path) -> PrivateDirectory:
         with self._lock:
             self._snapshot = self._snapshot or self._load_snapshot()
+            self._linked_files = self._linked_files or LinkedFiles(self._snapshot)
             if self._unused_directories:
                 directory = self._unused_directories.pop()
-                directory.path = directory.path.rename(path)
+                directory.move_directory(path)
                 return directory
         return PrivateDirectory(path, self._snapshot, self._launch.working_directory)
+
+    def check_linked_files(self) -> contextlib.AbstractContextManager[None]:
+        """Enter this around a task's commands, after `create_directory`."""
+        if self._linked_files and self._launch.task_count > 1:
+            return self._linked_files.check_task()
+        return contextlib.nullcontext()
 
     def release_directory(self, directory: PrivateDirectory) -> None:
         """Call this once the task's outputs are saved."""

@@ -259,6 +259,7 @@ class Supervisor:
             self._directory.get_task_path(task.index, "succeeded").touch()
             sync_directory(self._directory.run_path)
             if directory:
+                directory.check_linked_directories(launch.output_globs)
                 names = find_outputs(
                     directory.path, launch.output_globs, directory.is_unchanged, may_be_empty=not task.paths
                 )
@@ -301,9 +302,10 @@ class Supervisor:
         private = self._private_directories.create_directory(self._directory.get_task_path(task.index, "work"))
         commands = self._expand_commands(worker_index, task, private.translate_command(launch.command))
         checked_commands = detect_overwrites(commands, private.path, launch.output_globs, private.is_unchanged)
-        self._run_commands(
-            worker_index, task, checked_commands, private.path, private.translate_search_paths(self._environment)
-        )
+        with self._private_directories.check_linked_files():
+            self._run_commands(
+                worker_index, task, checked_commands, private.path, private.translate_search_paths(self._environment)
+            )
         return private
 
     def _expand_commands(self, worker_index: int, task: Share, command: Sequence[str]) -> list[list[str]]:
