@@ -4,6 +4,8 @@
 
 - Which gateways a job uses is partly an inference; see [gateway failures](gateway-failures.md).
 - Detection of workers that overwrite a file of the submit directory is an inference; see [worker results](worker-results.md).
+- With `--output`, tasks still share linked directories, and a data file named by its absolute path is read as edited; see
+  [the copy of the submit directory](submit-directory-copy.md).
 
 ## Checks
 
