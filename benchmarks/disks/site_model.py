@@ -15,7 +15,7 @@ from costage.blockserver.disk.meter import RUN_SIZE, RUN_TIME, estimate_service_
 from costage.blockserver.disk.operations import DiskAccount, DiskOperation
 from costage.blockserver.disk.piece import SLOT_SIZE
 from costage.blockserver.disk.runs import RunTable
-from costage.blockserver.disk.scans import Load, Scan, find_reading_scan
+from costage.blockserver.disk.scans import PieceLoad, PieceScan, find_reading_scan
 from costage.blockserver.disk.scheduler import DiskScheduler
 from costage.model.striping.domains import build_layout
 from costage.model.striping.geometry import BLOCK_SIZE, MAX_DATA_COUNT, MAX_RUN_LENGTH, PAGE_SIZE
@@ -90,7 +90,7 @@ class Disk:
 
     def read_blocks(
         self,
-        scans: list[Scan],
+        scans: list[PieceScan],
         numbers: list[int],
         deadline: float,
         is_whole: bool,
@@ -137,7 +137,7 @@ class Reader:
         self._first_row = site.generator.randrange(len(site.rows))
         piece: Any = SimpleNamespace(serial_number=id(self), blocks=_BLOCKS)
         claims = Claims("user", 0, RequestClass.RESERVED_READ, job_id, job_id)
-        self._scans = {disk: [Scan(disk.scheduler.get_account(claims), piece)] for disk in site.disks.values()}
+        self._scans = {disk: [PieceScan(disk.scheduler.get_account(claims), piece)] for disk in site.disks.values()}
         self._position = self._loaded_end = self._fetched_end = 0
         self._pending_numbers: set[int] = set()
         self._busy_until, self._is_waiting = job_id + site.generator.random() / 10, False
@@ -160,8 +160,8 @@ class Reader:
             for disk, numbers in self._group_blocks(range(start, self._loaded_end)).items():
                 slack, duration = (numbers[0] - self._position) / self._rate, (numbers[-1] - numbers[0]) / self._rate
                 if not (scans := self._scans[disk])[-1].is_continued_by(numbers[0], now + slack):
-                    scans[:] = [*scans[-8:], Scan(scans[0].account, scans[0].piece)]
-                disk.runs.add_load(now, scans[-1], numbers, now + slack, duration, Load(lambda _: None))
+                    scans[:] = [*scans[-8:], PieceScan(scans[0].account, scans[0].piece)]
+                disk.runs.add_load(now, scans[-1], numbers, now + slack, duration, PieceLoad(lambda _: None))
                 disk.dispatch_operations()
         self._is_waiting = True
         self._continue_request()

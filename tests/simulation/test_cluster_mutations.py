@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from costage.agent.compute.tracker import JobTracker
 from costage.agent.storage.deletions import Deleter
 from costage.agent.storage.reconciler import StorageReconciler
-from costage.agent.storage.replica_index import ReplicaIndex
+from costage.agent.storage.replica_index import SiteReplicaIndex
 from costage.broker.context import BrokerContext
 from costage.broker.core import BrokerCore
 from costage.broker.recovery import labels
@@ -176,7 +176,7 @@ MUTATIONS = {
     "lost name": ("crash", wrap_method(BrokerContext, "apply", remove_new_name)),
     "repeated commit": ("crash", change_records(Output, lambda output: [output, replace(output, file_id=999)])),
     "unsafe deletion": ("drain", change_replies(SetDraining, lambda hazards: [])),
-    "deleted live piece": ("crash", set_result(ReplicaIndex, "find_replica", None)),
+    "deleted live piece": ("crash", set_result(SiteReplicaIndex, "find_replica", None)),
     "unrepaired output": ("site_destruction", set_result(OutputRepairer, "handle_tick", None)),
     "late change": ("late_requests", wrap_method(RequestGuard, "_apply_once", execute_late_removals)),
     "late change, by an abandoned writer": ("abandoned_writer", set_result(CommitUpload, "list_subjects", [])),

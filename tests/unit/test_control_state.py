@@ -57,7 +57,7 @@ def generate_change(generator):
 
 
 def encode_next_entry(logged, changes):
-    return encode_value(log.Entry(logged.position.digest, Delta(logged.position.sequence + 1, 1, 0.0, changes)))
+    return encode_value(log.LogEntry(logged.position.digest, Delta(logged.position.sequence + 1, 1, 0.0, changes)))
 
 
 def dump_state(state):

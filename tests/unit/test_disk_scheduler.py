@@ -10,7 +10,7 @@ from costage.blockserver.disk.meter import RUN_RATE, RUN_TIME, estimate_service_
 from costage.blockserver.disk.operations import SCRUB_PRIORITY, DiskAccount, DiskOperation
 from costage.blockserver.disk.piece import SLOT_SIZE
 from costage.blockserver.disk.runs import RunTable
-from costage.blockserver.disk.scans import Load, Scan, find_reading_scan
+from costage.blockserver.disk.scans import PieceLoad, PieceScan, find_reading_scan
 from costage.blockserver.disk.scheduler import DiskScheduler
 from costage.model.striping.geometry import BLOCK_SIZE, PAGE_SIZE
 from costage.protocol.capabilities import Claims, RequestClass
@@ -70,7 +70,7 @@ class Reader:
 
     def __init__(self, model, account, rate):
         self.position = 0
-        self._model, self._rate, self._scan = model, rate, Scan(account, model.create_piece())
+        self._model, self._rate, self._scan = model, rate, PieceScan(account, model.create_piece())
         self._announced_count, self._ready_time = 0, 0.0
 
     def read_blocks(self):
@@ -78,7 +78,7 @@ class Reader:
         while self._ready_time <= now:
             while (start := self._announced_count) <= self.position + 16:
                 deadline = now + (start - self.position) / self._rate
-                runs.add_load(now, scan, range(start, start + 16), deadline, 16 / self._rate, Load(lambda _: None))
+                runs.add_load(now, scan, range(start, start + 16), deadline, 16 / self._rate, PieceLoad(lambda _: None))
                 self._announced_count += 16
             if runs.find_slot(scan.piece, self.position) is None:
                 if not runs.wait_for_block(now, scan, scan.piece, self.position, now, self._resume_reading):
@@ -109,9 +109,9 @@ def test_urgent_read_precedes_those_with_slack():
 def test_worker_replaces_the_unread_scan_of_its_supervisor_and_keeps_the_blocks():
     model = Model(slot_count=100)
     piece = model.create_piece()
-    supervisor_scan, other_job_scan, worker_scan = (Scan(model.get_account(job_id), piece) for job_id in (1, 2, 1))
+    supervisor_scan, other_job_scan, worker_scan = (PieceScan(model.get_account(job_id), piece) for job_id in (1, 2, 1))
     for scan, block_count in ((supervisor_scan, 9), (other_job_scan, 4), (worker_scan, 3)):
-        model.runs.add_load(model.now, scan, range(block_count), model.now, 1.0, Load(lambda _: None))
+        model.runs.add_load(model.now, scan, range(block_count), model.now, 1.0, PieceLoad(lambda _: None))
         model.advance_time(0.2)
     model.runs.replace_unread_scans(worker_scan, 0)
     assert (model.runs.free_count, len(model.finished)) == (96, 1)
@@ -189,8 +189,8 @@ def test_scans_keep_long_runs_in_little_memory(slot_count, rate, min_rate):
 
 def test_abandoned_scan_releases_its_slots():
     model = Model(64)
-    scan = Scan(model.get_account(1), model.create_piece())
-    model.runs.add_load(0, scan, range(16), 0, 1.0, Load(lambda _: None))
+    scan = PieceScan(model.get_account(1), model.create_piece())
+    model.runs.add_load(0, scan, range(16), 0, 1.0, PieceLoad(lambda _: None))
     model.advance_time(2 * RUN_TIME)
     assert model.runs.free_count == 48
     model.advance_time(3)
@@ -225,9 +225,9 @@ def test_read_that_interrupts_a_write_is_not_charged_for_it():
 def test_scan_that_reads_the_blocks_of_another_needs_no_run_of_its_own():
     model = Model()
     piece, results = model.create_piece(), []
-    first, second = (Scan(model.get_account(1), piece) for _ in range(2))
+    first, second = (PieceScan(model.get_account(1), piece) for _ in range(2))
     for deadline, scan in enumerate((first, second)):
-        model.runs.add_load(0, scan, range(16), deadline, 1.0, Load(results.append))
+        model.runs.add_load(0, scan, range(16), deadline, 1.0, PieceLoad(results.append))
     model.scheduler.start_operation(0).callbacks[0](None)
     model.runs.record_read(0, second, 15, is_whole=True)
     assert (results, model.scheduler.start_operation(0)) == ([None, None], None)
@@ -235,9 +235,9 @@ def test_scan_that_reads_the_blocks_of_another_needs_no_run_of_its_own():
 
 def test_read_that_frees_slots_makes_the_run_of_another_scan_due():
     model = Model(32)
-    *scans, last = (Scan(model.get_account(1), model.create_piece()) for _ in range(3))
+    *scans, last = (PieceScan(model.get_account(1), model.create_piece()) for _ in range(3))
     for scan in (*scans, last):
-        model.runs.add_load(model.now, scan, range(16), 0, 1.0, Load(lambda _: None))
+        model.runs.add_load(model.now, scan, range(16), 0, 1.0, PieceLoad(lambda _: None))
         model.advance_time(2 * RUN_TIME)
     assert len(last.pending) == 16
     assert model.runs.record_read(model.now, scans[0], 7, is_whole=True)
@@ -247,11 +247,13 @@ def test_read_that_frees_slots_makes_the_run_of_another_scan_due():
 @pytest.mark.parametrize("slot_count", [20, 48])
 def test_load_after_a_failover_precedes_the_later_runs_of_its_piece_and_keeps_them(slot_count):
     model = Model(slot_count)
-    runs, later = model.runs, Scan(model.get_account(1), model.create_piece())
-    runs.add_load(0, later, range(16, 80), 0.3, 4.0, Load(lambda _: None))
+    runs, later = model.runs, PieceScan(model.get_account(1), model.create_piece())
+    runs.add_load(0, later, range(16, 80), 0.3, 4.0, PieceLoad(lambda _: None))
     model.advance_time(0.2)
     assert later.held and not later.is_continued_by(0, model.now)
-    runs.add_load(model.now, scan := Scan(later.account, later.piece), range(16), model.now, 1.0, Load(lambda _: None))
+    runs.add_load(
+        model.now, scan := PieceScan(later.account, later.piece), range(16), model.now, 1.0, PieceLoad(lambda _: None)
+    )
     assert runs.wait_for_block(model.now, scan, scan.piece, 0, model.now, lambda _: None)
     model.advance_time(0.11)
     assert runs.find_slot(scan.piece, 0) is not None
@@ -264,8 +266,8 @@ def test_second_pass_is_another_scan_whose_loads_outlast_the_reads_of_the_first(
     piece, scans = model.create_piece(), []
     for deadline in (0, 2):
         assert not any(scan.is_continued_by(0, deadline) for scan in scans)
-        scans.append(Scan(model.get_account(1), piece))
-        model.runs.add_load(0, scans[-1], range(16), deadline, 0.5, Load(lambda _: None))
+        scans.append(PieceScan(model.get_account(1), piece))
+        model.runs.add_load(0, scans[-1], range(16), deadline, 0.5, PieceLoad(lambda _: None))
     model.advance_time(0.2)
     for number in (*range(16), 15):
         model.runs.record_read(model.now, find_reading_scan(model.now, scans, number), number, is_whole=False)
@@ -276,15 +278,17 @@ def test_second_pass_is_another_scan_whose_loads_outlast_the_reads_of_the_first(
 @pytest.mark.parametrize(("slot_count", "expected_lead"), [(16, 0.24), (100, 0.74), (1000, 3)])
 def test_run_is_early_by_the_time_that_its_free_slots_last(slot_count, expected_lead):
     model = Model(slot_count)
-    model.runs.add_load(0, Scan(model.get_account(1), model.create_piece()), range(16), 3, 1.0, Load(lambda _: None))
+    model.runs.add_load(
+        0, PieceScan(model.get_account(1), model.create_piece()), range(16), 3, 1.0, PieceLoad(lambda _: None)
+    )
     model.advance_time(3)
     assert 3 - model.finished[0].start_time == pytest.approx(expected_lead, abs=0.01)
 
 
 def test_short_loads_share_a_run_unless_the_first_is_urgent():
     model = Model()
-    scan = Scan(model.get_account(1), model.create_piece())
+    scan = PieceScan(model.get_account(1), model.create_piece())
     for index in range(5):
-        model.runs.add_load(0, scan, range(4 * index, 4 * index + 4), index / 2, 0.5, Load(lambda _: None))
+        model.runs.add_load(0, scan, range(4 * index, 4 * index + 4), index / 2, 0.5, PieceLoad(lambda _: None))
     model.advance_time(1)
     assert [len(operation.segments) for operation in model.finished] == [4, 16]

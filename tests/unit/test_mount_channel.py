@@ -22,7 +22,7 @@ def test_deferred_read_is_answered_although_the_request_that_it_yielded_to_is_wi
     monkeypatch.setattr(channel, "select", SimpleNamespace(poll=lambda: poller, POLLIN=1))
     monkeypatch.setattr(channel, "os", SimpleNamespace(readv=read_request, writev=os.writev))
     kernel, device = socket.socketpair(type=socket.SOCK_SEQPACKET)
-    server = channel.Channel(device.fileno(), {abi.Opcode.READ: lambda _: [b"pages"]}, lambda _: None, REQUESTER_ID)
+    server = channel.FuseChannel(device.fileno(), {abi.Opcode.READ: lambda _: [b"pages"]}, lambda _: None, REQUESTER_ID)
     (thread := threading.Thread(target=server.serve_requests, daemon=True)).start()
     with device:
         with kernel:

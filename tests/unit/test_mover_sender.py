@@ -10,7 +10,7 @@ from costage.model.striping.domains import build_layout
 from costage.model.striping.geometry import BLOCK_SIZE, count_blocks
 from costage.mover.send_rates import SendRates
 from costage.mover.sender import MIN_STREAMED_SIZE, Sender
-from costage.mover.spool import Spool
+from costage.mover.spool import RecallSpool
 from costage.protocol.block import PieceKey
 from costage.protocol.mover_api import MoverOrders, RecallOrder
 from costage.tape.drive import TapeReadError, open_drive
@@ -33,7 +33,7 @@ class Recall:
         self.file = FileInfo(1, entry.path, SIZE, CONTENT_ID, entry.checksum)
         self.drive = open_drive(build_tape_config(self.library.directory, 1e12, 0.0, 0.0), "drive-0")
         self.drive.mount_cartridge("A")
-        self.spool = Spool(directory / "spool", 10**9)
+        self.spool = RecallSpool(directory / "spool", 10**9)
         self.sender = Sender(cluster.pool, self.spool, SendRates(None, None, None))
         self.may_finish = threading.Event()
 

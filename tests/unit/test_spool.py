@@ -7,7 +7,7 @@ import pytest
 from costage.model.records import FileInfo
 from costage.model.striping.geometry import BLOCK_SIZE, count_blocks
 from costage.model.striping.tags import TAGS_SIZE
-from costage.mover.spool import SPARE_FRACTION, Spool, SpoolDamagedError
+from costage.mover.spool import SPARE_FRACTION, RecallSpool, SpoolDamagedError
 from costage.tape.drive import CHUNK_SIZE, DriveFailedError, FileUnavailableError, open_drive
 from costage.testbed.tape import ArchiveFile, TapeLibrary, build_tape_config
 from costage.testbed.tape_content import generate_content
@@ -41,7 +41,7 @@ async def check_content(reader, file):
 
 
 async def test_interrupted_read_into_a_reused_file_resumes_after_its_own_bytes(tmp_path, library, files, drive):
-    spool = Spool(tmp_path / "spool", CAPACITY)
+    spool = RecallSpool(tmp_path / "spool", CAPACITY)
     spool.recall_file(files[0], drive, lambda: None)
     spool.delete_file(0)
     assert len(list(tmp_path.glob("spool/*.spare"))) == 1
@@ -52,7 +52,7 @@ async def test_interrupted_read_into_a_reused_file_resumes_after_its_own_bytes(t
 
     with pytest.raises(DriveFailedError):
         spool.recall_file(files[1], drive, fail_after_two_blocks)
-    spool = Spool(tmp_path / "spool", CAPACITY)
+    spool = RecallSpool(tmp_path / "spool", CAPACITY)
     spool.recall_file(files[1], drive, lambda: None)
     assert spool.list_sizes() == {1: files[1].size}
     assert summarize_tape_log(library.read_log()).read_size == sum(SIZES)
@@ -60,7 +60,7 @@ async def test_interrupted_read_into_a_reused_file_resumes_after_its_own_bytes(t
 
 
 async def test_drive_failure_after_the_last_byte_keeps_the_file(tmp_path, library, files, drive):
-    spool = Spool(tmp_path / "spool", CAPACITY)
+    spool = RecallSpool(tmp_path / "spool", CAPACITY)
 
     def fail_drive_during_last_chunk():
         if spool.list_sizes() == {1: 3 * BLOCK_SIZE}:
@@ -74,7 +74,7 @@ async def test_drive_failure_after_the_last_byte_keeps_the_file(tmp_path, librar
 
 @pytest.mark.parametrize("tag_count", [6, 8], ids=["interrupted", "complete"])
 async def test_read_resumes_at_the_first_block_that_a_power_loss_dropped(tmp_path, library, files, drive, tag_count):
-    spool, file = Spool(tmp_path / "spool", CAPACITY), files[0]
+    spool, file = RecallSpool(tmp_path / "spool", CAPACITY), files[0]
     spool.recall_file(file, drive, lambda: None)
     for size in (2 * BLOCK_SIZE, file.size):
         os.truncate(next(tmp_path.glob("spool/*.data")), size)
@@ -88,7 +88,7 @@ async def test_read_resumes_at_the_first_block_that_a_power_loss_dropped(tmp_pat
 
 
 def test_growing_file_is_fsynced(tmp_path, files, drive, monkeypatch):
-    spool, synced_paths = Spool(tmp_path / "spool", CAPACITY), []
+    spool, synced_paths = RecallSpool(tmp_path / "spool", CAPACITY), []
     monkeypatch.setattr(os, "fsync", lambda number: synced_paths.append(os.readlink(f"/proc/self/fd/{number}")))
     spool.recall_file(files[0], drive, spool.sync_changed_files)
     assert sum(path.endswith(".data") for path in synced_paths) == files[0].size // CHUNK_SIZE - 1
@@ -96,8 +96,8 @@ def test_growing_file_is_fsynced(tmp_path, files, drive, monkeypatch):
 
 
 def test_restarted_mover_fsyncs_what_its_predecessor_wrote(tmp_path, files, drive, monkeypatch):
-    Spool(tmp_path / "spool", CAPACITY).recall_file(files[0], drive, lambda: None)
-    spool, synced_paths = Spool(tmp_path / "spool", CAPACITY), []
+    RecallSpool(tmp_path / "spool", CAPACITY).recall_file(files[0], drive, lambda: None)
+    spool, synced_paths = RecallSpool(tmp_path / "spool", CAPACITY), []
     monkeypatch.setattr(os, "fsync", lambda number: synced_paths.append(os.readlink(f"/proc/self/fd/{number}")))
     assert spool.has_changed_files()
     spool.sync_changed_files()
@@ -105,7 +105,7 @@ def test_restarted_mover_fsyncs_what_its_predecessor_wrote(tmp_path, files, driv
 
 
 async def test_file_with_a_reader_is_not_reused_and_damage_is_detected(tmp_path, files, drive):
-    spool = Spool(tmp_path / "spool", CAPACITY)
+    spool = RecallSpool(tmp_path / "spool", CAPACITY)
     spool.recall_file(files[0], drive, lambda: None)
     reader = spool.open_file(files[0])
     spool.delete_file(0)
@@ -117,7 +117,7 @@ async def test_file_with_a_reader_is_not_reused_and_damage_is_detected(tmp_path,
 
 
 def test_file_that_does_not_fit_on_the_disk_is_not_read(tmp_path, library, files, drive, monkeypatch):
-    spool, usage = Spool(tmp_path / "spool", CAPACITY), shutil.disk_usage(tmp_path)
+    spool, usage = RecallSpool(tmp_path / "spool", CAPACITY), shutil.disk_usage(tmp_path)
     monkeypatch.setattr(shutil, "disk_usage", lambda _: usage._replace(free=3 * BLOCK_SIZE))
     for operation in (lambda: spool.recall_file(files[0], drive, lambda: None), spool.check_writable):
         with pytest.raises(OSError, match=r"a file needs 4\.19 MB"):
@@ -128,7 +128,7 @@ def test_file_that_does_not_fit_on_the_disk_is_not_read(tmp_path, library, files
 
 
 def test_spare_files_are_bounded_and_yield_to_a_file_that_needs_their_space(tmp_path, files, drive, monkeypatch):
-    spool, usage = Spool(tmp_path / "spool", int(max(SIZES) / SPARE_FRACTION) + 1), shutil.disk_usage(tmp_path)
+    spool, usage = RecallSpool(tmp_path / "spool", int(max(SIZES) / SPARE_FRACTION) + 1), shutil.disk_usage(tmp_path)
     for file in files:
         spool.recall_file(file, drive, lambda: None)
     for file in files:

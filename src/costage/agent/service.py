@@ -11,7 +11,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from costage.agent.attempts import AttemptGate
-from costage.agent.compute.requests import JobRequests
+from costage.agent.compute.requests import SiteJobRequests
 from costage.agent.compute.runner import JobRunner
 from costage.agent.leases import LeaseKeeper
 from costage.agent.lookups import PEER_TIMEOUT, LookupService
@@ -98,7 +98,7 @@ class AgentService:
         self._handlers: dict[type, RequestHandler] = {
             **dict.fromkeys(_list_broker_requests(), lambda identity, request: self._forward_request(request)),
             **follower.handlers,
-            **JobRequests(self._jobs, follower).handlers,
+            **SiteJobRequests(self._jobs, follower).handlers,
             job_api.GetJob: self._get_job,
             job_api.ReleaseReservation: self._release_reservation,
             AllocateSendRates: self._storage.allocate_send_rates,

@@ -19,7 +19,7 @@ from costage.blockserver.disk.scrubber import MAX_SCRUB_RATE, SCRUB_FRACTION, ru
 from costage.blockserver.disk.store import PieceStore
 from costage.blockserver.management import Manager
 from costage.blockserver.network.dispatcher import Dispatcher
-from costage.blockserver.network.session import ServerContext, Session
+from costage.blockserver.network.session import ConnectionHandler, ServerContext
 from costage.blockserver.network.tunnel import Forwarder
 from costage.model.config import ClusterConfig, ServerConfig, load_config, split_address
 from costage.model.durable import create_directory
@@ -114,7 +114,7 @@ async def run_server(
 
 
 async def _accept_connections(listener: socket.socket, context: ServerContext, tasks: asyncio.TaskGroup) -> None:
-    sessions: set[Session] = set()
+    sessions: set[ConnectionHandler] = set()
     # Half of the descriptors remain for pieces, writes and copies.
     connection_limit = min(MAX_CONNECTIONS, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2)
 
@@ -122,7 +122,7 @@ async def _accept_connections(listener: socket.socket, context: ServerContext, t
         for session in sessions:
             session.handle_tick()
 
-    async def run_session(session: Session) -> None:
+    async def run_session(session: ConnectionHandler) -> None:
         try:
             await session.run()
         except Exception:
@@ -137,7 +137,7 @@ async def _accept_connections(listener: socket.socket, context: ServerContext, t
     while True:
         try:
             client_socket, _ = await asyncio.get_running_loop().sock_accept(listener)
-            session = Session(context, client_socket)
+            session = ConnectionHandler(context, client_socket)
         except OSError as error:
             logger.warning("cannot accept a connection: %s", error)
             await asyncio.sleep(KEEPALIVE_INTERVAL)

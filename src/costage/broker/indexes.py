@@ -2,7 +2,7 @@
 
 import contextlib
 
-from costage.broker.cache.replica_index import ReplicaIndex
+from costage.broker.cache.replica_index import ReplicaColumns
 from costage.broker.context import BrokerContext
 from costage.broker.jobs.inputs import JobInputs
 from costage.broker.tape.queue import TapeQueue
@@ -17,7 +17,7 @@ class StateIndexes:
     def __init__(self, config: ClusterConfig, state: ClusterState, namespace: Namespace, now: float) -> None:
         observer_count = len(state.observers)
         self.context = BrokerContext(config, state, namespace, now)
-        self.replicas = ReplicaIndex(self.context)
+        self.replicas = ReplicaColumns(self.context)
         self.inputs = JobInputs(self.context, self.replicas)
         self.tape = TapeQueue(self.context)
         # The first write to each page of a column is slow, so it happens now and not in a failover.

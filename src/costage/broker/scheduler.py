@@ -18,12 +18,12 @@ from costage.broker.admission.costs import CostModel
 from costage.broker.admission.decisions import Decider
 from costage.broker.admission.estimates import StagingEstimator
 from costage.broker.admission.feasibility import FeasibilityCheck
-from costage.broker.admission.prefetch import Prefetcher
+from costage.broker.admission.prefetch import TapePrefetcher
 from costage.broker.admission.proposer import Proposer
 from costage.broker.admission.recall_gate import RecallGate
 from costage.broker.admission.rounds import SLICE_WORK, PlanningRound
 from costage.broker.admission.space import SpacePlanner
-from costage.broker.admission.supervisor import Supervisor
+from costage.broker.admission.supervisor import Replanner
 from costage.broker.admission.timeline import Timeline
 from costage.broker.cache.eviction import EvictionOrder
 from costage.broker.cache.space import CacheSpace
@@ -33,7 +33,7 @@ from costage.broker.indexes import StateIndexes
 from costage.broker.jobs.bookings import Booking, BookingTable
 from costage.broker.jobs.inputs import JobInput
 from costage.broker.jobs.lifecycle import JobLifecycle
-from costage.broker.jobs.reasons import Assessment, Reason, Wait
+from costage.broker.jobs.reasons import Assessment, Reason, WaitCause
 from costage.broker.jobs.requests import LONG_QUEUE_JOB_COUNT, JobRequests
 from costage.broker.tape.dispatch import RecallDispatcher
 from costage.broker.tape.quotas import RecallQuotas
@@ -69,9 +69,9 @@ class Scheduler:
         self._space = SpacePlanner(context, index, self.cache, self.stager, self._table)
         self._feasibility = FeasibilityCheck(context, index, self._space, self._forecast)
         self._proposer = Proposer(context.config, index, self._space, self._costs)
-        self._prefetcher = Prefetcher(context, index, tape, self._space, self.stager, self._quotas)
+        self._prefetcher = TapePrefetcher(context, index, tape, self._space, self.stager, self._quotas)
         self._gate = RecallGate(context, index, tape, self._quotas, self._prefetcher)
-        self._supervisor = Supervisor(context, index, self._dispatcher, self._lifecycle, self._proposer)
+        self._supervisor = Replanner(context, index, self._dispatcher, self._lifecycle, self._proposer)
         self.best_effort = BestEffortStager(context, index, tape, self._space, self.stager, self._quotas)
         self._requests = JobRequests(context, index, self._lifecycle, self)
         handlers: Handlers = {
@@ -116,10 +116,10 @@ class Scheduler:
             self._next_round_time = 0.0
 
     def _observe_notice(self, now: float, booking: Booking, notice: Notice) -> None:
-        if notice.reason_code in (STARVATION_CODE, Wait.LINK):
+        if notice.reason_code in (STARVATION_CODE, WaitCause.LINK):
             self._costs.record_starvation(booking.job)
             for source in booking.plan.source_rates:
-                self._forecast.hold_observation(now, Resource(Wait.LINK, source, booking.plan.site))
+                self._forecast.hold_observation(now, Resource(WaitCause.LINK, source, booking.plan.site))
 
     def handle_agent_report(self, now: float, report: AgentReport) -> None:
         self._forecast.handle_agent_report(now, report)
@@ -180,7 +180,7 @@ class Scheduler:
 
     def handle_submission(self, job_id: int, assessment: Assessment) -> None:
         # A submission that waited for a new leader may arrive just before its agent's first report.
-        may_start = assessment.reason and assessment.reason.code in (Wait.STARTING, Wait.SITE_UNREACHABLE)
+        may_start = assessment.reason and assessment.reason.code in (WaitCause.STARTING, WaitCause.SITE_UNREACHABLE)
         if may_start and len(self._lifecycle.queued_ids) + len(self._table.bookings) > LONG_QUEUE_JOB_COUNT:
             self._backfill_ids[job_id], self._rest_end_time = None, 0.0
 

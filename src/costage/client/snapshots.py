@@ -46,7 +46,7 @@ class SnapshotEntry(msgspec.Struct, frozen=True, array_like=True):
     """Whether this is a link to a regular file that no task may overwrite."""
 
 
-class Snapshot(msgspec.Struct, frozen=True):
+class DirectorySnapshot(msgspec.Struct, frozen=True):
     entries: list[SnapshotEntry]
     """Each directory precedes its entries."""
     version: int = 1
@@ -73,7 +73,7 @@ class SnapshotBuilder:
         self._entries: list[SnapshotEntry] = []
         self._remaining_size, self._remaining_count = MAX_TOTAL_SIZE, MAX_ENTRY_COUNT
 
-    def build_snapshot(self) -> Snapshot:
+    def build_snapshot(self) -> DirectorySnapshot:
         files: list[tuple[PurePath, os.stat_result]] = []
         directories, listed_count = deque([PurePath()]), 0
         while directories:
@@ -88,7 +88,7 @@ class SnapshotBuilder:
                     files.append((name, status))
         for name, status in sorted(files, key=lambda file: (self._rank_file(*file), file[1].st_size)):
             self._add_file(name, status)
-        return Snapshot(self._entries)
+        return DirectorySnapshot(self._entries)
 
     def _is_named(self, name: PurePath) -> bool:
         return not self._words.isdisjoint(name.parts[:1])
@@ -219,7 +219,7 @@ def attach_snapshot(client: "Client", spec: JobSpec, *, is_dry_run: bool) -> Job
     return msgspec.structs.replace(spec, environment=spec.environment | {SNAPSHOT_VARIABLE: reference})
 
 
-def load_snapshot(reference: str) -> Snapshot:
+def load_snapshot(reference: str) -> DirectorySnapshot:
     if reference.startswith("/"):
         from costage.client.client import Client
 
@@ -227,4 +227,4 @@ def load_snapshot(reference: str) -> Snapshot:
             data = file.read()
     else:
         data = base64.urlsafe_b64decode(reference)
-    return msgspec.msgpack.decode(zlib.decompress(data), type=Snapshot)
+    return msgspec.msgpack.decode(zlib.decompress(data), type=DirectorySnapshot)

@@ -14,7 +14,7 @@ from costage.model.units import format_duration
 from costage.mover import messages
 from costage.mover.ledger import Ledger
 from costage.mover.sender import Sender
-from costage.mover.spool import BlockSource, Spool, convert_to_tape_file
+from costage.mover.spool import BlockSource, RecallSpool, convert_to_tape_file
 from costage.tape.drive import CartridgeBusyError, DriveFailedError, FileUnavailableError, TapeDrive, TapeReadError
 
 _logger = logging.getLogger(__name__)
@@ -24,7 +24,7 @@ class DriveRunner:
     def __init__(
         self,
         drive: TapeDrive,
-        spool: Spool,
+        spool: RecallSpool,
         ledger: Ledger,
         sender: Sender,
         stall_timeout: float,

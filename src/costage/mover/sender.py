@@ -10,7 +10,7 @@ from costage.model.records import ClusterMap, FileInfo, ReplicaLocation, ServerS
 from costage.model.striping.geometry import BLOCK_SIZE, MAX_DATA_COUNT, count_blocks
 from costage.model.striping.tags import TaggedBlock
 from costage.mover.send_rates import SendRates
-from costage.mover.spool import Spool
+from costage.mover.spool import RecallSpool
 from costage.protocol.block import PieceKey
 from costage.protocol.mover_api import MoverOrders
 from costage.transfer.pool import ConnectionPool
@@ -61,7 +61,7 @@ class _EarlySend:
 class Sender:
     """Create it inside the event loop."""
 
-    def __init__(self, pool: ConnectionPool, spool: Spool, send_rates: SendRates, slot_count: int = 2) -> None:
+    def __init__(self, pool: ConnectionPool, spool: RecallSpool, send_rates: SendRates, slot_count: int = 2) -> None:
         """`slot_count` files a site are sent at a time. More would delay each other, and then fsync together."""
         self._pool = pool
         self._spool = spool

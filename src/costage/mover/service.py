@@ -22,7 +22,7 @@ from costage.mover.ledger import Ledger
 from costage.mover.scheduler import DriveScheduler
 from costage.mover.send_rates import SendRates
 from costage.mover.sender import MIN_STREAMED_SIZE, Sender
-from costage.mover.spool import BlockSource, Spool, SpoolDamagedError
+from costage.mover.spool import BlockSource, RecallSpool, SpoolDamagedError
 from costage.mover.spool_sharing import SpoolSharing
 from costage.protocol.capabilities import load_authority
 from costage.protocol.mover_api import MoverOrders, MoverReport
@@ -66,7 +66,7 @@ class Mover:
         self._send_report = send_report
         self._send_rates = send_rates
         drive = open_drive(config.tape, mover.drive)
-        self.spool = Spool(Path(mover.data_directory, "spool"), mover.spool_capacity)
+        self.spool = RecallSpool(Path(mover.data_directory, "spool"), mover.spool_capacity)
         self._ledger = Ledger(Path(mover.data_directory, "ledger.sqlite"))
         entries, spool_sizes = self._ledger.list_entries(), self.spool.list_sizes()
         # Only a power loss leaves a spool file without its entry.

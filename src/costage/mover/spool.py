@@ -148,7 +148,7 @@ class _Spare(NamedTuple):
     expiry_time: float
 
 
-class Spool:
+class RecallSpool:
     def __init__(self, directory: Path, max_size: int) -> None:
         self._directory = directory
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)

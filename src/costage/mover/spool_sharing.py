@@ -11,7 +11,7 @@ from costage.model.errors import CostageError
 from costage.model.identity import Identity
 from costage.model.records import FileInfo
 from costage.model.striping.geometry import count_blocks
-from costage.mover.spool import Spool, SpoolDamagedError
+from costage.mover.spool import RecallSpool, SpoolDamagedError
 from costage.protocol.mover_api import ReadSpoolBlock
 from costage.protocol.rpc_async import AsyncRpcClient
 from costage.protocol.rpc_server import RpcServer
@@ -34,7 +34,7 @@ class SpoolSharing:
         self._retry_times = {peer.address: 0.0 for peer in config.movers if peer.name != mover.name}
 
     @contextlib.asynccontextmanager
-    async def serve_spool(self, spool: Spool) -> AsyncIterator[None]:
+    async def serve_spool(self, spool: RecallSpool) -> AsyncIterator[None]:
         async def read_block(identity: Identity, request: ReadSpoolBlock) -> bytes:
             identity.require_service()
             try:

@@ -15,7 +15,7 @@ from costage.store.catalog import erase_deleted_rows, open_database, remove_data
 from costage.store.codec import decode_value, encode_value
 from costage.store.disk_marker import read_marker, remove_marker, write_marker
 from costage.store.log import Checkpoint, Image, LoggedState, load_image
-from costage.store.pages import Snapshot
+from costage.store.pages import PageSnapshot
 
 _SCHEMA = """
 CREATE TABLE IF NOT EXISTS pages (name TEXT PRIMARY KEY, data BLOB);
@@ -104,7 +104,7 @@ class DiskLog:
                 remove_marker(self._path.parent)
                 self._is_confirmed = False
 
-    def _write_pages(self, checkpoint: Checkpoint, snapshot: Snapshot, is_full: bool) -> None:
+    def _write_pages(self, checkpoint: Checkpoint, snapshot: PageSnapshot, is_full: bool) -> None:
         connection = self._open_database()
         connection.execute("DELETE FROM entries")
         if is_full:

@@ -28,7 +28,7 @@ from costage.store.disk_log import DiskLog
 from costage.store.etcd import CompactedError, KeyValue, connect_etcd
 from costage.store.log import LogGapError, LoggedState, LogStatus
 from costage.store.namespace import Namespace
-from costage.store.pages import Snapshot
+from costage.store.pages import PageSnapshot
 from costage.store.peers import STATUS_TIMEOUT, PeerClient, connect_peers
 from costage.store.segment_store import SegmentStore
 
@@ -77,7 +77,7 @@ class StateFollower:
         self.saved_segment_id = ""
         """That of the site's latest `StaleCatalog` record that a restart would load."""
         self._directory = Path(process.data_directory, "store")
-        self._served_snapshot: tuple[bytes, Snapshot] | None = None
+        self._served_snapshot: tuple[bytes, PageSnapshot] | None = None
         self._disk: DiskLog | None = None
 
     async def __aenter__(self) -> Self:

@@ -14,7 +14,7 @@ from costage.model.state import COUNTER_NAMES, ClusterState, Delta
 from costage.protocol.store_api import Position
 from costage.store.codec import decode_value
 from costage.store.etcd import EtcdClient, KeyValue, get_prefix_end
-from costage.store.pages import PageKey, Snapshot, find_changed_pages, load_page
+from costage.store.pages import PageKey, PageSnapshot, find_changed_pages, load_page
 
 LOG_PREFIX = b"/costage/log/"
 """Followers watch the keys with this prefix."""
@@ -43,7 +43,7 @@ class Leader(msgspec.Struct, frozen=True):
     successor: str | None = None
 
 
-class Entry(msgspec.Struct, frozen=True):
+class LogEntry(msgspec.Struct, frozen=True):
     previous_digest: bytes
     delta: Delta
 
@@ -117,7 +117,7 @@ class LoggedState:
         self._delta_count = self._change_count = self._log_size = 0
 
     def apply_entry(self, data: bytes) -> None:
-        entry: Entry = decode_value(data, Entry)
+        entry: LogEntry = decode_value(data, LogEntry)
         if entry.previous_digest != self.position.digest:
             raise LogGapError(f"delta {entry.delta.sequence} does not follow delta {self.position.sequence}")
         self.state.apply_delta(entry.delta)
@@ -149,12 +149,12 @@ class LoggedState:
             or self._log_size >= CHECKPOINT_LOG_SIZE
         )
 
-    def take_snapshot(self, *, is_full: bool) -> tuple[Checkpoint, Snapshot]:
+    def take_snapshot(self, *, is_full: bool) -> tuple[Checkpoint, PageSnapshot]:
         """Copy all pages, or those changed since the latest `finish_checkpoint`."""
         if not is_full:
             self._delta_count = self._change_count = self._log_size = 0
         counters: dict[str, Any] = {name: getattr(self.state, name) for name in COUNTER_NAMES}
-        snapshot = Snapshot(self.state, None if is_full else self._page_sequences)
+        snapshot = PageSnapshot(self.state, None if is_full else self._page_sequences)
         return Checkpoint(self.position, counters), snapshot
 
     def finish_checkpoint(self, checkpoint: Checkpoint) -> None:

@@ -32,7 +32,7 @@ from costage.store.etcd import (
     get_prefix_end,
 )
 from costage.store.log import Checkpoint, Leader, LoggedState, LogStatus
-from costage.store.pages import FILE_PAGE_PREFIX, Snapshot, get_group_range, select_excess_groups
+from costage.store.pages import FILE_PAGE_PREFIX, PageSnapshot, get_group_range, select_excess_groups
 from costage.store.recovery import begin_recovery
 
 LEASE_DURATION = 2.2
@@ -156,7 +156,7 @@ class LogWriter:
         `entries` are keys outside the log that the changes need. They take no further round trip if they fit.
         """
         delta = Delta(self.head.sequence + 1, self.epoch, now, changes)
-        data = encode_value(log.Entry(self.head.digest, delta))
+        data = encode_value(log.LogEntry(self.head.digest, delta))
         if len(data) > MAX_DELTA_SIZE:
             # etcd would refuse every retry. This error makes the broker resign and discard the uncommitted changes.
             raise ProtocolError(f"delta {delta.sequence} has {len(data)} bytes: the limit is {MAX_DELTA_SIZE}")
@@ -187,13 +187,13 @@ class LogWriter:
         """A state from a peer does not tell which pages changed between etcd's checkpoint and its own position."""
         return self._logged.base_sequence <= self._checkpoint.position.sequence
 
-    def prepare_checkpoint(self) -> tuple[Checkpoint, Snapshot]:
+    def prepare_checkpoint(self) -> tuple[Checkpoint, PageSnapshot]:
         if not self.can_extend_checkpoint():
             raise IntegrityError(f"the pages that changed before delta {self._logged.base_sequence} are unknown")
         checkpoint, snapshot = self._logged.take_snapshot(is_full=False)
         return replace(self._checkpoint, position=checkpoint.position, counters=checkpoint.counters), snapshot
 
-    async def write_checkpoint(self, checkpoint: Checkpoint, snapshot: Snapshot) -> None:
+    async def write_checkpoint(self, checkpoint: Checkpoint, snapshot: PageSnapshot) -> None:
         """Store a snapshot whose changes are all committed, then trim the log and compact etcd.
 
         Both stop at the previous checkpoint, so that a follower that is slightly behind need not reload.
@@ -227,7 +227,7 @@ class LogWriter:
         self.head = self._logged.position = position
 
     async def _move_pages_to_segments(
-        self, segments: PageSegmentStore, checkpoint: Checkpoint, snapshot: Snapshot
+        self, segments: PageSegmentStore, checkpoint: Checkpoint, snapshot: PageSnapshot
     ) -> tuple[Checkpoint, list[Operation]]:
         """Return a checkpoint that names the new segments, and the deletions that must commit together with it."""
         prefix = log.get_page_prefix(checkpoint.page_generation)
@@ -253,7 +253,9 @@ class LogWriter:
             _logger.warning("leaving file pages in etcd until the next checkpoint: %s", error)
         return replace(checkpoint, page_segments=segment_ids), deletions
 
-    async def _write_pages(self, checkpoint: Checkpoint, snapshot: Snapshot, operations: Sequence[Operation]) -> None:
+    async def _write_pages(
+        self, checkpoint: Checkpoint, snapshot: PageSnapshot, operations: Sequence[Operation]
+    ) -> None:
         if self._segments:
             checkpoint, deletions = await self._move_pages_to_segments(self._segments, checkpoint, snapshot)
             operations = [*operations, *deletions]

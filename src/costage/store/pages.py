@@ -77,7 +77,7 @@ def load_page(state: ClusterState, name: str, data: bytes, previous_files: FileT
         state.tables[table].update((get_record_key(record), record) for record in decode_value(data, list[Change]))
 
 
-class Snapshot:
+class PageSnapshot:
     """An immutable copy of some pages, or of all. It is cheap to take, and another thread may encode it."""
 
     def __init__(self, state: ClusterState, page_keys: Collection[PageKey] | None) -> None:

@@ -25,7 +25,7 @@ from costage.tape.drive import (
     parse_options,
 )
 from costage.tape.stage_commands import CommandStageService
-from costage.tape.staging import StageOptions, StageQueue
+from costage.tape.staging import LibraryOptions, StageQueue
 
 _ERROR_TYPES = {
     os.EX_DATAERR: TapeReadError,
@@ -39,7 +39,7 @@ _ERROR_TYPES = {
 _MAX_ERROR_SIZE = 16384
 
 
-class CommandOptions(StageOptions, frozen=True):
+class CommandOptions(LibraryOptions, frozen=True):
     command: Annotated[list[str], msgspec.Meta(min_length=1)]
     """Writes the file to standard output: from `{offset}` if it has that placeholder, else from the start."""
     stage_command: list[str] = msgspec.field(default_factory=list)

@@ -14,7 +14,7 @@ from costage.model.config import Duration
 from costage.model.errors import AuthenticationError, UsageError
 from costage.protocol.token_discovery import validate_token_syntax
 from costage.tape.drive import CHUNK_SIZE, DriveFailedError, FileUnavailableError
-from costage.tape.staging import StagedFile, StageOptions
+from costage.tape.staging import LibraryOptions, StagedFile
 
 BodyT = TypeVar("BodyT")
 
@@ -28,7 +28,7 @@ class DownloadRefusedError(FileUnavailableError):
         self.status = status
 
 
-class RestOptions(StageOptions, frozen=True):
+class RestOptions(LibraryOptions, frozen=True):
     url: Annotated[str, msgspec.Meta(pattern=r"^https?://[^/\s]+/?$")]
     """The WebDAV door."""
     token_file: str | None = None

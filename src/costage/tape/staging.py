@@ -22,7 +22,7 @@ WITHDRAWAL_DELAY = 600.0
 """A file stays requested for this long after its order went away, because another mover may have received the order."""
 
 
-class StageOptions(PathOptions, frozen=True, kw_only=True):
+class LibraryOptions(PathOptions, frozen=True, kw_only=True):
     queue_depth: Annotated[int, msgspec.Meta(ge=1, le=10_000)] = 10_000
     buffer_size: Size = 10 * 10**12
     """The limit of requested, unreleased bytes. One stream of 400 MB/s downloads the default in 7 hours."""
@@ -90,7 +90,7 @@ class _Request:
 
 
 class StageQueue:
-    def __init__(self, service: StageService, options: StageOptions) -> None:
+    def __init__(self, service: StageService, options: LibraryOptions) -> None:
         self._service, self._options = service, options
         self._requests: list[_Request] = []
         self._latest: dict[str, RequestedFile] = {}

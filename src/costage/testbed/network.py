@@ -78,7 +78,7 @@ def _restore_namespace() -> Iterator[None]:
         os.close(original)
 
 
-class Namespace:
+class NetworkNamespace:
     """An anonymous network namespace, which the kernel removes with its last process or descriptor."""
 
     def __init__(self) -> None:
@@ -100,7 +100,7 @@ class Namespace:
             linux.join_namespace(self.descriptor)
             yield
 
-    def connect_to(self, peer: "Namespace", peer_mac_address: str = _MAC_ADDRESS) -> tuple[int, int]:
+    def connect_to(self, peer: "NetworkNamespace", peer_mac_address: str = _MAC_ADDRESS) -> tuple[int, int]:
         """Create a veth pair, and return its interface indexes in this namespace and in `peer`."""
         name = f"veth{next(_interface_numbers)}"
         self.netlink.link("add", kind="veth", ifname=name, peer={"ifname": name, "net_ns_fd": peer.descriptor})
@@ -123,9 +123,9 @@ class Namespace:
 
 @dataclass
 class _Host:
-    namespace: Namespace
+    namespace: NetworkNamespace
     interface_index: int
-    router: Namespace
+    router: NetworkNamespace
     router_interface_index: int
 
 
@@ -134,8 +134,8 @@ class Network:
         """Build the network. `site_addresses` has the address of each site's compute host."""
         self._mtu = mtu
         self._subnets = {site: _get_subnet(address) for site, address in site_addresses.items()}
-        self._routers = {subnet: Namespace() for subnet in self._subnets.values()}
-        self._backbone = Namespace()
+        self._routers = {subnet: NetworkNamespace() for subnet in self._subnets.values()}
+        self._backbone = NetworkNamespace()
         self._hosts: dict[str, _Host] = {}
         self._directions: dict[tuple[str, str], list[Direction]] = {}
         self._link_interface_indexes: dict[tuple[str, str], int] = {}
@@ -152,7 +152,7 @@ class Network:
     def ensure_host(self, address: str) -> int:
         """Return the namespace descriptor of the host with `address`, which the first call creates."""
         if address not in self._hosts:
-            namespace, router = Namespace(), self._routers[_get_subnet(address)]
+            namespace, router = NetworkNamespace(), self._routers[_get_subnet(address)]
             index, router_index = namespace.connect_to(router)
             namespace.netlink.addr("add", index=index, address=address, prefixlen=24, scope=0)
             namespace.add_route(address.rsplit(".", 2)[0] + ".0.0/16", index, metrics={"mtu": self._mtu})
@@ -244,8 +244,8 @@ def find_shaping_obstacle() -> str | None:
     def try_features() -> None:
         try:
             linux.isolate_network()
-            namespace = Namespace()
-            namespace.set_rate(namespace.connect_to(Namespace())[0], 1e6, _MIN_LINK_QUEUE_SIZE)
+            namespace = NetworkNamespace()
+            namespace.set_rate(namespace.connect_to(NetworkNamespace())[0], 1e6, _MIN_LINK_QUEUE_SIZE)
             open_packet_socket(socket.if_nametoindex("lo"))
         except (OSError, NetlinkError) as error:
             os.write(write_descriptor, f"network namespaces with veth and tbf are not available ({error})".encode())

@@ -59,7 +59,7 @@ def run_serve_command(config_path: Path, role: str, name: str) -> None:
     runpy.run_module("costage", run_name="__main__")
 
 
-class Supervisor:
+class ServiceSupervisor:
     """Its public methods are the requests of the control socket."""
 
     def __init__(self, layout: DirectoryLayout, unshaped_reason: str | None, has_user_namespace: bool) -> None:

@@ -30,9 +30,9 @@ def run_supervisor(layout: DirectoryLayout, is_shaped: bool, owner_pid: int) -> 
         unshaped_reason = find_shaping_obstacle() if is_shaped else "as requested"
         has_user_namespace = unshaped_reason is None and linux.isolate_network()
         # Imported last: a process that has threads, such as NumPy's, cannot create a user namespace.
-        from costage.testbed.supervisor import Supervisor
+        from costage.testbed.supervisor import ServiceSupervisor
 
-        supervisor = Supervisor(layout, unshaped_reason, has_user_namespace)
+        supervisor = ServiceSupervisor(layout, unshaped_reason, has_user_namespace)
         try:
             supervisor.start_cluster()
             while not supervisor.is_stopped and layout.topology.exists():

@@ -13,7 +13,7 @@ import msgspec
 
 from costage.model.processes import raise_descriptor_limit
 from costage.worker.job_directory import JobDirectory, Launch, Share
-from costage.worker.supervisor import Supervisor
+from costage.worker.supervisor import WorkerSupervisor
 
 # The variables that describe the allocation replace the submitter's.
 _ALLOCATION_PREFIXES = ("SLURM", "CUDA_VISIBLE_DEVICES")
@@ -44,7 +44,7 @@ def main() -> None:
         workers = [Share(first_index + offset, 1, []) for offset in range(launch.supervisor_width)]
     else:
         workers = launch.shares if rank is None else [launch.shares[int(rank)]]
-    Supervisor(directory, launch, workers, int(rank or 0)).run_tasks()
+    WorkerSupervisor(directory, launch, workers, int(rank or 0)).run_tasks()
     # Skips the interpreter's finalization, for which the job's end would wait.
     os._exit(0)
 

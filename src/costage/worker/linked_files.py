@@ -6,7 +6,7 @@ import threading
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from costage.client.snapshots import Snapshot
+from costage.client.snapshots import DirectorySnapshot
 from costage.worker.collisions import read_sample
 from costage.worker.errors import ShareError
 
@@ -26,7 +26,7 @@ def _hash_sample(path: bytes, size: int) -> int:
 class LinkedFiles:
     """Thread-safe. An append is allowed, and so is a replacement by rename, which no write through a link causes."""
 
-    def __init__(self, snapshot: Snapshot) -> None:
+    def __init__(self, snapshot: DirectorySnapshot) -> None:
         self._names = {entry.data: os.fsdecode(entry.name) for entry in snapshot.entries if entry.is_shared_file}
         self._versions: dict[bytes, _FileVersion] = {}
         self._lock = threading.Lock()

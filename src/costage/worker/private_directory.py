@@ -10,7 +10,7 @@ import threading
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
-from costage.client.snapshots import CODE_SUFFIXES, Snapshot, SnapshotBuilder, load_snapshot
+from costage.client.snapshots import CODE_SUFFIXES, DirectorySnapshot, SnapshotBuilder, load_snapshot
 from costage.model.errors import CostageError
 from costage.model.paths import SNAPSHOT_VARIABLE
 from costage.worker.errors import ShareError
@@ -28,7 +28,7 @@ def _get_version(status: os.stat_result) -> tuple[int, ...]:
 
 
 class PrivateDirectory:
-    def __init__(self, path: Path, snapshot: Snapshot, submit_directory: str) -> None:
+    def __init__(self, path: Path, snapshot: DirectorySnapshot, submit_directory: str) -> None:
         """Create the directory. Files are copied, since a task may rewrite any of them."""
         self.path = path
         self._submit_directory = Path(submit_directory)
@@ -154,7 +154,7 @@ class PrivateDirectories:
     def __init__(self, launch: Launch) -> None:
         self._launch = launch
         self._reference = launch.environment.pop(SNAPSHOT_VARIABLE, None)
-        self._snapshot: Snapshot | None = None
+        self._snapshot: DirectorySnapshot | None = None
         self._linked_files: LinkedFiles | None = None
         self._unused_directories: list[PrivateDirectory] = []
         self._lock = threading.Lock()
@@ -190,7 +190,7 @@ class PrivateDirectories:
             while self._unused_directories:
                 shutil.rmtree(self._unused_directories.pop().path, ignore_errors=True)
 
-    def _load_snapshot(self) -> Snapshot:
+    def _load_snapshot(self) -> DirectorySnapshot:
         launch = self._launch
         if self._reference is None:  # A job of release 0.1.
             return SnapshotBuilder(launch.working_directory, launch.command, launch.output_globs).build_snapshot()

@@ -51,7 +51,7 @@ class _GracePeriodExpiredError(BaseException):
     """Interrupts the main thread."""
 
 
-class Supervisor:
+class WorkerSupervisor:
     def __init__(self, directory: JobDirectory, launch: Launch, shares: list[Share], rank: int) -> None:
         """`shares` has one for each worker. Those of a job with `files_per_task` have no files."""
         self._directory = directory

@@ -32,7 +32,7 @@ def fetch_locality(client: Client, path: str) -> Entry:
     return client.session.call(StatPath(path, is_locality_only=True))
 
 
-class StagedFile(msgspec.Struct, omit_defaults=True, rename="camel"):
+class StageRequestFile(msgspec.Struct, omit_defaults=True, rename="camel"):
     path: str
     state: Literal["SUBMITTED", "STARTED", "COMPLETED", "FAILED", "CANCELLED"]
     finished_at: int | None = None
@@ -48,14 +48,14 @@ class StageRequest(msgspec.Struct):
     id: str
     user: str
     created_at: int
-    files: list[StagedFile]
+    files: list[StageRequestFile]
     job_id: int | None = None
     version: Literal[1] = 1
 
-    def list_pending_files(self) -> list[StagedFile]:
+    def list_pending_files(self) -> list[StageRequestFile]:
         return [file for file in self.files if file.finished_at is None]
 
-    def select_files(self, paths: Iterable[str]) -> list[StagedFile]:
+    def select_files(self, paths: Iterable[str]) -> list[StageRequestFile]:
         files = {file.path: file for file in self.files}
         try:
             return [files[path] for path in paths]
@@ -74,7 +74,7 @@ class StageRequest(msgspec.Struct):
         if old_job_id is not None:
             client.get_job(old_job_id).cancel()
 
-    def cancel_files(self, client: Client, files: list[StagedFile]) -> None:
+    def cancel_files(self, client: Client, files: list[StageRequestFile]) -> None:
         if files := [file for file in files if file.finished_at is None]:
             for file in files:
                 file.finish_staging("CANCELLED")
@@ -101,7 +101,7 @@ class StageRequest(msgspec.Struct):
 
 
 def start_request(client: Client, identity: Identity, paths: list[str]) -> StageRequest:
-    files = [StagedFile(path, "SUBMITTED") for path in paths]
+    files = [StageRequestFile(path, "SUBMITTED") for path in paths]
     for file in files:
         try:
             identity.require_stage(file.path)

@@ -8,7 +8,7 @@ import time
 from collections.abc import Iterable, Mapping
 
 from costage.access.mount.abi import Opcode
-from costage.access.mount.channel import Handler, Reply, Request
+from costage.access.mount.channel import FuseRequest, Handler, Reply
 from costage.client.counters import CallerState
 from costage.client.reservation_monitor import ReservationMonitor
 from costage.client.starvation import Cause
@@ -44,17 +44,17 @@ class Callers:
         wrappers |= dict.fromkeys(_WRITE_OPCODES, self._run_write_handler)
         return {**handlers, **{opcode: functools.partial(wrappers[opcode], handlers[opcode]) for opcode in wrappers}}
 
-    def _run_write_handler(self, handler: Handler, request: Request) -> Reply | None:
+    def _run_write_handler(self, handler: Handler, request: FuseRequest) -> Reply | None:
         self._set_current_worker(request)
         self._monitor.record_caller(request.thread_id, CallerState.WRITING)
         return handler(request)
 
-    def _set_current_worker(self, request: Request) -> None:
+    def _set_current_worker(self, request: FuseRequest) -> None:
         # The kernel's read-ahead may outlive its caller.
         with contextlib.suppress(ProcessLookupError):
             current_worker.set(self._identify_worker(request.thread_id))
 
-    def _run_handler(self, handler: Handler, request: Request) -> Reply | None:
+    def _run_handler(self, handler: Handler, request: FuseRequest) -> Reply | None:
         if request.thread_id == self._requester_id:
             return handler(request)
         self._set_current_worker(request)

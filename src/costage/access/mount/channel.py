@@ -41,7 +41,7 @@ _ERROR_NUMBERS: dict[type[Exception], int] = {
 _logger = logging.getLogger(__name__)
 
 
-class Request(NamedTuple):
+class FuseRequest(NamedTuple):
     opcode: int
     id: int
     node_id: int
@@ -52,7 +52,7 @@ class Request(NamedTuple):
 
 
 Reply = Sequence[Buffer]
-Handler = Callable[[Request], Reply | None]
+Handler = Callable[[FuseRequest], Reply | None]
 """Returns None for a request that takes no reply."""
 
 
@@ -82,7 +82,7 @@ def open_device(directory: str) -> Iterator[int]:
             subprocess.run([executable, "-u", "-q", "-z", "--", directory], stderr=subprocess.DEVNULL)
 
 
-class Channel:
+class FuseChannel:
     """The thread that receives a request answers it. Another listens meanwhile, so a blocked request delays no other.
 
     The requests of a sole caller stay on one thread, whose core has their data cached. Another then starts to listen
@@ -93,7 +93,7 @@ class Channel:
         self,
         descriptor: int,
         handlers: Mapping[int, Handler],
-        on_lost_reply: Callable[[Request], None],
+        on_lost_reply: Callable[[FuseRequest], None],
         requester_id: int,
     ) -> None:
         """The process `requester_id` fills the page cache, so its reads yield to all other requests."""
@@ -101,10 +101,10 @@ class Channel:
         self._descriptor = descriptor
         self._handlers = {**handlers, Opcode.INTERRUPT: self._handle_interrupt}
         self._on_lost_reply = on_lost_reply
-        self._active_requests: dict[int, Request] = {}
+        self._active_requests: dict[int, FuseRequest] = {}
         self._abandoned_request_ids: dict[int, int] = {}
         """By thread, like `_active_requests`: its latest request whose caller was interrupted."""
-        self._deferred_requests: deque[Request] = deque()
+        self._deferred_requests: deque[FuseRequest] = deque()
         self._lock = threading.Lock()
         self._thread_count = 0
         self._is_unmounted = False
@@ -163,7 +163,7 @@ class Channel:
             except OSError:
                 self._is_unmounted = True
                 return self._needs_attention.set()
-            request = Request._make((*abi.IN_HEADER.unpack_from(buffer), buffer[abi.IN_HEADER.size : size]))
+            request = FuseRequest._make((*abi.IN_HEADER.unpack_from(buffer), buffer[abi.IN_HEADER.size : size]))
             if request.thread_id == self._requester_id and request.opcode == Opcode.READ:
                 self._deferred_requests.append(request._replace(body=memoryview(bytes(request.body))))
                 should_poll = False
@@ -180,7 +180,7 @@ class Channel:
                     self._thread_count -= 1
                     return
 
-    def _begin_request(self, request: Request) -> bool:
+    def _begin_request(self, request: FuseRequest) -> bool:
         """Make sure that the next request is received, and return whether the recent ones had a sole caller."""
         with self._lock:
             self._active_requests[threading.get_ident()], self._last_request_id = request, request.id
@@ -195,7 +195,7 @@ class Channel:
                 self._needs_attention.set()
             return has_sole_caller
 
-    def _answer_request(self, request: Request) -> None:
+    def _answer_request(self, request: FuseRequest) -> None:
         if (handler := self._handlers.get(request.opcode)) is None:
             # The kernel then implements the operation itself, as it does for locks, or refuses it.
             self._send_reply(request.id, errno.ENOSYS)
@@ -217,7 +217,7 @@ class Channel:
             return False
         return True
 
-    def _handle_interrupt(self, interrupt: Request) -> None:
+    def _handle_interrupt(self, interrupt: FuseRequest) -> None:
         """Free a caller that is told to stop. Other signals wait, because programs expect no EINTR from a file."""
         (request_id,) = abi.UINT64_IN.unpack_from(interrupt.body)
         for thread, request in list(self._active_requests.items()):

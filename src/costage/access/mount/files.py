@@ -8,11 +8,11 @@ from typing import NamedTuple
 
 from costage.access.mount import abi
 from costage.access.mount.cache_policy import CachePolicy
-from costage.access.mount.channel import Reply, Request
+from costage.access.mount.channel import FuseRequest, Reply
 from costage.access.mount.locks import LockTable, decode_lock
 from costage.access.mount.nodes import Node, NodeTable
 from costage.access.mount.page_cache import PageCache, PageCacheSink
-from costage.access.mount.spool import Spool
+from costage.access.mount.spool import OutputSpool
 from costage.access.mount.tree import Tree, require_output_path
 from costage.client.read.file import InputFile, open_input
 from costage.client.reservation_monitor import get_monitor, refuse_read
@@ -61,12 +61,12 @@ class OpenFiles:
         self._incomplete_sources: dict[int, int] = {}
         """By thread id: the handle of the file that the thread last opened for reading, if that file is incomplete."""
 
-    def open_file(self, request: Request) -> Reply:
+    def open_file(self, request: FuseRequest) -> Reply:
         if request.thread_id == self._page_cache.requester_id:
             return [abi.OPEN_OUT.pack(_REQUESTER_HANDLE_ID, abi.FOPEN_KEEP_CACHE | abi.FOPEN_NOFLUSH)]
         return self.open_node(request, self._nodes.get_node(request.node_id), *abi.OPEN_IN.unpack_from(request.body))
 
-    def open_node(self, request: Request, node: Node, flags: int) -> Reply:
+    def open_node(self, request: FuseRequest, node: Node, flags: int) -> Reply:
         if refusal := self._tree.aliases.resolve_path(node.path)[1]:
             refuse_read(self._session, node.path, refusal)
         is_writable = bool(flags & (os.O_ACCMODE | os.O_TRUNC | os.O_CREAT))
@@ -141,11 +141,11 @@ class OpenFiles:
         node.listing_id = None
         raise OSError(errno.ESTALE, f"{node.path} was removed or replaced after its lookup")
 
-    def _prepare_spool(self, node: Node, flags: int) -> Spool:
+    def _prepare_spool(self, node: Node, flags: int) -> OutputSpool:
         require_output_path(node.path)
         with node.lock:
             if (spool := node.spool) is None:
-                spool = Spool(self._session, node.path, not flags & os.O_EXCL, node.record_save)
+                spool = OutputSpool(self._session, node.path, not flags & os.O_EXCL, node.record_save)
                 is_placeholder = node.entry.checksum and not node.entry.size
                 # The kernel passes O_CREAT only if its lookup found no file.
                 if flags & os.O_CREAT and not node.entry.checksum:
@@ -162,7 +162,7 @@ class OpenFiles:
             node.spool = spool
         return spool
 
-    def read_file(self, request: Request) -> Reply:
+    def read_file(self, request: FuseRequest) -> Reply:
         handle_id, offset, length = abi.TRANSFER_IN.unpack_from(request.body)
         if handle_id == _REQUESTER_HANDLE_ID:
             entry = self._nodes.get_node(request.node_id).entry
@@ -175,13 +175,13 @@ class OpenFiles:
         current_worker.set(worker_id)
         return source.pread_chunks(offset, length)
 
-    def _find_spool(self, request: Request) -> Spool | None:
+    def _find_spool(self, request: FuseRequest) -> OutputSpool | None:
         """Return the spool of the request's handle, if that is writable."""
         # Kernels before 5.16 ignore FOPEN_NOFLUSH, and so flush `_REQUESTER_HANDLE_ID`.
         handle = self._handles.get(abi.UINT64_IN.unpack_from(request.body)[0])
         return handle.node.spool if handle and handle.is_writable else None
 
-    def write_file(self, request: Request) -> Reply:
+    def write_file(self, request: FuseRequest) -> Reply:
         _, offset, length = abi.TRANSFER_IN.unpack_from(request.body)
         (flags,) = abi.WRITE_FILE_FLAGS_IN.unpack_from(request.body)
         spool = self._find_spool(request)
@@ -191,7 +191,7 @@ class OpenFiles:
         spool.write_data(offset, request.body[abi.TRANSFER_IN.size :], flags)
         return [abi.SIZE_OUT.pack(length)]
 
-    def truncate_node(self, request: Request, node: Node, size: int, has_handle: bool) -> None:
+    def truncate_node(self, request: FuseRequest, node: Node, size: int, has_handle: bool) -> None:
         with contextlib.ExitStack() as stack:
             if not has_handle:
                 self.open_node(request, node, os.O_WRONLY if size else os.O_TRUNC)
@@ -202,13 +202,13 @@ class OpenFiles:
             if not has_handle:
                 node.spool.handle_close(request.thread_id, (self.device_id, request.node_id))
 
-    def fsync_file(self, request: Request) -> Reply:
+    def fsync_file(self, request: FuseRequest) -> Reply:
         # fsync(2) covers the writes of all descriptors, also when it is called on a read-only one.
         if spool := self._nodes.get_node(request.node_id).spool:
             spool.save_checkpoint()
         return []
 
-    def flush_file(self, request: Request) -> Reply:
+    def flush_file(self, request: FuseRequest) -> Reply:
         """Save here and not in RELEASE, whose result the kernel discards."""
         handle_id, owner_id = abi.FLUSH_IN.unpack_from(request.body)
         self._unflushed_nodes.pop(handle_id, None)
@@ -223,12 +223,12 @@ class OpenFiles:
             self._locks.release_locks(self._nodes.get_node(request.node_id), owner_id=owner_id)
         return []
 
-    def get_lock(self, request: Request) -> Reply:
+    def get_lock(self, request: FuseRequest) -> Reply:
         if lock := self._locks.find_conflict(decode_lock(request, self._nodes.get_node(request.node_id))):
             return [abi.LOCK_OUT.pack(lock.first_offset, lock.last_offset, lock.lock_type, lock.process_id)]
         return [abi.LOCK_OUT.pack(0, 0, fcntl.F_UNLCK, 0)]
 
-    def set_lock(self, request: Request) -> Reply:
+    def set_lock(self, request: FuseRequest) -> Reply:
         lock = decode_lock(request, node := self._nodes.get_node(request.node_id))
         self._locks.set_lock(lock, is_blocking=request.opcode == abi.Opcode.SETLKW)
         if lock.lock_type != fcntl.F_UNLCK and (spool := node.spool):
@@ -239,7 +239,7 @@ class OpenFiles:
             self._exclusive_task_indexes[node.path] = node.task_index
         return []
 
-    def release_file(self, request: Request) -> Reply:
+    def release_file(self, request: FuseRequest) -> Reply:
         self.close_handle(*abi.UINT64_IN.unpack_from(request.body))
         return []
 

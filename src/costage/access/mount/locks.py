@@ -8,7 +8,7 @@ import time
 from typing import NamedTuple
 
 from costage.access.mount import abi
-from costage.access.mount.channel import Request
+from costage.access.mount.channel import FuseRequest
 from costage.access.mount.nodes import Node
 from costage.client.session import current_caller_check
 
@@ -33,7 +33,7 @@ class FileLock(NamedTuple):
         return (has_same_path or self.node is other.node) and has_common_bytes and self.is_flock == other.is_flock
 
 
-def decode_lock(request: Request, node: Node) -> FileLock:
+def decode_lock(request: FuseRequest, node: Node) -> FileLock:
     return FileLock(node, *abi.LOCK_IN.unpack_from(request.body))
 
 

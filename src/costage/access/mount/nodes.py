@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from costage.access.entries import get_modification_time, get_version
 from costage.access.mount import abi
-from costage.access.mount.spool import Spool
+from costage.access.mount.spool import OutputSpool
 from costage.client.worker_share import UNKNOWN_CALLER_ID, get_task_index, get_worker_id
 from costage.model.paths import is_output_path, is_within
 from costage.model.records import Output
@@ -37,7 +37,7 @@ class Node:
     is_unlinked: bool = False
     listing_id: int | None = None
     """The directory handle that last listed the node."""
-    spool: Spool | None = None
+    spool: OutputSpool | None = None
     """Holds the content from the first open for writing until the last handle is released."""
     lock: threading.Lock = field(default_factory=threading.Lock)
     """Guards `handle_count` and `spool`."""

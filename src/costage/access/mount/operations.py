@@ -15,7 +15,7 @@ from costage.access.mount import abi
 from costage.access.mount.abi import Feature, Opcode
 from costage.access.mount.cache_policy import CachePolicy
 from costage.access.mount.callers import Callers
-from costage.access.mount.channel import Channel, Handler, Reply, Request, open_device
+from costage.access.mount.channel import FuseChannel, FuseRequest, Handler, Reply, open_device
 from costage.access.mount.files import OpenFiles
 from costage.access.mount.nodes import NodeTable
 from costage.access.mount.page_cache import PageCache
@@ -76,7 +76,7 @@ def serve_mount(
         page_cache.start()
         files.device_id, _ = get_cached_file_identity(directory)
         handlers = Callers(shares, monitor, page_cache.requester_id).wrap_handlers(operations.handlers)
-        Channel(descriptor, handlers, operations.undo_open, page_cache.requester_id).serve_requests()
+        FuseChannel(descriptor, handlers, operations.undo_open, page_cache.requester_id).serve_requests()
 
 
 def _decode_names(data: memoryview) -> list[str]:
@@ -119,10 +119,10 @@ class _Operations:
             Opcode.RELEASE: self._files.release_file,
         }
 
-    def undo_open(self, request: Request) -> None:
+    def undo_open(self, request: FuseRequest) -> None:
         self._files.close_handle(request.id)
 
-    def _negotiate_features(self, request: Request) -> Reply:
+    def _negotiate_features(self, request: FuseRequest) -> Reply:
         max_readahead, features = abi.INIT_IN.unpack_from(bytes(request.body).ljust(abi.INIT_IN.size, b"\0"))
         features &= sum(Feature)
         if not self._has_concurrent_tasks:
@@ -133,7 +133,7 @@ class _Operations:
         size_limits = abi.MAX_TRANSFER_SIZE, 1, abi.MAX_TRANSFER_SIZE // mmap.PAGESIZE
         return [abi.INIT_OUT.pack(*abi.VERSION, max_readahead, low_flags, *queue_limits, *size_limits, high_flags)]
 
-    def _describe_space(self, request: Request) -> Reply:
+    def _describe_space(self, request: FuseRequest) -> Reply:
         """Report the scratch space, which limits the size of an output."""
         space = os.statvfs(tempfile.gettempdir())
         counts = space.f_blocks, space.f_bfree, space.f_bavail, space.f_files, space.f_ffree
@@ -142,10 +142,10 @@ class _Operations:
     def _join_path(self, node_id: int, name: str) -> str:
         return normalize_path(f"{self._nodes.get_node(node_id).path}/{name}")
 
-    def _get_child_path(self, request: Request, name_offset: int = 0) -> str:
+    def _get_child_path(self, request: FuseRequest, name_offset: int = 0) -> str:
         return self._join_path(request.node_id, _decode_names(request.body[name_offset:])[0])
 
-    def _look_up_name(self, request: Request) -> Reply:
+    def _look_up_name(self, request: FuseRequest) -> Reply:
         path = self._get_child_path(request)
         entry = self._files.reopen_stale_path(request.thread_id, path)
         entry = entry or self._find_listed_entry(request.thread_id, path) or self._tree.stat_path(path)
@@ -158,25 +158,25 @@ class _Operations:
             return node.entry if listing.thread_id == thread_id else None
         return None
 
-    def _forget_node(self, request: Request) -> None:
+    def _forget_node(self, request: FuseRequest) -> None:
         self._nodes.forget_lookups(request.node_id, *abi.UINT64_IN.unpack_from(request.body))
 
-    def _forget_nodes(self, request: Request) -> None:
+    def _forget_nodes(self, request: FuseRequest) -> None:
         for node_id, count in abi.FORGET_ONE.iter_unpack(request.body[abi.BATCH_FORGET_IN.size :]):
             self._nodes.forget_lookups(node_id, count)
 
-    def _get_attributes(self, request: Request) -> Reply:
+    def _get_attributes(self, request: FuseRequest) -> Reply:
         node = self._nodes.get_node(request.node_id)
         return [abi.ATTR_OUT.pack(node.get_cache_time()), node.encode_attributes()]
 
-    def _set_attributes(self, request: Request) -> Reply:
+    def _set_attributes(self, request: FuseRequest) -> Reply:
         """Only the size is stored. Modes, owners and times are accepted, so that `cp -p` and `tar` succeed."""
         fields, size = abi.SETATTR_IN.unpack_from(request.body)
         if fields & abi.FATTR_SIZE:
             self._files.truncate_node(request, self._nodes.get_node(request.node_id), size, fields & abi.FATTR_FH != 0)
         return self._get_attributes(request)
 
-    def _get_extended_attribute(self, request: Request) -> Reply:
+    def _get_extended_attribute(self, request: FuseRequest) -> Reply:
         (size_limit,) = abi.GETXATTR_IN.unpack_from(request.body)
         prefix, _, name = _decode_names(request.body[abi.GETXATTR_IN.size :])[0].rpartition(".")
         if prefix != "user.costage" or name not in ("checksum", "sites"):
@@ -187,7 +187,7 @@ class _Operations:
             raise OSError(errno.ERANGE, f"the attribute has {len(value)} bytes")
         return [value if size_limit else abi.SIZE_OUT.pack(len(value))]
 
-    def _read_directory(self, request: Request) -> Reply:
+    def _read_directory(self, request: FuseRequest) -> Reply:
         handle_id, first_index, remaining_size = abi.TRANSFER_IN.unpack_from(request.body)
         directory = self._nodes.get_node(request.node_id)
         if first_index == 0 or handle_id not in self._listings:
@@ -214,23 +214,23 @@ class _Operations:
             records.append(node.encode_entry() + header + padded_name)
         return [b"".join(records)]
 
-    def _release_directory(self, request: Request) -> Reply:
+    def _release_directory(self, request: FuseRequest) -> Reply:
         self._listings.pop(abi.UINT64_IN.unpack_from(request.body)[0], None)
         return []
 
-    def _make_directory(self, request: Request) -> Reply:
+    def _make_directory(self, request: FuseRequest) -> Reply:
         self._tree.make_directory(path := self._get_child_path(request, abi.MKDIR_IN.size))
         return [self._nodes.record_lookup(Entry(path, is_directory=True)).encode_entry()]
 
-    def _remove_directory(self, request: Request) -> Reply:
+    def _remove_directory(self, request: FuseRequest) -> Reply:
         self._tree.remove_directory(self._get_child_path(request))
         return []
 
-    def _remove_file(self, request: Request) -> Reply:
+    def _remove_file(self, request: FuseRequest) -> Reply:
         self._tree.remove_file(self._get_child_path(request))
         return []
 
-    def _rename_path(self, request: Request) -> Reply:
+    def _rename_path(self, request: FuseRequest) -> Reply:
         header = abi.RENAME2_IN if request.opcode == Opcode.RENAME2 else abi.UINT64_IN
         new_directory_id, flags, *_ = *header.unpack_from(request.body), 0
         if flags & ~abi.RENAME_NOREPLACE:
@@ -240,7 +240,7 @@ class _Operations:
         self._tree.rename_path(*paths, overwrite=not flags)
         return []
 
-    def _create_file(self, request: Request) -> Reply:
+    def _create_file(self, request: FuseRequest) -> Reply:
         (flags,) = abi.CREATE_IN.unpack_from(request.body)
         node = self._nodes.record_lookup(Entry(self._get_child_path(request, abi.CREATE_IN.size), saved_at=time.time()))
         try:

@@ -20,7 +20,7 @@ from costage.protocol.unfinished_outputs import mark_output, unmark_output
 from costage.protocol.user_api import ABSENT_CONTENT_ID
 
 
-class Spool:
+class OutputSpool:
     """Shared by all descriptors that one task has for the output. Thread-safe."""
 
     def __init__(self, session: Session, path: str, overwrite: bool, on_save: Callable[[Output], None]) -> None:

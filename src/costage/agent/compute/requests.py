@@ -27,7 +27,7 @@ from costage.store.follower import StateFollower
 LOG_POLL_INTERVAL = 0.1
 
 
-class JobRequests:
+class SiteJobRequests:
     def __init__(self, runner: JobRunner, follower: StateFollower) -> None:
         self._runner = runner
         self._reservations = runner.reservations

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from costage.agent.storage.calls import CallTable
 from costage.agent.storage.deletions import Deleter
 from costage.agent.storage.inspections import Inspector
-from costage.agent.storage.replica_index import ReplicaIndex
+from costage.agent.storage.replica_index import SiteReplicaIndex
 from costage.agent.storage.servers import SiteServer
 from costage.model.errors import CostageError
 from costage.model.id_sets import IdSet
@@ -34,7 +34,7 @@ class Auditor:
     """Audits a server after each of its starts, and periodically, which finds the pieces of abandoned uploads."""
 
     def __init__(
-        self, index: ReplicaIndex, calls: CallTable, inspector: Inspector, deleter: Deleter, interval: float
+        self, index: SiteReplicaIndex, calls: CallTable, inspector: Inspector, deleter: Deleter, interval: float
     ) -> None:
         self._index = index
         self._calls = calls

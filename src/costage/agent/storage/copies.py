@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 
 from costage.agent.storage.calls import CallTable
 from costage.agent.storage.links import LinkController
-from costage.agent.storage.replica_index import ReplicaIndex
+from costage.agent.storage.replica_index import SiteReplicaIndex
 from costage.agent.storage.servers import ServerPoller, SiteServer
 from costage.agent.storage.surveys import Surveyor
 from costage.model.config import ClusterConfig
@@ -91,7 +91,7 @@ class CopyScheduler:
     def __init__(
         self,
         config: ClusterConfig,
-        index: ReplicaIndex,
+        index: SiteReplicaIndex,
         calls: CallTable,
         poller: ServerPoller,
         servers: ServerIndex,

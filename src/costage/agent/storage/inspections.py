@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from costage.agent.storage.calls import CallTable
-from costage.agent.storage.replica_index import ReplicaIndex, get_piece_key
+from costage.agent.storage.replica_index import SiteReplicaIndex, get_piece_key
 from costage.agent.storage.servers import ServerPoller, SiteServer
 from costage.agent.storage.surplus import SurplusCollector
 from costage.model.errors import CostageError
@@ -29,7 +29,7 @@ MAX_BATCH_BLOCK_COUNT = 30_000
 """Bounds the time for which one batch blocks the agent to some tens of milliseconds."""
 
 
-class Verdict(NamedTuple):
+class InspectionResult(NamedTuple):
     is_readable: bool
     is_repairable: bool
     """A writable server lacks a block."""
@@ -56,11 +56,11 @@ def _is_readable_without(replica: Replica, layout: Layout, block_numbers: list[i
 class Inspector:
     def __init__(
         self,
-        index: ReplicaIndex,
+        index: SiteReplicaIndex,
         calls: CallTable,
         poller: ServerPoller,
         servers: ServerIndex,
-        handle_verdict: Callable[[Replica, Verdict], None],
+        handle_inspection: Callable[[Replica, InspectionResult], None],
     ) -> None:
         self.sealed: dict[ReplicaKey, None] = {}
         self.damaged: dict[ReplicaKey, None] = {}
@@ -72,7 +72,7 @@ class Inspector:
         self._poller = poller
         self._lost_servers, self._draining_servers = servers.lost, servers.draining
         self._retired_servers = servers.retired
-        self._handle_verdict = handle_verdict
+        self._handle_inspection = handle_inspection
         self._queue: OrderedDict[int, None] = OrderedDict()
         self._search_ids: set[int] = set()
         self.former_holders: set[str] = set()
@@ -187,12 +187,12 @@ class Inspector:
         layout = self._index.state.layouts[replica.layout_id]
         self.discard_facts(replica)
         if _is_readable_without(replica, layout, lost + unknown):
-            self._handle_verdict(replica, Verdict(True, is_repairable, layout))
+            self._handle_inspection(replica, InspectionResult(True, is_repairable, layout))
         elif replica.file_id in batch.searched_ids:
             source_layout = self._judge_search(replica, layout, lost, unknown, batch)
             if source_layout and replica.state is ReplicaState.SEALED:
                 self.displaced[ReplicaKey(replica.file_id, replica.generation)] = None
-            self._handle_verdict(replica, Verdict(False, is_repairable, source_layout))
+            self._handle_inspection(replica, InspectionResult(False, is_repairable, source_layout))
         else:
             self._search_ids.add(replica.file_id)
             self.request_inspection(replica.file_id)

@@ -10,9 +10,9 @@ from costage.agent.storage.audits import SCAN_BATCH_SIZE, Auditor
 from costage.agent.storage.calls import CallTable, CancelCall, StartCall
 from costage.agent.storage.copies import CopyScheduler
 from costage.agent.storage.deletions import Deleter
-from costage.agent.storage.inspections import Inspector, Verdict
+from costage.agent.storage.inspections import InspectionResult, Inspector
 from costage.agent.storage.links import LinkController
-from costage.agent.storage.replica_index import ReplicaIndex, get_piece_key
+from costage.agent.storage.replica_index import SiteReplicaIndex, get_piece_key
 from costage.agent.storage.restripes import Restriper
 from costage.agent.storage.servers import ServerPoller, SiteServer
 from costage.agent.storage.surveys import Surveyor
@@ -47,12 +47,12 @@ class StorageReconciler:
         observer_count = len(state.observers)
         self._site = site
         self._state = state
-        self._index = index = ReplicaIndex(site, state)
+        self._index = index = SiteReplicaIndex(site, state)
         self._calls = calls = CallTable()
         self._servers = ServerIndex(state)
         self._poller = poller = ServerPoller(site, state, calls, self._handle_poll)
         self._deleter = Deleter(calls, poller)
-        self._inspector = Inspector(index, calls, poller, self._servers, self._handle_verdict)
+        self._inspector = Inspector(index, calls, poller, self._servers, self._handle_inspection)
         self._auditor = Auditor(index, calls, self._inspector, self._deleter, config.upload_timeout)
         self.links = LinkController(config, site, state, calls, poller)
         self._surveyor = surveyor = Surveyor(
@@ -340,21 +340,21 @@ class StorageReconciler:
         is_recorded = bool(record and server.status and record.inventory_id == server.status.inventory_id)
         return is_recorded or self._auditor.is_audited(server)
 
-    def _handle_verdict(self, replica: Replica, verdict: Verdict) -> None:
+    def _handle_inspection(self, replica: Replica, result: InspectionResult) -> None:
         file_id = replica.file_id
-        is_recalled = verdict.is_readable and file_id in self._state.recalls
+        is_recalled = result.is_readable and file_id in self._state.recalls
         # A mover or an uploading client is still writing the replica, and only the commit seals an upload.
         if replica.state is ReplicaState.FILLING and file_id not in self._copy_counts and not is_recalled:
             return
         self._degraded_ids.discard(file_id)
-        if verdict.is_readable and replica.state is not ReplicaState.SEALED:
+        if result.is_readable and replica.state is not ReplicaState.SEALED:
             self._inspector.sealed[ReplicaKey(file_id, replica.generation)] = None
-        elif verdict.is_repairable:
-            self._copies.request_copy(file_id, verdict.source_layout)
-            is_rebuilding = verdict.source_layout and self._servers.is_usable_without(replica, self._servers.refusing)
+        elif result.is_repairable:
+            self._copies.request_copy(file_id, result.source_layout)
+            is_rebuilding = result.source_layout and self._servers.is_usable_without(replica, self._servers.refusing)
             if replica.state is ReplicaState.SEALED or is_rebuilding:
                 self._degraded_ids.add(file_id)
-        elif verdict.is_readable:
+        elif result.is_readable:
             self._copy_counts.pop(file_id, None)
 
     def _handle_copy_end(self, now: float, replica: Replica, is_success: bool) -> None:

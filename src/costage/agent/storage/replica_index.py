@@ -15,7 +15,7 @@ def get_piece_key(replica: Replica) -> PieceKey:
     return PieceKey(replica.content_id, replica.generation)
 
 
-class ReplicaIndex:
+class SiteReplicaIndex:
     def __init__(self, site: str, state: ClusterState) -> None:
         self.site = site
         self.state = state

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 
 from costage.agent.storage.calls import CallTable
 from costage.agent.storage.inspections import Inspector
-from costage.agent.storage.replica_index import ReplicaIndex, get_piece_key
+from costage.agent.storage.replica_index import SiteReplicaIndex, get_piece_key
 from costage.agent.storage.servers import ServerPoller
 from costage.agent.storage.surveys import Surveyor
 from costage.model.errors import CostageError
@@ -36,7 +36,7 @@ class Restriper:
     """The copy verifies each block. A target is reported only while it has all blocks, since its source is deleted."""
 
     def __init__(
-        self, index: ReplicaIndex, calls: CallTable, poller: ServerPoller, inspector: Inspector, surveyor: Surveyor
+        self, index: SiteReplicaIndex, calls: CallTable, poller: ServerPoller, inspector: Inspector, surveyor: Surveyor
     ) -> None:
         self.sealed: dict[ReplicaKey, None] = {}
         self._index = index

@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 
 from costage.agent.storage.calls import CallTable
 from costage.agent.storage.inspections import MAX_BATCH_BLOCK_COUNT
-from costage.agent.storage.replica_index import ReplicaIndex, get_piece_key
+from costage.agent.storage.replica_index import SiteReplicaIndex, get_piece_key
 from costage.agent.storage.servers import ServerPoller
 from costage.model.errors import CostageError
 from costage.model.placement import ServerIndex, is_scattered
@@ -39,7 +39,7 @@ class Surveyor:
 
     def __init__(
         self,
-        index: ReplicaIndex,
+        index: SiteReplicaIndex,
         calls: CallTable,
         poller: ServerPoller,
         servers: ServerIndex,
@@ -80,7 +80,7 @@ class Surveyor:
     def invalidate_survey(self, file_id: int) -> None:
         self._sources.pop(file_id, None)
         self.unrecoverable.pop(file_id, None)
-        # The broker recalls a scattered file only after a verdict, so it is surveyed even if no copy needs it.
+        # The broker recalls a scattered file only after an inspection, so it is surveyed even if no copy needs it.
         if self._index.get_replica(file_id) and is_scattered(self._state.files.list_replicas(file_id)):
             self.find_sources(file_id)
 

@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from costage.blockserver.disk.meter import RUN_BLOCK_COUNT, RUN_TIME, estimate_service_time
 from costage.blockserver.disk.operations import Callback, DiskOperation
 from costage.blockserver.disk.piece import PieceFile
-from costage.blockserver.disk.scans import Load, LoadedBlock, Scan
+from costage.blockserver.disk.scans import LoadedBlock, PieceLoad, PieceScan
 from costage.protocol.capabilities import RequestClass
 
 MIN_LEAD_TIME = 2.5 * RUN_TIME
@@ -22,7 +22,7 @@ _MIN_BLOCK_COUNT = RUN_BLOCK_COUNT // 2
 _BLOCK_TIME = RUN_TIME / RUN_BLOCK_COUNT
 _FREE_STEP = 4
 """All scans are examined again whenever this many more slots are free."""
-_RELOAD = Load(None)
+_RELOAD = PieceLoad(None)
 
 
 def _list_predecessors(numbers: Iterable[int], number: int) -> list[int]:
@@ -41,7 +41,7 @@ class RunTable:
         """`read_run` reads the segments of an operation into the slots with the given indexes."""
         self.slot_count = slot_count
         self._read_run = read_run
-        self._scans: set[Scan] = set()
+        self._scans: set[PieceScan] = set()
         self._blocks: dict[tuple[int, int], LoadedBlock] = {}
         self._released_blocks: OrderedDict[LoadedBlock, None] = OrderedDict()
         self._empty_slots = list(reversed(range(slot_count)))
@@ -62,7 +62,7 @@ class RunTable:
         self._empty_slots += indexes
 
     def add_load(
-        self, now: float, scan: Scan, numbers: Sequence[int], deadline: float, duration: float, load: Load
+        self, now: float, scan: PieceScan, numbers: Sequence[int], deadline: float, duration: float, load: PieceLoad
     ) -> None:
         """`scan` will read the blocks `numbers` within `duration`, from `deadline` on."""
         self._scans.add(scan)
@@ -86,18 +86,18 @@ class RunTable:
         if is_loaded:
             load.finish(None)
 
-    def replace_unread_scans(self, scan: Scan, number: int) -> None:
+    def replace_unread_scans(self, scan: PieceScan, number: int) -> None:
         """A job's supervisor announces the first blocks of a task and never reads them, so they would stay held."""
         for other in [each for each in self._scans if each.piece is scan.piece and each.account is scan.account]:
             is_unread = other.last_read_number is None and not other.waiters
             if other is not scan and is_unread and (number in other.held or number in other.pending):
                 self.remove_scan(other)
 
-    def cancel_load(self, scan: Scan, load: Load) -> None:
+    def cancel_load(self, scan: PieceScan, load: PieceLoad) -> None:
         scan.pending = {number: entry for number, entry in scan.pending.items() if entry[1] is not load}
         self._wake_readers(scan)
 
-    def remove_scan(self, scan: Scan) -> None:
+    def remove_scan(self, scan: PieceScan) -> None:
         self._scans.discard(scan)
         self._release_blocks(scan, list(scan.held))
         pending, scan.pending = scan.pending, {}
@@ -106,7 +106,7 @@ class RunTable:
         self._wake_readers(scan)
 
     def wait_for_block(
-        self, now: float, scan: Scan | None, piece: PieceFile, number: int, deadline: float, callback: Callback
+        self, now: float, scan: PieceScan | None, piece: PieceFile, number: int, deadline: float, callback: Callback
     ) -> bool:
         """Return whether a load includes the block. If so, `callback` tells when to look for it again."""
         if (block := self._blocks.get((piece.serial_number, number))) and block.waiters is not None:
@@ -118,7 +118,7 @@ class RunTable:
         scan.read_deadline = min(scan.read_deadline, deadline)
         return True
 
-    def record_read(self, now: float, scan: Scan, number: int, *, is_whole: bool) -> bool:
+    def record_read(self, now: float, scan: PieceScan, number: int, *, is_whole: bool) -> bool:
         """Release the blocks that `scan` has passed by reading block `number`, or pages of it.
 
         Return whether that may have made a run due: its own next one, or one that waits for slots.
@@ -127,7 +127,7 @@ class RunTable:
         # The scan is ahead of its loads if those of another scan have served it.
         if number in scan.pending and not scan.waiters:
             for passed_number in (*_list_predecessors(scan.pending, number), number):
-                scan.pending.pop(passed_number, (0, Load(None)))[1].finish(None)
+                scan.pending.pop(passed_number, (0, PieceLoad(None)))[1].finish(None)
                 if (scan.piece.serial_number, passed_number) in self._blocks and scan in self._scans:
                     self._hold_block(scan, passed_number)
         if number in scan.held:
@@ -154,7 +154,7 @@ class RunTable:
         scans = (scan for scan in self.list_due_scans(now) if scan.account.get_priority(now) <= priority)
         return sum(estimate_service_time(map(scan.piece.blocks.__getitem__, scan.pending)) for scan in scans)
 
-    def list_due_scans(self, now: float) -> Iterator[Scan]:
+    def list_due_scans(self, now: float) -> Iterator[PieceScan]:
         """Yield the scans whose next run may start."""
         return (scan for scan in self._scans if scan.pending and self._compute_start_delay(now, scan) <= 0)
 
@@ -163,7 +163,7 @@ class RunTable:
         delays = (self._compute_start_delay(now, scan) for scan in self._scans if scan.pending)
         return min((delay for delay in delays if delay > 0), default=math.inf)
 
-    def _compute_start_delay(self, now: float, scan: Scan) -> float:
+    def _compute_start_delay(self, now: float, scan: PieceScan) -> float:
         usable_count = self._count_usable_slots(now, scan)
         spare_count = usable_count - min(len(scan.pending), RUN_BLOCK_COUNT)
         if scan.waiters:
@@ -176,10 +176,10 @@ class RunTable:
         is_reserved = scan.account.get_priority(now) == RequestClass.RESERVED_READ
         return slack - lead_time if is_reserved or slack >= -lead_time else math.inf
 
-    def fits_whole_run(self, now: float, scan: Scan) -> bool:
+    def fits_whole_run(self, now: float, scan: PieceScan) -> bool:
         return self._count_usable_slots(now, scan) >= min(len(scan.pending), RUN_BLOCK_COUNT)
 
-    def start_run(self, now: float, scan: Scan) -> DiskOperation:
+    def start_run(self, now: float, scan: PieceScan) -> DiskOperation:
         """Assign slots to the next blocks of a due scan. Without slots, its reads go through the page cache."""
         if scan.waiters:
             self._reclaim_slots(now, scan)
@@ -208,11 +208,11 @@ class RunTable:
             scan.account, deadline, expected_time, function, [callback], scan.piece, segments, bool(segments)
         )
 
-    def _reclaim_slots(self, now: float, scan: Scan) -> None:
+    def _reclaim_slots(self, now: float, scan: PieceScan) -> None:
         """Make room for a short run of `scan` by releasing the blocks that are needed last. They are loaded again."""
         priority = scan.account.get_priority(now)
 
-        def estimate_last_use(other: Scan) -> float:
+        def estimate_last_use(other: PieceScan) -> float:
             block = next(reversed(other.held.values()))
             other_priority = other.account.get_priority(now)
             if block.waiters is not None or other_priority < priority:
@@ -231,11 +231,11 @@ class RunTable:
             deadline = now + other.estimate_delay(now, len(other.held))
             other.pending = {number: (deadline, _RELOAD)} | other.pending
 
-    def _count_usable_slots(self, now: float, scan: Scan) -> int:
+    def _count_usable_slots(self, now: float, scan: PieceScan) -> int:
         is_reserved = scan.account.get_priority(now) == RequestClass.RESERVED_READ
         return max(self.free_count - (0 if is_reserved else self.slot_count // 8), 0)
 
-    def _finish_run(self, blocks: list[LoadedBlock], loads: list[Load], error: Exception | None) -> None:
+    def _finish_run(self, blocks: list[LoadedBlock], loads: list[PieceLoad], error: Exception | None) -> None:
         waiters: list[Callback] = []
         for block in blocks:
             waiters += block.waiters or ()
@@ -248,18 +248,18 @@ class RunTable:
         for waiter in waiters:
             waiter(None)  # After an error, each read finds out whether its own block is affected.
 
-    def _wake_readers(self, scan: Scan) -> None:
+    def _wake_readers(self, scan: PieceScan) -> None:
         waiters, scan.waiters = scan.waiters, []
         scan.read_deadline = math.inf
         for waiter in waiters:
             waiter(None)
 
-    def _hold_block(self, scan: Scan, number: int) -> None:
+    def _hold_block(self, scan: PieceScan, number: int) -> None:
         block = scan.held[number] = self._blocks[scan.piece.serial_number, number]
         block.hold_count += 1
         self._released_blocks.pop(block, None)
 
-    def _release_blocks(self, scan: Scan, numbers: list[int]) -> None:
+    def _release_blocks(self, scan: PieceScan, numbers: list[int]) -> None:
         for number in numbers:
             self._drop_hold(scan.held.pop(number))
 

@@ -14,7 +14,7 @@ _CONTINUATION_TIME = 0.25
 
 
 @dataclass(slots=True, eq=False)
-class Load:
+class PieceLoad:
     callback: Callback | None
     """Called once, when the first of its blocks are in memory. Only a lack of slots divides a load."""
     is_urgent: bool = False
@@ -36,7 +36,7 @@ class LoadedBlock:
 
 
 @dataclass(slots=True, eq=False)
-class Scan:
+class PieceScan:
     """Loads that follow each other on the disk and in time. Both mappings are by block number, in reading order.
 
     A failover, a second pass and a return to the server's row each start another scan of the piece.
@@ -45,7 +45,7 @@ class Scan:
     account: DiskAccount
     piece: PieceFile
     held: dict[int, LoadedBlock] = field(default_factory=dict)
-    pending: dict[int, tuple[float, Load]] = field(default_factory=dict)
+    pending: dict[int, tuple[float, PieceLoad]] = field(default_factory=dict)
     """The deadline and the load of each block that has no slot yet."""
     waiters: list[Callback] = field(default_factory=list)
     read_deadline: float = math.inf
@@ -97,7 +97,7 @@ class Scan:
         return is_timely and self.piece.blocks[number][0] == self.end_offset
 
 
-def find_reading_scan(read_time: float, scans: Sequence[Scan], number: int) -> Scan | None:
+def find_reading_scan(read_time: float, scans: Sequence[PieceScan], number: int) -> PieceScan | None:
     """Return the scan, among those of one piece, that expects to read block `number` nearest to `read_time`."""
     matches = (
         scan for scan in scans if number in scan.held or number in scan.pending or number == scan.last_read_number

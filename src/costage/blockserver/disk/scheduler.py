@@ -10,7 +10,7 @@ from weakref import WeakValueDictionary
 from costage.blockserver.disk.meter import RUN_TIME, SEEK_TIME, TRANSFER_RATE, DiskMeter, estimate_service_time
 from costage.blockserver.disk.operations import SCRUB_PRIORITY, DiskAccount, DiskOperation
 from costage.blockserver.disk.runs import RunTable
-from costage.blockserver.disk.scans import Scan
+from costage.blockserver.disk.scans import PieceScan
 from costage.blockserver.network.scheduler import ACTIVITY_TIMEOUT, SHORTAGE_DELAY
 from costage.protocol.capabilities import Claims, RequestClass
 from costage.transfer.token_bucket import TokenBucket
@@ -90,7 +90,7 @@ class DiskScheduler:
         priority = work.account.get_priority(now)
         if not self._has_room(priority) or (self._running and self._may_await_idle_disk(now, work)):
             return None
-        operation = self._runs.start_run(now, work) if isinstance(work, Scan) else self._take_operation(work)
+        operation = self._runs.start_run(now, work) if isinstance(work, PieceScan) else self._take_operation(work)
         operation.account.last_turn = self._turn = self._turn + 1
         operation.start_time, operation.priority = now, priority
         if operation.account.allowance and priority == RequestClass.RESERVED_READ:
@@ -150,20 +150,20 @@ class DiskScheduler:
         has_calls = self.meter.running_count > len(self._running) + 1
         return sum(each.expected_time for each in longer) + _COMMIT_TIME * has_calls
 
-    def _may_await_idle_disk(self, now: float, work: DiskOperation | Scan) -> bool:
+    def _may_await_idle_disk(self, now: float, work: DiskOperation | PieceScan) -> bool:
         """An operation that is queued at the disk saves a millisecond, but delays the next urgent read by a run."""
-        if isinstance(work, Scan) and not self._runs.fits_whole_run(now, work):
+        if isinstance(work, PieceScan) and not self._runs.fits_whole_run(now, work):
             return True  # More slots may be free by then.
         if (priority := work.account.get_priority(now)) == RequestClass.RESERVED_READ:
-            return isinstance(work, Scan) and work.deadline > now
+            return isinstance(work, PieceScan) and work.deadline > now
         return (priority == SCRUB_PRIORITY or now < self._reserved_time + ACTIVITY_TIMEOUT) and not _is_aged(now, work)
 
     def _has_room(self, priority: int) -> bool:
         running_time = sum(each.expected_time for each in self._running if each.priority <= priority)
         return len(self._running) < MAX_RUNNING_COUNT and running_time < _QUEUE_TIME * self.meter.speed
 
-    def _choose_work(self, now: float) -> DiskOperation | Scan | None:
-        candidates: list[DiskOperation | Scan] = [queue[0][2] for queue in self._queues.values()]
+    def _choose_work(self, now: float) -> DiskOperation | PieceScan | None:
+        candidates: list[DiskOperation | PieceScan] = [queue[0][2] for queue in self._queues.values()]
         candidates += self._runs.list_due_scans(now)
         if self._turn % _AGING_PERIOD == 0 and (aged := [work for work in candidates if _is_aged(now, work)]):
             return min(aged, key=lambda work: work.account.last_turn)
@@ -178,12 +178,12 @@ class DiskScheduler:
         return operation
 
 
-def _is_aged(now: float, work: DiskOperation | Scan) -> bool:
+def _is_aged(now: float, work: DiskOperation | PieceScan) -> bool:
     max_wait = _MAX_SCRUB_WAIT if work.account.base_priority == SCRUB_PRIORITY else _MAX_WAIT
     return now - max(work.submit_time, work.deadline) > max_wait
 
 
-def _compute_rank(now: float, work: DiskOperation | Scan) -> tuple[float, float, float]:
+def _compute_rank(now: float, work: DiskOperation | PieceScan) -> tuple[float, float, float]:
     account, deadline = work.account, work.deadline
     if (priority := account.get_priority(now)) != RequestClass.RESERVED_READ:
         return priority, account.last_turn, deadline

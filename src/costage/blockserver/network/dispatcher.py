@@ -27,7 +27,7 @@ _RATE_LIFETIME = 5.0
 """Clients avoid a slow server, so it is seldom busy enough for a new measurement."""
 
 
-class Sender(Protocol):
+class ReplySender(Protocol):
     channel: Channel
 
     def send_reply(self, limit: int) -> int:
@@ -39,7 +39,7 @@ class Dispatcher:
 
     def __init__(self, site: str, rate: float, site_share: float, disk: Disk) -> None:
         self.slowdown_callbacks: set[Callable[[], None]] = set()
-        self.scheduler: ReadScheduler[Sender] = ReadScheduler(site, rate, site_share)
+        self.scheduler: ReadScheduler[ReplySender] = ReadScheduler(site, rate, site_share)
         self.queued_bytes = [0] * len(RequestClass)
         """The requested bytes of unfinished replies, by request class."""
         self.queued_extent_count = 0
@@ -72,11 +72,11 @@ class Dispatcher:
         now = self._loop.time()
         return {site: time + now * bool(self._blocked_counts[site]) for site, time in self._blocked_times.items()}
 
-    def add_sender(self, sender: Sender, claims: Claims, site: str, deadline: float) -> None:
+    def add_sender(self, sender: ReplySender, claims: Claims, site: str, deadline: float) -> None:
         self.scheduler.add_connection(sender, claims, site, deadline)
         self._schedule_dispatch()
 
-    def send_if_idle(self, sender: Sender, claims: Claims, site: str) -> bool:
+    def send_if_idle(self, sender: ReplySender, claims: Claims, site: str) -> bool:
         """Give `sender` a turn at once and return True, unless it has to queue. This saves an event loop iteration."""
         now = self._loop.time()
         if (flow := self.scheduler.find_uncontended_flow(now, claims, site)) is None:
@@ -138,7 +138,7 @@ class Dispatcher:
             return release_time - now
         return self._serve_sender(now, flow, min(flow.connections, key=flow.connections.__getitem__))
 
-    def _serve_sender(self, now: float, flow: Flow[Sender], sender: Sender) -> float:
+    def _serve_sender(self, now: float, flow: Flow[ReplySender], sender: ReplySender) -> float:
         window, limit = self._choose_window(now, flow)
         if self._backlog >= window:
             self._measure_backlog(now, window)
@@ -151,7 +151,7 @@ class Dispatcher:
             self._backlog_channels.add(sender.channel)
         return 0
 
-    def _choose_window(self, now: float, flow: Flow[Sender]) -> tuple[int, int]:
+    def _choose_window(self, now: float, flow: Flow[ReplySender]) -> tuple[int, int]:
         """Return the backlog at which `flow` waits, and the most that it sends in one turn."""
         if flow.priority != Priority.RESERVED and self.scheduler.has_link_limit(flow.site):
             limit = 2 * MIN_SEND_SIZE

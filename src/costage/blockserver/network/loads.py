@@ -8,7 +8,7 @@ from collections.abc import Callable
 from costage.blockserver.disk.driver import Disk
 from costage.blockserver.disk.operations import Callback, DiskOperation
 from costage.blockserver.disk.piece import PieceFile
-from costage.blockserver.disk.scans import Load, Scan, find_reading_scan
+from costage.blockserver.disk.scans import PieceLoad, PieceScan, find_reading_scan
 from costage.blockserver.network.reply import BlockSegment, ReadReply
 from costage.model.errors import ProtocolError
 from costage.protocol.block import BlockMissingError, PieceKey, ServerBusyError
@@ -24,11 +24,11 @@ class Loader:
     def __init__(self, disk: Disk, send_result: Callable[[int, PieceKey, Exception | None], None]) -> None:
         """`send_result` receives the request id, the piece and the error of each finished load."""
         self.account = disk.background_account
-        self.loads: dict[int, tuple[PieceKey, Load]] = {}
+        self.loads: dict[int, tuple[PieceKey, PieceLoad]] = {}
         """The unanswered loads, by request id."""
         self._disk = disk
         self._send_result = send_result
-        self._scans: dict[PieceKey, list[Scan]] = {}
+        self._scans: dict[PieceKey, list[PieceScan]] = {}
         self._operations: dict[ReadReply, DiskOperation] = {}
 
     def set_claims(self, claims: Claims) -> None:
@@ -42,7 +42,7 @@ class Loader:
         block_count = sum(len(scan.pending) for scan in self._scans.get(key, ()))
         if len(self.loads) >= MAX_LOAD_COUNT or block_count >= MAX_SCAN_BLOCK_COUNT:
             raise ServerBusyError(f"{len(self.loads)} loads, and {block_count} blocks of piece {key}, are pending")
-        load = Load(functools.partial(self._finish_load, request_id))
+        load = PieceLoad(functools.partial(self._finish_load, request_id))
         self.loads[request_id] = key, load
         self._queue_load(key, list(dict.fromkeys(numbers)), deadline, duration, load, None)
 
@@ -97,7 +97,7 @@ class Loader:
             self.loads.popitem()[1][1].callback = None
         self._remove_scans(lambda _: True)
 
-    def _remove_scans(self, predicate: Callable[[Scan], bool]) -> None:
+    def _remove_scans(self, predicate: Callable[[PieceScan], bool]) -> None:
         for scan in (removed := list(filter(predicate, itertools.chain(*self._scans.values())))):
             (scans := self._scans[scan.piece.key]).remove(scan)
             if not scans:
@@ -106,18 +106,24 @@ class Loader:
         for scan in removed:
             self._disk.runs.remove_scan(scan)
 
-    def _choose_scan(self, piece: PieceFile, first_number: int, deadline: float) -> Scan:
+    def _choose_scan(self, piece: PieceFile, first_number: int, deadline: float) -> PieceScan:
         for scan in self._scans.get(piece.key, ()):
             if scan.piece is piece and scan.is_continued_by(first_number, deadline):
                 return scan
         if sum(map(len, self._scans.values())) >= MAX_SCAN_COUNT:
             oldest = min(itertools.chain(*self._scans.values()), key=lambda scan: scan.expiry_time)
             self._remove_scans(lambda scan: scan is oldest or not (scan.held or scan.pending))
-        self._scans.setdefault(piece.key, []).append(scan := Scan(self.account, piece))
+        self._scans.setdefault(piece.key, []).append(scan := PieceScan(self.account, piece))
         return scan
 
     def _queue_load(
-        self, key: PieceKey, numbers: list[int], deadline: float, duration: float, load: Load, error: Exception | None
+        self,
+        key: PieceKey,
+        numbers: list[int],
+        deadline: float,
+        duration: float,
+        load: PieceLoad,
+        error: Exception | None,
     ) -> None:
         disk, piece = self._disk, self._disk.store.get_open_piece(key)
         if load.callback is None:

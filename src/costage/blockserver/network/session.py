@@ -66,7 +66,7 @@ class ServerContext:
     handle_management: Callable[[memoryview], Awaitable[bytes]]
 
 
-class Session:
+class ConnectionHandler:
     def __init__(self, server: ServerContext, client_socket: socket.socket) -> None:
         self._server = server
         self._disk = server.disk

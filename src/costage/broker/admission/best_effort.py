@@ -6,7 +6,7 @@ import numpy as np
 
 from costage.broker.admission.space import SpacePlanner
 from costage.broker.cache.eviction import UNPINNED, UNRETAINED, Allowance
-from costage.broker.cache.replica_index import ReplicaIndex
+from costage.broker.cache.replica_index import ReplicaColumns
 from costage.broker.cache.staging import Stager, list_contents
 from costage.broker.context import BrokerContext
 from costage.broker.tape.estimate import TapeEstimate
@@ -30,7 +30,7 @@ class BestEffortStager:
     def __init__(
         self,
         context: BrokerContext,
-        index: ReplicaIndex,
+        index: ReplicaColumns,
         tape: TapeQueue,
         space: SpacePlanner,
         stager: Stager,

@@ -11,11 +11,11 @@ from costage.broker.admission.decisions import Action, Decision
 from costage.broker.admission.proposer import Staging
 from costage.broker.admission.space import SpacePlanner
 from costage.broker.admission.timeline import Timeline, get_start_duration, get_task_time_limit
-from costage.broker.cache.replica_index import ReplicaIndex
+from costage.broker.cache.replica_index import ReplicaColumns
 from costage.broker.context import BrokerContext
 from costage.broker.jobs.bookings import Booking, Proposal, build_proposal
 from costage.broker.jobs.lifecycle import JobLifecycle
-from costage.broker.jobs.reasons import Wait
+from costage.broker.jobs.reasons import WaitCause
 from costage.broker.tape.quotas import RecallQuotas
 from costage.model.config import ClusterConfig
 from costage.model.jobs import Job, JobPlan, Notice, NoticeKind
@@ -39,7 +39,7 @@ def get_stop_time(config: ClusterConfig) -> float:
 @dataclass(frozen=True)
 class Booker:
     context: BrokerContext
-    index: ReplicaIndex
+    index: ReplicaColumns
     lifecycle: JobLifecycle
     space: SpacePlanner
     quotas: RecallQuotas
@@ -103,11 +103,11 @@ class Booker:
                 remote_sources = new_sources
         table.pin_sources(booking, proposal)
         demand = self.enter_booking(booking, task_round_count)
-        rates = {key.site: rate for key, rate in demand.items() if key.kind is Wait.BANDWIDTH}
+        rates = {key.site: rate for key, rate in demand.items() if key.kind is WaitCause.BANDWIDTH}
         disk_counts = {
             key.site: count
             for key, count in demand.items()
-            if key.kind is Wait.DISK_TIME and self.costs.has_hard_disks(key.site)
+            if key.kind is WaitCause.DISK_TIME and self.costs.has_hard_disks(key.site)
         }
         old_counts = booking.plan.disk_counts
         if any(not count <= old_counts.get(site, 0) <= 2 * count for site, count in disk_counts.items()):
@@ -126,7 +126,7 @@ class Booker:
         if factor <= plan.link_factor <= 2 * factor:
             return plan.link_factor
         limits = (
-            self.timeline.get_free_amount(job.job_id, Resource(Wait.LINK, source, plan.site)) / rate
+            self.timeline.get_free_amount(job.job_id, Resource(WaitCause.LINK, source, plan.site)) / rate
             for source, rate in plan.source_rates.items()
             if source != plan.site
         )
@@ -179,7 +179,7 @@ class Booker:
         if (rate := self.costs.compute_deliverable_rate(decision.staging.proposal)) < job.rate:
             text = f"at its command's measured cost, the disks give each worker at most {format_rate(rate)}"
             self.lifecycle.add_notices(
-                now, job.job_id, [Notice(NoticeKind.RATE_REDUCED, str(Wait.DISK_TIME), text, rate)]
+                now, job.job_id, [Notice(NoticeKind.RATE_REDUCED, str(WaitCause.DISK_TIME), text, rate)]
             )
             booking.plan = replace(booking.plan, rate=rate)
         booking.started_at, booking.plan = now, replace(booking.plan, admission_order=self.lifecycle.table.take_order())

@@ -5,7 +5,7 @@ from bisect import bisect_left, bisect_right
 from collections.abc import Mapping
 from typing import Literal, NamedTuple
 
-from costage.broker.jobs.reasons import Wait, WaitReason
+from costage.broker.jobs.reasons import WaitCause, WaitReason
 from costage.model.units import format_rate
 
 # Absorbs the rounding error that adding and removing rates leaves behind; far below one slot or one byte a second.
@@ -13,7 +13,7 @@ _TOLERANCE = 1e-2
 
 
 class Resource(NamedTuple):
-    kind: Literal[Wait.SLOTS, Wait.BANDWIDTH, Wait.DISK_TIME, Wait.LINK]
+    kind: Literal[WaitCause.SLOTS, WaitCause.BANDWIDTH, WaitCause.DISK_TIME, WaitCause.LINK]
     """Disk time is counted in busy disks."""
     site: str
     destination: str = ""
@@ -111,15 +111,17 @@ class CalendarSet:
 
 
 def _format_amount(resource: Resource, amount: float) -> str:
-    return {Wait.SLOTS: f"{amount:.0f}", Wait.DISK_TIME: f"{amount:.3g}"}.get(resource.kind) or format_rate(amount)
+    return {WaitCause.SLOTS: f"{amount:.0f}", WaitCause.DISK_TIME: f"{amount:.3g}"}.get(resource.kind) or format_rate(
+        amount
+    )
 
 
 def describe_resource(resource: Resource, amount: float) -> str:
     unit = {
-        Wait.SLOTS: f"slots at {resource.site}",
-        Wait.BANDWIDTH: f"of server bandwidth at {resource.site}",
-        Wait.DISK_TIME: f"disks' time at {resource.site}",
-        Wait.LINK: f"on the link from {resource.site} to {resource.destination}",
+        WaitCause.SLOTS: f"slots at {resource.site}",
+        WaitCause.BANDWIDTH: f"of server bandwidth at {resource.site}",
+        WaitCause.DISK_TIME: f"disks' time at {resource.site}",
+        WaitCause.LINK: f"on the link from {resource.site} to {resource.destination}",
     }[resource.kind]
     return f"{_format_amount(resource, amount)} {unit}"
 

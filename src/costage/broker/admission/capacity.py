@@ -8,7 +8,7 @@ from collections.abc import Mapping
 
 from costage.broker.admission.calendars import Resource
 from costage.broker.context import BrokerContext
-from costage.broker.jobs.reasons import Wait
+from costage.broker.jobs.reasons import WaitCause
 from costage.model.records import Server
 from costage.model.state import Change
 from costage.model.striping.geometry import Layout
@@ -67,7 +67,7 @@ class CapacityForecast:
         if disk_rates := [server.disk_rate for server in report.servers if server.disk_rate]:
             self.disk_rates[report.site] = statistics.median(disk_rates)
         for destination, rate in report.link_rates.items():
-            self._record_rate(now, Resource(Wait.LINK, report.site, destination), rate)
+            self._record_rate(now, Resource(WaitCause.LINK, report.site, destination), rate)
 
     def _record_rate(self, now: float, key: str | Resource, rate: float) -> None:
         self._observations[key] = ((self._get_observed_rate(now, key, rate) + rate) / 2, now)
@@ -112,7 +112,7 @@ class CapacityForecast:
         """Flash, and a hard disk that is not yet measured, count at the server's configured rate."""
         if site in self.disk_rates:
             return self.disk_rates[site]
-        total_rate = self.get_ceilings()[Resource(Wait.BANDWIDTH, site)] / (1 - self._context.config.headroom)
+        total_rate = self.get_ceilings()[Resource(WaitCause.BANDWIDTH, site)] / (1 - self._context.config.headroom)
         return total_rate / sum(len(layout.servers) for layout in self._list_layouts(site)) if total_rate else math.inf
 
     def _list_layouts(self, site: str) -> list[Layout]:
@@ -125,15 +125,15 @@ class CapacityForecast:
         if not self._ceilings:
             config, servers = self._context.config, self._context.state.servers
             for site in config.sites:
-                self._ceilings[Resource(Wait.SLOTS, site.name)] = site.slots
-                self._ceilings[Resource(Wait.BANDWIDTH, site.name)] = (1 - config.headroom) * sum(
+                self._ceilings[Resource(WaitCause.SLOTS, site.name)] = site.slots
+                self._ceilings[Resource(WaitCause.BANDWIDTH, site.name)] = (1 - config.headroom) * sum(
                     min(servers[name].rate / share for name, share in layout.read_shares.items() if share)
                     for layout in self._list_layouts(site.name)
                 )
             for source, destination in itertools.permutations((site.name for site in config.sites), 2):
                 link = config.get_link(source, destination)
                 rate = link.rate if link else _UNCONFIGURED_LINK_RATE
-                self._ceilings[Resource(Wait.LINK, source, destination)] = (1 - config.headroom) * rate
+                self._ceilings[Resource(WaitCause.LINK, source, destination)] = (1 - config.headroom) * rate
         return self._ceilings
 
     def _forecast_layout_rate(self, now: float, layout: Layout) -> float:
@@ -150,16 +150,18 @@ class CapacityForecast:
     def forecast_capacities(self, now: float) -> dict[Resource, float]:
         capacities = dict(self.get_ceilings())
         for resource, ceiling in capacities.items():
-            if resource.kind is Wait.SLOTS:
+            if resource.kind is WaitCause.SLOTS:
                 report = self._context.agent_reports.get(resource.site)
                 if report and report.usable_cpu_count is not None:
                     slot_cpus = self._context.config.get_site(resource.site).slot_cpus
                     capacities[resource] = min(ceiling, report.usable_cpu_count // slot_cpus)
                 continue
-            if resource.kind is Wait.BANDWIDTH:
+            if resource.kind is WaitCause.BANDWIDTH:
                 rate = sum(self._forecast_layout_rate(now, layout) for layout in self._list_layouts(resource.site))
             else:
                 rate = self._get_observed_rate(now, resource, float("inf"))
             capacities[resource] = min(ceiling, (1 - self._context.config.headroom) * rate)
         sites = self._context.config.sites
-        return capacities | {Resource(Wait.DISK_TIME, site.name): self.forecast_disk_count(site.name) for site in sites}
+        return capacities | {
+            Resource(WaitCause.DISK_TIME, site.name): self.forecast_disk_count(site.name) for site in sites
+        }

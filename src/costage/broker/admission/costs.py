@@ -14,7 +14,7 @@ from costage.broker.admission.capacity import CapacityForecast
 from costage.broker.cache.replica_index import Floats
 from costage.broker.context import BrokerContext
 from costage.broker.jobs.bookings import Booking, Proposal
-from costage.broker.jobs.reasons import Wait
+from costage.broker.jobs.reasons import WaitCause
 from costage.model.jobs import Job, JobKind
 from costage.model.records import MeasuredCost
 
@@ -194,12 +194,12 @@ class CostModel:
         rate = job.rate if rate is None else rate
         demand: dict[Resource, float] = {}
         if job.spec.kind is JobKind.COMPUTE:
-            demand[Resource(Wait.SLOTS, site)] = worker_count * job.slots_per_worker
+            demand[Resource(WaitCause.SLOTS, site)] = worker_count * job.slots_per_worker
         for source, disk_count in self._compute_disk_counts(proposal, worker_count, rate).items():
             if source_rate := min(proposal.uses[source].reader_count, worker_count) * rate:
-                demand[Resource(Wait.BANDWIDTH, source)] = source_rate
+                demand[Resource(WaitCause.BANDWIDTH, source)] = source_rate
                 if source != site:
-                    link = Resource(Wait.LINK, source, site)
+                    link = Resource(WaitCause.LINK, source, site)
                     link_rate = min(source_rate * self.get_cost(job).link_factor, forecast.get_ceilings()[link])
                     demand[link] = max(source_rate, link_rate)
                 if self.has_hard_disks(source) and not self.get_measured_cost(job):
@@ -207,5 +207,5 @@ class CostModel:
                         disk_count = self._compute_start_count(job, source, disk_count)
                     elif run_time < _MAX_AVERAGING_TIME:
                         disk_count *= max(_UNMEASURED_FACTOR / self.get_cost(job).disk_factor, 1)
-                demand[Resource(Wait.DISK_TIME, source)] = min(disk_count, forecast.forecast_disk_count(source))
+                demand[Resource(WaitCause.DISK_TIME, source)] = min(disk_count, forecast.forecast_disk_count(source))
         return demand

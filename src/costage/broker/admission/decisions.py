@@ -18,11 +18,11 @@ from costage.broker.admission.recall_gate import RecallGate
 from costage.broker.admission.space import SpacePlanner
 from costage.broker.admission.timeline import Timeline, get_start_duration, get_task_time_limit
 from costage.broker.cache.eviction import UNPINNED, Allowance
-from costage.broker.cache.replica_index import Booleans, ReplicaIndex
+from costage.broker.cache.replica_index import Booleans, ReplicaColumns
 from costage.broker.context import BrokerContext
 from costage.broker.jobs.bookings import Booking, BookingTable, Proposal, build_proposal
 from costage.broker.jobs.inputs import JobInput
-from costage.broker.jobs.reasons import Wait, WaitReason, describe_silence
+from costage.broker.jobs.reasons import WaitCause, WaitReason, describe_silence
 from costage.broker.jobs.runtimes import RuntimePredictor
 from costage.model.jobs import Job, JobKind
 from costage.model.tasks import count_tasks
@@ -68,7 +68,7 @@ class Decider:
     """Decides on a job that follows those on `timeline`."""
 
     context: BrokerContext
-    index: ReplicaIndex
+    index: ReplicaColumns
     table: BookingTable
     space: SpacePlanner
     proposer: Proposer
@@ -112,7 +112,7 @@ class Decider:
         if job.spec.kind is JobKind.COMPUTE and not self.context.is_site_reachable(now, proposal.site):
             return describe_silence(self.context, now, proposal.site)
         if job.job_id in self.context.output_scan_cursors:
-            return WaitReason(Wait.STARTING, f"the earlier outputs of job {job.job_id} are being moved aside")
+            return WaitReason(WaitCause.STARTING, f"the earlier outputs of job {job.job_id} are being moved aside")
         return self.timeline.find_obstacle(job.job_id, duration, demand)
 
     def _decide_start(self, proposal: Proposal) -> Decision:
@@ -120,7 +120,7 @@ class Decider:
         job, demand, now = proposal.job, self._compute_start_demand(proposal), self.timeline.now
         if reason := self._find_start_obstacle(proposal, demand, job.time_limit):
             return self._build_wait(proposal, reason)
-        reason = WaitReason(Wait.STARTING, f"the resources of its {job.worker_count} workers are free")
+        reason = WaitReason(WaitCause.STARTING, f"the resources of its {job.worker_count} workers are free")
         return Decision(Action.START, Staging(proposal), reason, demand, now, now)
 
     def _may_wait_for_local_space(self, job: Job, site: str, size: float) -> bool:
@@ -239,14 +239,14 @@ class Decider:
         if (is_missing := plan.find_missing_files(self.index)).any():
             # This spares the jobs far down the queue the search for space.
             decision = self._decide_admission(Staging(plan), is_missing)
-            if decision.reason and decision.reason.code is Wait.SLOTS:
+            if decision.reason and decision.reason.code is WaitCause.SLOTS:
                 return decision
         last_allowances = self._list_last_allowances(plan.job, plan.site, urgency)
         propose_staging = partial(self.proposer.propose_staging, now, job_input, plan.site)
         staging = propose_staging(self.timeline.capacities.__getitem__, *last_allowances)
         if staging and self._has_avoidable_remote_reads(staging.proposal):
             # Without links, it may evict the retained files that it otherwise spares.
-            staging = propose_staging(lambda key: self.timeline.capacities[key] * (key.kind is not Wait.LINK))
+            staging = propose_staging(lambda key: self.timeline.capacities[key] * (key.kind is not WaitCause.LINK))
         if staging is None:
             demand = self._compute_start_demand(plan)
             if any(amount > self.timeline.capacities[resource] for resource, amount in demand.items()):
@@ -261,7 +261,7 @@ class Decider:
     def _get_task_capacity(self, window: Proposal, must_be_free: bool, resource: Resource) -> float:
         """A ready task on a busy link would limit the width of the whole job, and a sparse one may miss its rate."""
         job = window.job
-        if resource.kind is Wait.LINK:
+        if resource.kind is WaitCause.LINK:
             is_sparse = self._may_be_sparse(job, window.site)
             if is_sparse and self._may_wait_for_local_space(job, window.site, 2 * job.total_size / count_tasks(job)):
                 return 0

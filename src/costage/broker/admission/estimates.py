@@ -5,9 +5,9 @@ from collections import Counter
 
 from costage.broker.admission.calendars import Demand, Resource
 from costage.broker.admission.timeline import Timeline
-from costage.broker.cache.replica_index import Booleans, ReplicaIndex
+from costage.broker.cache.replica_index import Booleans, ReplicaColumns
 from costage.broker.jobs.bookings import Proposal
-from costage.broker.jobs.reasons import Wait
+from costage.broker.jobs.reasons import WaitCause
 from costage.broker.tape.estimate import TapeEstimate
 from costage.broker.tape.queue import TapeQueue
 from costage.model.config import ClusterConfig
@@ -22,7 +22,7 @@ _FILL_FRACTION = 0.25
 
 class StagingEstimator:
     def __init__(
-        self, config: ClusterConfig, index: ReplicaIndex, tape: TapeQueue, timeline: Timeline, ceilings: Demand
+        self, config: ClusterConfig, index: ReplicaColumns, tape: TapeQueue, timeline: Timeline, ceilings: Demand
     ) -> None:
         self._index, self._timeline, self._ceilings = index, timeline, ceilings
         self._tape = TapeEstimate(timeline.now, config.tape, tape)
@@ -30,11 +30,13 @@ class StagingEstimator:
         self._fill_backlogs: Counter[str] = Counter()
 
     def _estimate_transfer_rate(self, origins: set[str], site: str) -> float:
-        links = [Resource(Wait.LINK, origin, site) for origin in sorted(origins - {site})]
+        links = [Resource(WaitCause.LINK, origin, site) for origin in sorted(origins - {site})]
         rates = (
             max(self._timeline.get_free_amount(0, link), _MIN_LINK_FRACTION * self._ceilings[link]) for link in links
         )
-        return min(sum(rates) or math.inf, _FILL_FRACTION * self._ceilings[Resource(Wait.BANDWIDTH, site)] or math.inf)
+        return min(
+            sum(rates) or math.inf, _FILL_FRACTION * self._ceilings[Resource(WaitCause.BANDWIDTH, site)] or math.inf
+        )
 
     def estimate_ready_time(self, proposal: Proposal, is_missing: Booleans) -> float:
         """Return when all missing files are readable, or for a task job those of one task."""

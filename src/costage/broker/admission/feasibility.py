@@ -8,12 +8,12 @@ import numpy as np
 from costage.broker.admission.capacity import CapacityForecast
 from costage.broker.admission.placement import Placer, get_source_capacity
 from costage.broker.admission.space import SpacePlanner
-from costage.broker.cache.replica_index import Booleans, ReplicaIndex, SiteMasks
+from costage.broker.cache.replica_index import Booleans, ReplicaColumns, SiteMasks
 from costage.broker.cache.space import Contents
 from costage.broker.context import BrokerContext
 from costage.broker.jobs.bookings import Proposal, build_proposal
 from costage.broker.jobs.inputs import JobInput
-from costage.broker.jobs.reasons import Wait, WaitReason
+from costage.broker.jobs.reasons import WaitCause, WaitReason
 from costage.model.jobs import ANY_SITE, JobKind
 from costage.model.records import ServerState
 from costage.model.striping.geometry import get_stored_size
@@ -37,7 +37,7 @@ def _select_required_files(job_input: JobInput) -> Booleans:
 
 class FeasibilityCheck:
     def __init__(
-        self, context: BrokerContext, index: ReplicaIndex, space: SpacePlanner, forecast: CapacityForecast
+        self, context: BrokerContext, index: ReplicaColumns, space: SpacePlanner, forecast: CapacityForecast
     ) -> None:
         self._context, self._index, self._space, self._forecast = context, index, space, forecast
         self._placer = Placer(context.config, index, space.cache)
@@ -59,15 +59,15 @@ class FeasibilityCheck:
         """Return why the job can never run."""
         if self._find_sources(job_input):
             return None
-        reason = self.explain_misfit(job_input)
-        return reason if reason.code is Wait.SLOTS or not self.find_outage() else None
+        reason = self.explain_infeasibility(job_input)
+        return reason if reason.code is WaitCause.SLOTS or not self.find_outage() else None
 
     def find_closure(self, job_input: JobInput) -> WaitReason | None:
         """Return why an accepted job waits if an operator has since set the `slots` of its sites to 0."""
         job = job_input.job
         sites = (site for site in self._context.config.sites if job.site in (ANY_SITE, site.name))
         if job.spec.kind is JobKind.COMPUTE and max((site.slots for site in sites), default=1) == 0:
-            return WaitReason(Wait.SLOTS, f"needs slots, but the site {job.site} is closed: it has 0 slots")
+            return WaitReason(WaitCause.SLOTS, f"needs slots, but the site {job.site} is closed: it has 0 slots")
         return None
 
     def list_idle_plans(self, job_input: JobInput) -> list[Proposal]:
@@ -139,7 +139,7 @@ class FeasibilityCheck:
                 return f"{server.name} takes no data at present"
         return ""
 
-    def explain_misfit(self, job_input: JobInput) -> WaitReason:
+    def explain_infeasibility(self, job_input: JobInput) -> WaitReason:
         """Return why `list_idle_plans` is empty."""
         job, required_size = job_input.job, int(job_input.sizes[_select_required_files(job_input)].sum())
         sites = self.list_sites(job.site)
@@ -149,7 +149,7 @@ class FeasibilityCheck:
             slot_count = self._context.config.get_site(site).slots
             required_count = _count_required_workers(job_input) * job.slots_per_worker
             return WaitReason(
-                Wait.SLOTS, f"needs {required_count} slots for its workers, but {subject} has {slot_count}"
+                WaitCause.SLOTS, f"needs {required_count} slots for its workers, but {subject} has {slot_count}"
             )
         is_stage = job.spec.kind is JobKind.STAGE
         sources = sites if is_stage else list(self._index.site_bits)
@@ -160,7 +160,7 @@ class FeasibilityCheck:
         total_rate = format_rate(_count_required_workers(job_input) * job.rate)
         if is_stage or required_size > sum(sizes.values()):
             return WaitReason(
-                Wait.CACHE, f"needs {format_size(required_size)} of cache, but the capacity is {size_text}"
+                WaitCause.CACHE, f"needs {format_size(required_size)} of cache, but the capacity is {size_text}"
             )
         text = (
             f"needs {total_rate} of bandwidth ({_count_required_workers(job_input)} workers "
@@ -168,7 +168,7 @@ class FeasibilityCheck:
             f"but servers and links give {site} at most {rate_text}"
         )
         if required_size <= sizes[site]:
-            return WaitReason(Wait.BANDWIDTH, text)
+            return WaitReason(WaitCause.BANDWIDTH, text)
         return WaitReason(
-            Wait.CACHE, f"reads {format_size(required_size)}, more than the local cache ({size_text}), and {text}"
+            WaitCause.CACHE, f"reads {format_size(required_size)}, more than the local cache ({size_text}), and {text}"
         )

@@ -7,11 +7,11 @@ from functools import partial
 import numpy as np
 
 from costage.broker.admission.calendars import Resource
-from costage.broker.cache.replica_index import Booleans, ReplicaIndex, SiteMasks
+from costage.broker.cache.replica_index import Booleans, ReplicaColumns, SiteMasks
 from costage.broker.cache.space import CacheSpace
 from costage.broker.jobs.bookings import Proposal, build_proposal
 from costage.broker.jobs.inputs import JobInput
-from costage.broker.jobs.reasons import Wait
+from costage.broker.jobs.reasons import WaitCause
 from costage.model.config import ClusterConfig
 from costage.model.jobs import Job, JobKind
 from costage.model.tasks import count_tasks
@@ -26,14 +26,14 @@ SiteLimit = Callable[[str], float]
 
 def get_source_capacity(get_capacity: Callable[[Resource], float], source: str, site: str) -> float:
     """Return the rate at which workers at `site` can read from `source`."""
-    link_rate = math.inf if source == site else get_capacity(Resource(Wait.LINK, source, site))
-    return min(get_capacity(Resource(Wait.BANDWIDTH, source)), link_rate)
+    link_rate = math.inf if source == site else get_capacity(Resource(WaitCause.LINK, source, site))
+    return min(get_capacity(Resource(WaitCause.BANDWIDTH, source)), link_rate)
 
 
 class Placer:
     """In each method, `held` has the sites that hold each file, and `get_budget` the footprint that one can add."""
 
-    def __init__(self, config: ClusterConfig, index: ReplicaIndex, cache: CacheSpace) -> None:
+    def __init__(self, config: ClusterConfig, index: ReplicaColumns, cache: CacheSpace) -> None:
         self._config, self._index, self._cache = config, index, cache
 
     def _iterate_steps(

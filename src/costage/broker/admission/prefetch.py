@@ -9,7 +9,7 @@ import numpy as np
 
 from costage.broker.admission.read_model import FileGroup, PrefetchRequest, build_jobs, group_files
 from costage.broker.admission.space import SpacePlanner
-from costage.broker.cache.replica_index import ReplicaIndex
+from costage.broker.cache.replica_index import ReplicaColumns
 from costage.broker.cache.staging import Stager
 from costage.broker.context import BrokerContext
 from costage.broker.jobs.bookings import Proposal, SourceUse
@@ -45,13 +45,13 @@ def _sum_sizes(groups: list[FileGroup]) -> int:
     return sum(int(group.request.job_input.sizes[group.indexes].sum()) for group in groups)
 
 
-class Prefetcher:
+class TapePrefetcher:
     """Its replicas are not pinned, but eviction spares the files of queued jobs."""
 
     def __init__(
         self,
         context: BrokerContext,
-        index: ReplicaIndex,
+        index: ReplicaColumns,
         tape: TapeQueue,
         space: SpacePlanner,
         stager: Stager,

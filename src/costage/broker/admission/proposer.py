@@ -12,10 +12,10 @@ from costage.broker.admission.costs import CostModel
 from costage.broker.admission.placement import TASKS_PER_WORKER, Placer, get_source_capacity
 from costage.broker.admission.space import SpacePlanner
 from costage.broker.cache.eviction import Allowance
-from costage.broker.cache.replica_index import Booleans, ReplicaIndex, SiteMasks
+from costage.broker.cache.replica_index import Booleans, ReplicaColumns, SiteMasks
 from costage.broker.jobs.bookings import Proposal, build_proposal
 from costage.broker.jobs.inputs import JobInput
-from costage.broker.jobs.reasons import Wait
+from costage.broker.jobs.reasons import WaitCause
 from costage.broker.storage.space import Integers
 from costage.model.config import ClusterConfig
 from costage.model.jobs import Job
@@ -33,7 +33,7 @@ class Staging(NamedTuple):
 class Proposer:
     """In each method, `get_capacity` gives the amount of a resource that the job may use."""
 
-    def __init__(self, config: ClusterConfig, index: ReplicaIndex, space: SpacePlanner, costs: CostModel) -> None:
+    def __init__(self, config: ClusterConfig, index: ReplicaColumns, space: SpacePlanner, costs: CostModel) -> None:
         self._index, self._space, self._costs = index, space, costs
         self._placer = Placer(config, index, space.cache)
 
@@ -47,7 +47,7 @@ class Proposer:
 
     def _count_readers(self, job: Job, site: str, get_capacity: Callable[[Resource], float], source: str) -> float:
         def get_usable_rate(resource: Resource) -> float:
-            return get_capacity(resource) / (link_factor if resource.kind is Wait.LINK else 1)
+            return get_capacity(resource) / (link_factor if resource.kind is WaitCause.LINK else 1)
 
         must_be_remote = job.total_size > self._space.get_input_capacity(site)
         link_factor = 1 if must_be_remote else self._costs.get_cost(job).link_factor

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from costage.broker.cache.replica_index import Booleans, ReplicaIndex
+from costage.broker.cache.replica_index import Booleans, ReplicaColumns
 from costage.broker.jobs.inputs import JobInput
 from costage.broker.storage.space import Integers
 from costage.broker.tape.read_plan import ModelGroup, ModelJob
@@ -46,7 +46,7 @@ class FileGroup(NamedTuple):
         return self.request.job_input.file_ids[self.indexes]
 
 
-def _select_files(index: ReplicaIndex, request: PrefetchRequest, capacity: float) -> Integers:
+def _select_files(index: ReplicaColumns, request: PrefetchRequest, capacity: float) -> Integers:
     job_input, files_per_task = request.job_input, request.job_input.job.spec.files_per_task
     is_cold = index.find_cold_files(job_input.file_ids)
     is_read = request.is_needed & is_cold & (request.end_time is None)
@@ -59,7 +59,7 @@ def _select_files(index: ReplicaIndex, request: PrefetchRequest, capacity: float
 
 
 def group_files(
-    now: float, index: ReplicaIndex, requests: Sequence[PrefetchRequest], capacity: float
+    now: float, index: ReplicaColumns, requests: Sequence[PrefetchRequest], capacity: float
 ) -> list[FileGroup]:
     selections, inputs, codes = (
         [_select_files(index, each, capacity) for each in requests],

@@ -2,12 +2,12 @@
 
 import math
 
-from costage.broker.admission.prefetch import Prefetcher
-from costage.broker.cache.replica_index import Booleans, ReplicaIndex
+from costage.broker.admission.prefetch import TapePrefetcher
+from costage.broker.cache.replica_index import Booleans, ReplicaColumns
 from costage.broker.context import BrokerContext
 from costage.broker.jobs.bookings import Proposal
 from costage.broker.jobs.inputs import JobInput
-from costage.broker.jobs.reasons import Wait, WaitReason
+from costage.broker.jobs.reasons import WaitCause, WaitReason
 from costage.broker.tape.queue import TapeQueue
 from costage.broker.tape.quotas import RecallQuotas
 from costage.model.units import format_duration, format_size
@@ -19,7 +19,12 @@ _MAX_RECALL_COUNT = 100_000
 
 class RecallGate:
     def __init__(
-        self, context: BrokerContext, index: ReplicaIndex, tape: TapeQueue, quotas: RecallQuotas, prefetcher: Prefetcher
+        self,
+        context: BrokerContext,
+        index: ReplicaColumns,
+        tape: TapeQueue,
+        quotas: RecallQuotas,
+        prefetcher: TapePrefetcher,
     ) -> None:
         self._context, self._index, self._tape = context, index, tape
         self._quotas, self._prefetcher = quotas, prefetcher
@@ -30,7 +35,7 @@ class RecallGate:
             job_input.job.user,
         )
         is_excess = size > self._quotas.get_quota(user)
-        return WaitReason(Wait.RECALL_QUOTA, self._quotas.describe_excess(user, size)) if is_excess else None
+        return WaitReason(WaitCause.RECALL_QUOTA, self._quotas.describe_excess(user, size)) if is_excess else None
 
     def find_obstacle(
         self, now: float, job_input: JobInput, is_needed: Booleans, promised_size: int
@@ -47,7 +52,7 @@ class RecallGate:
                 f"{', '.join(index.list_sites(sealed[is_unreachable]))}, which count as lost after "
                 f"{format_duration(config.server_lost_timeout)}"
             )
-            return WaitReason(Wait.DATA_UNREACHABLE, text), now + config.server_lost_timeout
+            return WaitReason(WaitCause.DATA_UNREACHABLE, text), now + config.server_lost_timeout
         if index.find_stored_files(file_ids).all():
             return None
         size = int(sizes[index.find_cold_files(file_ids)].sum())
@@ -55,23 +60,25 @@ class RecallGate:
         if size and (quota_time := self._quotas.find_user_time(now, user, size + promised_size)) > now:
             text = self._quotas.describe_excess(user, size)
             text += f", and earlier jobs need {format_size(promised_size)} first" * bool(promised_size)
-            return WaitReason(Wait.RECALL_QUOTA, text), quota_time
+            return WaitReason(WaitCause.RECALL_QUOTA, text), quota_time
         if len(deferred_ids := file_ids[index.is_deferred[file_ids]]):
             window_end = float(index.retention_ends[deferred_ids].max())
             text = (
                 f"{len(deferred_ids)} files were evicted from a full cache, and can be recalled when their "
                 f"recall window ends, in {format_duration(max(window_end - now, 0))}"
             )
-            return WaitReason(Wait.RECALL_WINDOW, text), window_end
+            return WaitReason(WaitCause.RECALL_WINDOW, text), window_end
         if not self._tape.get_drives(now):
             text = f"0 of {len(config.movers)} movers are reachable with a working drive"
-            return WaitReason(Wait.TAPE, f"needs {format_size(sizes[sealed == 0].sum())} from tape; {text}"), math.inf
+            return WaitReason(
+                WaitCause.TAPE, f"needs {format_size(sizes[sealed == 0].sum())} from tape; {text}"
+            ), math.inf
         return None
 
     def is_transient(self, now: float, obstacle: tuple[WaitReason, float]) -> bool:
         """Return whether the read plan keeps a job with this obstacle."""
         (code, _), end = obstacle
-        return code is Wait.TAPE or (code is Wait.RECALL_WINDOW and end < now + self._tape.max_wait_time)
+        return code is WaitCause.TAPE or (code is WaitCause.RECALL_WINDOW and end < now + self._tape.max_wait_time)
 
     def may_request_all(self, job_input: JobInput, is_cold: Booleans) -> bool:
         """Requests reserve space and fix the order of mounts, so they are early only where that costs nothing."""
@@ -91,7 +98,7 @@ class RecallGate:
     def describe_wait(self, now: float, size: int) -> WaitReason:
         queued_size = format_size(sum(queue.load.size for queue in self._tape.list_queues()))
         text = f"{len(self._tape.get_drives(now))} drives have {queued_size} on order"
-        return WaitReason(Wait.TAPE, f"needs {format_size(size)} from tape; {text}")
+        return WaitReason(WaitCause.TAPE, f"needs {format_size(size)} from tape; {text}")
 
     def describe_staging(self, now: float, proposal: Proposal, is_missing: Booleans) -> WaitReason:
         sizes, total_size = proposal.job_input.sizes, proposal.job.total_size
@@ -99,7 +106,7 @@ class RecallGate:
         if size := sizes[is_missing & ~self._index.find_stored_files(proposal.job_input.file_ids)].sum():
             drives = f"{len(self._tape.get_drives(now))} of {len(self._context.config.movers)}"
             text += f", {format_size(size)} still on tape ({drives} drives working)"
-        return WaitReason(Wait.STAGING, text)
+        return WaitReason(WaitCause.STAGING, text)
 
     def has_drives(self, now: float) -> bool:
         return bool(self._tape.get_drives(now))

@@ -10,13 +10,13 @@ from costage.broker.admission.booker import Booker, get_stop_time
 from costage.broker.admission.decisions import Action, Decider, Decision
 from costage.broker.admission.feasibility import FeasibilityCheck
 from costage.broker.admission.read_model import PrefetchRequest
-from costage.broker.admission.supervisor import Supervisor
+from costage.broker.admission.supervisor import Replanner
 from costage.broker.admission.timeline import get_start_duration
 from costage.broker.cache.replica_index import Booleans
 from costage.broker.context import SILENCE_TIMEOUT
 from costage.broker.jobs.bookings import Booking, Proposal, SourceUse
 from costage.broker.jobs.inputs import JobInput
-from costage.broker.jobs.reasons import Assessment, Reason, Wait, WaitReason
+from costage.broker.jobs.reasons import Assessment, Reason, WaitCause, WaitReason
 from costage.model.jobs import ANY_SITE, Job, JobKind, JobState
 from costage.model.units import format_size
 
@@ -32,7 +32,7 @@ _IDLE_TIMEOUT = 120.0
 """A job that finds no space in an idle cluster for this long never will. Eviction has scanned all files by then."""
 _LOADING_COST = 7.0
 _CHANGE_COST = 0.08
-_START_WAITS = (Wait.SLOTS, Wait.BANDWIDTH, Wait.DISK_TIME, Wait.LINK)
+_START_WAITS = (WaitCause.SLOTS, WaitCause.BANDWIDTH, WaitCause.DISK_TIME, WaitCause.LINK)
 
 
 def _estimate_work(job: Job) -> float:
@@ -44,7 +44,7 @@ class PlanningRound:
         self,
         decider: Decider,
         booker: Booker,
-        supervisor: Supervisor,
+        supervisor: Replanner,
         feasibility: FeasibilityCheck,
         previous_order: list[int] | None,
     ) -> None:
@@ -183,7 +183,7 @@ class PlanningRound:
         """Plan a job as if it were the last of the queue. Changes nothing."""
         if plans := self._feasibility.list_idle_plans(job_input):
             return self._assess_decision(self.decider.decide_job(plans, 0, self._promised_sizes[job_input.job.user]))
-        code, text = self._feasibility.explain_misfit(job_input)
+        code, text = self._feasibility.explain_infeasibility(job_input)
         return Assessment(WaitReason(code, f"{text} while {self._feasibility.find_outage()}"))
 
     def _assess_decision(self, decision: Decision) -> Assessment:
@@ -195,7 +195,7 @@ class PlanningRound:
             start += self._skipped_times[job.site] / max(self._context.config.get_site(proposal.site).slots, 1)
         is_running = job.job_id in self.timeline.used_intervals
         reason = decision.reason or (
-            None if is_running else WaitReason(Wait.STARTING, f"{decision.width} tasks can start")
+            None if is_running else WaitReason(WaitCause.STARTING, f"{decision.width} tasks can start")
         )
         return Assessment(
             reason,
@@ -245,7 +245,8 @@ class PlanningRound:
         elif booking and booking.started_at is None:
             booking.ready_at = decision.ready_at
             is_informed = (
-                code is not Wait.SITE_UNREACHABLE or self.timeline.now > self._context.started_at + SILENCE_TIMEOUT / 2
+                code is not WaitCause.SITE_UNREACHABLE
+                or self.timeline.now > self._context.started_at + SILENCE_TIMEOUT / 2
             )
             if self.timeline.now > booking.plan.start_deadline and is_informed:
                 self._supervisor.enforce_deadline(booker, booking, decision)
@@ -257,7 +258,7 @@ class PlanningRound:
             booker.update_booking(booking, decision.window)
         elif booking and decision.window:
             booker.grant_tasks(booking, decision.window, decision.width)
-        if code is Wait.CACHE and not decision.needs_prefetch:
+        if code is WaitCause.CACHE and not decision.needs_prefetch:
             self._claim_space(proposal)
         elif code not in _START_WAITS or booking:
             self._space.release_claims(job.job_id)
@@ -271,7 +272,7 @@ class PlanningRound:
         assessment = self._lifecycle.assessments[job.job_id] = self._assess_decision(decision)
         self.decider.estimator.add_job(proposal, is_needed, is_admitted=bool(booking))
         if cold_size := int(job_input.sizes[is_needed & self._index.find_cold_files(job_input.file_ids)].sum()):
-            self._promised_sizes[job.user] += cold_size * (code is not Wait.SITE_UNREACHABLE)
+            self._promised_sizes[job.user] += cold_size * (code is not WaitCause.SITE_UNREACHABLE)
         is_blocked = cold_size and (not decision.needs_prefetch or job.spec.kind is JobKind.STAGE)
         end_time = min(decision.expected_start, timeline.now + self._context.config.recall_window) + job.time_limit
         self._add_prefetch_request(proposal, is_needed, end_time if is_blocked else None)
@@ -285,7 +286,7 @@ class PlanningRound:
             )
         elif booking.held_worker_count:
             return
-        is_next = code in (*_START_WAITS, Wait.STAGING) and (
+        is_next = code in (*_START_WAITS, WaitCause.STAGING) and (
             decision.ready_at <= timeline.now or not assessment.recall_size
         )
         if is_next and decision.demand and proposal.site not in self._protected_sites:

@@ -7,13 +7,13 @@ from dataclasses import dataclass
 import numpy as np
 
 from costage.broker.cache.eviction import UNNEEDED, UNPINNED, Allowance
-from costage.broker.cache.replica_index import Booleans, ReplicaIndex
+from costage.broker.cache.replica_index import Booleans, ReplicaColumns
 from costage.broker.cache.space import CacheSpace, Contents
 from costage.broker.cache.staging import Stager
 from costage.broker.context import SILENCE_TIMEOUT, BrokerContext
 from costage.broker.jobs.bookings import Booking, BookingTable, Proposal
 from costage.broker.jobs.inputs import JobInput
-from costage.broker.jobs.reasons import Wait, WaitReason
+from costage.broker.jobs.reasons import WaitCause, WaitReason
 from costage.broker.storage.space import OUTPUT_RESERVE
 from costage.model.striping.geometry import get_stored_size
 from costage.model.units import format_size
@@ -42,7 +42,7 @@ def _get_output_size(proposal: Proposal) -> int:
 
 class SpacePlanner:
     def __init__(
-        self, context: BrokerContext, index: ReplicaIndex, cache: CacheSpace, stager: Stager, table: BookingTable
+        self, context: BrokerContext, index: ReplicaColumns, cache: CacheSpace, stager: Stager, table: BookingTable
     ) -> None:
         self._context, self._index, self.cache, self._stager = context, index, cache, stager
         self._bookings = table.bookings
@@ -216,8 +216,8 @@ class SpacePlanner:
         text = f"needs {format_size(size)} of cache at {site}; {format_size(free_size)} free, "
         text += f"{format_size(pinned_size)} pinned by admitted jobs"
         if (claim := self.claims.get(site)) and claim.job_id != job_input.job.job_id:
-            return WaitReason(Wait.CACHE, f"{text}, and job {claim.job_id} has booked the next free space")
-        return WaitReason(Wait.CACHE, f"{text}, {format_size(queued_size)} kept for queued jobs or not recallable")
+            return WaitReason(WaitCause.CACHE, f"{text}, and job {claim.job_id} has booked the next free space")
+        return WaitReason(WaitCause.CACHE, f"{text}, {format_size(queued_size)} kept for queued jobs or not recallable")
 
     def claim_space(self, now: float, proposal: Proposal) -> bool:
         """Return whether the job holds the claim at each site of `proposal`."""

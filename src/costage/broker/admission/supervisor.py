@@ -16,12 +16,12 @@ from costage.broker.admission.proposer import Proposer, Staging
 from costage.broker.admission.space import SpacePlanner
 from costage.broker.admission.timeline import Timeline
 from costage.broker.cache.eviction import UNNEEDED, UNPINNED
-from costage.broker.cache.replica_index import Booleans, ReplicaIndex, SiteMasks
+from costage.broker.cache.replica_index import Booleans, ReplicaColumns, SiteMasks
 from costage.broker.cache.staging import Stager
 from costage.broker.context import SILENCE_TIMEOUT, BrokerContext
 from costage.broker.jobs.bookings import Booking
 from costage.broker.jobs.lifecycle import JobLifecycle
-from costage.broker.jobs.reasons import Reason, Wait, describe_silence
+from costage.broker.jobs.reasons import Reason, WaitCause, describe_silence
 from costage.broker.tape.dispatch import RecallDispatcher
 from costage.model.jobs import (
     CACHE_CODE,
@@ -44,11 +44,11 @@ _EVICTION_TIMEOUT = 10 * SILENCE_TIMEOUT
 """In an idle cluster, evictions free a booking's space within this time or never."""
 
 
-class Supervisor:
+class Replanner:
     def __init__(
         self,
         context: BrokerContext,
-        index: ReplicaIndex,
+        index: ReplicaColumns,
         dispatcher: RecallDispatcher,
         lifecycle: JobLifecycle,
         proposer: Proposer,
@@ -125,7 +125,7 @@ class Supervisor:
             timeout = format_duration(context.config.server_lost_timeout)
             warning = f"the agent of {booking.plan.site} did not report for {timeout} in attempt {booking.plan.attempt}"
             if not self._lifecycle.is_stopping(booking):
-                notice = Notice(NoticeKind.WARNING, str(Wait.SITE_UNREACHABLE), warning, job.rate)
+                notice = Notice(NoticeKind.WARNING, str(WaitCause.SITE_UNREACHABLE), warning, job.rate)
                 self._lifecycle.add_notices(now, job.job_id, [notice])
             # A task that runs twice counts once, so its job need not wait for the end of its workers.
             if job.spec.files_per_task:
@@ -141,7 +141,7 @@ class Supervisor:
         get_capacity: Callable[[Resource], float] = timeline.capacities.__getitem__
         if booking.started_at is not None:
             get_capacity, demand = partial(timeline.get_free_amount, job_id), timeline.used_intervals[job_id].demand
-            rates = ((key, rate) for key, rate in demand.items() if key.kind in (Wait.BANDWIDTH, Wait.LINK))
+            rates = ((key, rate) for key, rate in demand.items() if key.kind in (WaitCause.BANDWIDTH, WaitCause.LINK))
             is_impaired = is_missing.any() or any(rate > get_capacity(key) + 1 for key, rate in rates)
             is_filled = (
                 not proposal.is_local and (index.sealed[job_input.file_ids] & index.site_bits[proposal.site]).all()
@@ -185,7 +185,7 @@ class Supervisor:
             if booking.started_at is not None and not self._lifecycle.is_stopping(booking):
                 for source, rate in booking.plan.source_rates.items():
                     if source != booking.plan.site:
-                        link_rates[Resource(Wait.LINK, source, booking.plan.site)][job_id] = rate
+                        link_rates[Resource(WaitCause.LINK, source, booking.plan.site)][job_id] = rate
         for link, rates in link_rates.items():
             capacity = timeline.capacities[link] / (1 - self._context.config.headroom)
             if capacity < STARVATION_FRACTION * sum(rates.values()):
@@ -208,7 +208,7 @@ class Supervisor:
     def enforce_deadline(self, booker: Booker, booking: Booking, decision: Decision) -> None:
         """A late job is told so. It is revoked only if its staging has stopped or its resources are gone."""
         now, index, file_ids = booker.timeline.now, self._index, booking.proposal.job_input.file_ids
-        code, cause = (decision.action is not Action.START and decision.reason) or (Wait.STARTING, "it starts now")
+        code, cause = (decision.action is not Action.START and decision.reason) or (WaitCause.STARTING, "it starts now")
         text = f"missed its start deadline, {format_duration(now - booking.job.submitted_at)} after submission: {cause}"
         awaits_library = self._dispatcher.awaits_working_drive(
             now, set(file_ids[index.is_recalling[file_ids]].tolist())
@@ -219,7 +219,7 @@ class Supervisor:
                 index.seal_counts[site] == booking.deadline_seal_counts.get(site) for site in booking.proposal.uses
             )
         is_infeasible = decision.ready_at < decision.expected_start == math.inf
-        if decision.action is not Action.START and (has_stopped or is_infeasible or code is Wait.SITE_UNREACHABLE):
+        if decision.action is not Action.START and (has_stopped or is_infeasible or code is WaitCause.SITE_UNREACHABLE):
             self._lifecycle.revoke_job(now, booking.job.job_id, Reason("start_deadline", text))
         else:
             booker.extend_deadline(booking, decision, text)

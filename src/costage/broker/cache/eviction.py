@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from costage.broker.cache.replica_index import Booleans, Floats, ReplicaIndex, SiteMasks
+from costage.broker.cache.replica_index import Booleans, Floats, ReplicaColumns, SiteMasks
 from costage.broker.storage.space import Integers
 from costage.model.file_table import FILES_PER_PAGE
 
@@ -63,7 +63,7 @@ def _get_positions(page_offsets: Integers, file_ids: Integers) -> Integers:
 
 
 class EvictionOrder:
-    def __init__(self, index: ReplicaIndex, can_recall: Callable[[float], object], short_deferral: float) -> None:
+    def __init__(self, index: ReplicaColumns, can_recall: Callable[[float], object], short_deferral: float) -> None:
         self._can_recall = can_recall
         self.short_deferral = short_deferral
         self._index = index

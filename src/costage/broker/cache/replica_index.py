@@ -20,7 +20,7 @@ Floats = npt.NDArray[np.float64]
 _MAX_COMPLETED_COUNT = 10_000
 
 
-class ReplicaIndex:
+class ReplicaColumns:
     """Derived from the control state. Every column is indexed by file id."""
 
     def __init__(self, context: BrokerContext) -> None:

@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from costage.broker.cache.eviction import Allowance, Candidates, EvictionOrder, Tier
-from costage.broker.cache.replica_index import ReplicaIndex
+from costage.broker.cache.replica_index import ReplicaColumns
 from costage.broker.context import BrokerContext
 from costage.broker.storage.space import OUTPUT_RESERVE, Integers
 from costage.model.file_table import group_by_value
@@ -31,7 +31,7 @@ class Contents(NamedTuple):
 
 
 class CacheSpace:
-    def __init__(self, context: BrokerContext, index: ReplicaIndex, order: EvictionOrder) -> None:
+    def __init__(self, context: BrokerContext, index: ReplicaColumns, order: EvictionOrder) -> None:
         self._context = context
         self._index = index
         self.order = order

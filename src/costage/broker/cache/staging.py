@@ -10,7 +10,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from costage.broker.cache.eviction import UNNEEDED, UNPINNED, UNRETAINED, Allowance
-from costage.broker.cache.replica_index import ReplicaIndex
+from costage.broker.cache.replica_index import ReplicaColumns
 from costage.broker.cache.space import CacheSpace, Contents
 from costage.broker.context import BrokerContext, SpaceRequest
 from costage.model.paths import is_output_path
@@ -49,7 +49,7 @@ def list_contents(files: list[FileInfo]) -> Contents:
 class Stager:
     """Pending replicas are not in the control state: plans and waiting readers request them again after a failover."""
 
-    def __init__(self, context: BrokerContext, index: ReplicaIndex, space: CacheSpace) -> None:
+    def __init__(self, context: BrokerContext, index: ReplicaColumns, space: CacheSpace) -> None:
         self._context = context
         self._index = index
         self._space = space

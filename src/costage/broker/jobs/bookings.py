@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from costage.broker.cache.replica_index import Booleans, ReplicaIndex, SiteMasks
+from costage.broker.cache.replica_index import Booleans, ReplicaColumns, SiteMasks
 from costage.broker.context import BrokerContext
 from costage.broker.jobs.inputs import JobInput, JobInputs
 from costage.broker.storage.space import Integers
@@ -38,12 +38,12 @@ class Proposal:
     def is_local(self) -> bool:
         return self.uses.keys() <= {self.site}
 
-    def find_missing_files(self, index: ReplicaIndex) -> Booleans:
+    def find_missing_files(self, index: ReplicaColumns) -> Booleans:
         """Return which files are not yet readable at their source."""
         return (self.sources & ~index.get_reachable(self.job_input.file_ids)).astype(np.bool_)
 
 
-def build_proposal(index: ReplicaIndex, job_input: JobInput, site: str, sources: SiteMasks) -> Proposal:
+def build_proposal(index: ReplicaColumns, job_input: JobInput, site: str, sources: SiteMasks) -> Proposal:
     selections = {source: sources == index.site_bits[source] for source in index.list_sites(sources)}
     uses = {
         source: SourceUse(int(job_input.sizes[selection].sum()), job_input.count_readers(selection))
@@ -95,7 +95,7 @@ def _select_task_files(job_input: JobInput, tasks: bytes) -> Booleans:
 class BookingTable:
     """One booking for each committed plan, in admission order. Nothing else writes plans or grants."""
 
-    def __init__(self, context: BrokerContext, index: ReplicaIndex, inputs: JobInputs) -> None:
+    def __init__(self, context: BrokerContext, index: ReplicaColumns, inputs: JobInputs) -> None:
         self._context, self._index, self.inputs = context, index, inputs
         self.bookings: dict[int, Booking] = {}
         self._next_order = 1 + max((plan.admission_order for plan in context.state.job_plans.values()), default=0)

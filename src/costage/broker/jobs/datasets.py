@@ -6,7 +6,7 @@ import posixpath
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from costage.broker.cache.replica_index import ReplicaIndex
+from costage.broker.cache.replica_index import ReplicaColumns
 from costage.model.errors import AccessDeniedError, JobRefusedError
 from costage.model.identity import Identity
 from costage.model.jobs import Job, JobKind, JobSpec
@@ -42,7 +42,7 @@ def resolve_files(namespace: Namespace, identity: Identity, spec: JobSpec) -> Jo
     return JobFiles(namespace.get_columns(file_ids), len(file_ids) - len(primary_ids))
 
 
-def check_access(namespace: Namespace, index: ReplicaIndex, identity: Identity, job: Job) -> None:
+def check_access(namespace: Namespace, index: ReplicaColumns, identity: Identity, job: Job) -> None:
     for file_ids in filter(None, (job.file_ids[: job.primary_count], job.file_ids[job.primary_count :])):
         index.extend_columns(max(file_ids))
         if not _covers_directory(namespace, identity, {file_ids[0], file_ids[-1]}):

@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 from costage.broker.context import BrokerContext
 from costage.broker.jobs.lifecycle import JobLifecycle
-from costage.broker.jobs.reasons import Reason, Wait, WaitReason
+from costage.broker.jobs.reasons import Reason, WaitCause, WaitReason
 from costage.model.errors import CostageError, JobRefusedError, UnavailableError
 from costage.model.jobs import Job, JobState, JobStatus
 from costage.model.state import Change
@@ -34,7 +34,7 @@ class JobDependencies:
 
     def find_wait_reason(self, job: Job) -> WaitReason | None:
         names = ", ".join(f"job {job_id}" for job_id in self._get_incomplete_states(job))
-        return WaitReason(Wait.DEPENDENCY, f"waits for the completion of {names}") if names else None
+        return WaitReason(WaitCause.DEPENDENCY, f"waits for the completion of {names}") if names else None
 
     def handle_tick(self, now: float) -> None:
         self._due_ids &= self._lifecycle.blocked_ids

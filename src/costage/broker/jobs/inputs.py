@@ -5,7 +5,7 @@ from functools import cached_property
 
 import numpy as np
 
-from costage.broker.cache.replica_index import Booleans, ReplicaIndex
+from costage.broker.cache.replica_index import Booleans, ReplicaColumns
 from costage.broker.context import BrokerContext
 from costage.broker.storage.space import Integers
 from costage.broker.tape.queue import CartridgeLoad, get_cartridge
@@ -152,7 +152,7 @@ class JobInput:
 class JobInputs:
     """Loads the input of each unfinished job from the catalog once."""
 
-    def __init__(self, context: BrokerContext, index: ReplicaIndex) -> None:
+    def __init__(self, context: BrokerContext, index: ReplicaColumns) -> None:
         self._context = context
         self._index = index
         self._inputs: dict[int, JobInput] = {}

@@ -4,12 +4,12 @@ from collections.abc import Callable, Iterable
 
 from msgspec.structs import replace
 
-from costage.broker.cache.replica_index import ReplicaIndex
+from costage.broker.cache.replica_index import ReplicaColumns
 from costage.broker.context import BrokerContext
 from costage.broker.jobs.bookings import Booking, BookingTable
 from costage.broker.jobs.fair_share import FairShare
 from costage.broker.jobs.inputs import JobInput
-from costage.broker.jobs.reasons import Assessment, Reason, Wait
+from costage.broker.jobs.reasons import Assessment, Reason, WaitCause
 from costage.broker.jobs.runtimes import RuntimePredictor
 from costage.broker.tasks import merge_task_results
 from costage.model.jobs import (
@@ -37,7 +37,7 @@ _NO_REASON = Reason("", "")
 
 
 class JobLifecycle:
-    def __init__(self, context: BrokerContext, index: ReplicaIndex, table: BookingTable) -> None:
+    def __init__(self, context: BrokerContext, index: ReplicaColumns, table: BookingTable) -> None:
         self._context, self._index, self.table = context, index, table
         self._statuses, self._bookings = context.state.job_statuses, table.bookings
         self.fair_share = FairShare(context)
@@ -68,14 +68,14 @@ class JobLifecycle:
     def unblock_job(self, job: Job) -> None:
         """`job` has the files that its dataset matches now that its dependencies have completed."""
         self._context.apply(job)
-        self._set_state(job.job_id, JobState.QUEUED, Reason(str(Wait.PLANNING), "its dependencies have completed"))
+        self._set_state(job.job_id, JobState.QUEUED, Reason(str(WaitCause.PLANNING), "its dependencies have completed"))
         self._observe_change(None, self._statuses[job.job_id])
 
     def admit_job(self, booking: Booking) -> None:
         self.table.commit_plan(booking, booking.plan)
         # Another site may admit the job in the round that gave this notice, before any client could see it.
         notices = self._statuses[booking.job.job_id].notices
-        notices = tuple(notice for notice in notices if notice.reason_code == Wait.SITE_UNREACHABLE)
+        notices = tuple(notice for notice in notices if notice.reason_code == WaitCause.SITE_UNREACHABLE)
         self._set_state(booking.job.job_id, JobState.ADMITTED, _NO_REASON, site=booking.plan.site, notices=notices)
 
     def launch_job(self, now: float, booking: Booking) -> None:

@@ -7,7 +7,7 @@ from costage.broker.context import BrokerContext
 from costage.model.units import format_duration
 
 
-class Wait(enum.StrEnum):
+class WaitCause(enum.StrEnum):
     """What a job waits for. The value is its `reason_code`."""
 
     PLANNING = "planning"
@@ -34,7 +34,7 @@ class Reason(NamedTuple):
 
 
 class WaitReason(NamedTuple):
-    code: Wait
+    code: WaitCause
     text: str
 
 
@@ -51,4 +51,6 @@ class Assessment(NamedTuple):
 
 def describe_silence(context: BrokerContext, now: float, site: str) -> WaitReason:
     silence = now - context.agent_report_times.get(site, context.started_at)
-    return WaitReason(Wait.SITE_UNREACHABLE, f"the agent of {site} has not reported for {format_duration(silence)}")
+    return WaitReason(
+        WaitCause.SITE_UNREACHABLE, f"the agent of {site} has not reported for {format_duration(silence)}"
+    )

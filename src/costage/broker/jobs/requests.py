@@ -6,13 +6,13 @@ from typing import Protocol
 
 from msgspec.structs import replace
 
-from costage.broker.cache.replica_index import ReplicaIndex
+from costage.broker.cache.replica_index import ReplicaColumns
 from costage.broker.context import BrokerContext, Handlers
 from costage.broker.jobs.datasets import check_access, check_argument_size, resolve_files
 from costage.broker.jobs.dependencies import JobDependencies
 from costage.broker.jobs.inputs import JobInput
 from costage.broker.jobs.lifecycle import JobLifecycle
-from costage.broker.jobs.reasons import Assessment, Reason, Wait, WaitReason
+from costage.broker.jobs.reasons import Assessment, Reason, WaitCause, WaitReason
 from costage.broker.jobs.repetitions import check_repetition
 from costage.broker.jobs.retries import change_resources, exclude_files
 from costage.broker.jobs.specs import (
@@ -69,7 +69,7 @@ class Previewer(Protocol):
 
 class JobRequests:
     def __init__(
-        self, context: BrokerContext, index: ReplicaIndex, lifecycle: JobLifecycle, previewer: Previewer
+        self, context: BrokerContext, index: ReplicaColumns, lifecycle: JobLifecycle, previewer: Previewer
     ) -> None:
         self._context, self._state, self._index = context, context.state, index
         self._lifecycle, self._previewer = lifecycle, previewer
@@ -147,7 +147,7 @@ class JobRequests:
         if is_dry_run or not is_burst or (user not in recent_users and len(recent_users) <= _BURST_RATE // 4):
             return self._previewer.preview_job(now, job_input)
         return Assessment(
-            WaitReason(Wait.PLANNING, f"waits to be planned with {len(self._lifecycle.queued_ids)} queued jobs")
+            WaitReason(WaitCause.PLANNING, f"waits to be planned with {len(self._lifecycle.queued_ids)} queued jobs")
         )
 
     def _submit_job(self, now: float, identity: Identity, request: SubmitJob) -> JobView:

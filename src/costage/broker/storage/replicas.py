@@ -130,7 +130,7 @@ class ReplicaTracker:
                 self._recovering[site].setdefault(replica.file_id, now)
 
     def _continue_recoveries(self, now: float, site: str) -> None:
-        """Restripe the replicas that are readable with former servers. A retained one awaits its agent's verdict."""
+        """Restripe the replicas that are readable with former servers. A retained one awaits its agent's report."""
         context, start_times = self._context, self._recovering[site]
         is_managed = context.is_storage_managed(now, site) and any(
             server.site == site and server.name not in context.servers.lost for server in context.state.servers.values()

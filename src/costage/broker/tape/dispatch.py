@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from costage.broker.cache.replica_index import ReplicaIndex
+from costage.broker.cache.replica_index import ReplicaColumns
 from costage.broker.cache.staging import Stager
 from costage.broker.context import BrokerContext
 from costage.broker.tape.queue import CartridgeQueue, TapeQueue
@@ -27,7 +27,7 @@ from costage.protocol.service_api import REPORT_INTERVAL
 class RecallDispatcher:
     """An assigned recall never moves to another mover while the first may still read it."""
 
-    def __init__(self, context: BrokerContext, index: ReplicaIndex, tape: TapeQueue, stager: Stager) -> None:
+    def __init__(self, context: BrokerContext, index: ReplicaColumns, tape: TapeQueue, stager: Stager) -> None:
         self._context, self._index, self._tape, self._stager = context, index, tape, stager
         self._recalls = context.state.recalls
         self._report_times: dict[str, float] = {}
@@ -150,8 +150,12 @@ class RecallDispatcher:
         )
         for queue in queues:
             # The mover stays on the mounted cartridge while it has orders there, which also delays its next one.
-            is_overstaying = queue.name != latest_cartridge and is_next_overdue
-            if owners.get(queue.name) == mover and queue.file_counts[None] and not (is_overdue or is_overstaying):
+            blocks_overdue_cartridge = queue.name != latest_cartridge and is_next_overdue
+            if (
+                owners.get(queue.name) == mover
+                and queue.file_counts[None]
+                and not (is_overdue or blocks_overdue_cartridge)
+            ):
                 self._assign_queue(mover, queue)
         unread_count = sum(queue.file_counts[mover] for queue in queues) - len(report.spooled_file_ids)
         if free_queues and (
