@@ -14,6 +14,7 @@ After a power loss, a repeated recall may cover only the bytes that were not yet
 | --- | --- |
 | **Lost output.** A writer was killed inside `open` on the mount. Its handle ended without a FLUSH, like a shared mapping's, so an empty, incomplete version replaced the saved one. | `unwritten_output`, seed 206 |
 | A restarted mover trusted spooled blocks that its predecessor had not fsynced. A power loss then cost a second recall. | `repeated_recall`, 15 machines, seed 301 |
+| A restore copied every cached file of an unknown layout and freed nothing, so the disks filled and it never ended. | `missing_output`, seed 211 |
 | A backup or a restore failed when etcd compacted during it. | Seed 204, with low thresholds |
 | A retry counted appends to a shared file twice, and a task could rename another's output. | Directed scenarios |
 | An `--output` file that linked to a scratch file was saved while the next task changed it. | A directed scenario |
@@ -37,3 +38,14 @@ After a power loss, a repeated recall may cover only the bytes that were not yet
 
 The partition of `abandoned-writers` had been moved from 3 s to 13 s, with no second reader. Kept: that changes only when the
 experiment's fault begins, and no rule. With it the defect is caught, and the same faults without the defect give no violation.
+
+`restores` was missed twice, because it had lost nothing: the reachable servers sufficed. It now skips a further server.
+
+## Runs
+
+| Run | Result |
+| --- | --- |
+| 15 machines, 10 min, seed 301: 43 power losses, 13 GB saved | One repeated recall, and 11 failed reads of replaced outputs, before leases existed |
+| 15 machines, 30 min, seed 302, commit 05011e4: 181 power losses, 88 GB read, 35 GB in 13,763 acknowledged writes, 483 jobs | **Not clean:** the final restore brought back 271 removed names, [whose reads block](open-faults.md). It kept all 2,776 real outputs. The blocked reads stopped the audit after 735 of them. |
+| Testbed, 5 min, three disks a host, seeds 211 and 214, commit bdb854e | No violation |
+| Simulator, the last 3,600 new seeds | No failure |

@@ -70,4 +70,3 @@ default settings now try too: the release gave 23 `unrequested_incomplete_output
 - The simulator models forwarding, and runs only the choice of the forwarder and the vote's decision from the source. No agent
   runs during its restore.
 - If a broker fails over during the search, an output that awaits its name keeps the `recovered-` one.
-- The additions have not run on separate hosts.

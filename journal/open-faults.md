@@ -9,10 +9,12 @@
 
 ## Checks
 
-Of 2,200 new simulator seeds, four failed: two for a job that stayed queued (fixed), one for a justified name conflict that the
-workload now accepts, and 4572. None of three histories of 200 s was clean, though none showed wrong data or a lost output.
-Their violations were a fault of the testbed's erasure (fixed), a restore that waits for a server that was removed without a
-drain (fixed), and an HTTPS read that failed while its gateway was killed.
+The [latest history on separate machines](histories-after-the-rewrites.md) was not clean. Open in restores:
+
+- An output that was removed after the backup gets its name back if both of its sites have since lost their disks, and with them
+  its tombstones. Its reads block instead of failing.
+- Replicas in layouts that the backup lacks are copied, cached files first. Without space for the outputs' copies, the search
+  stays open.
 
 ## Speed
 
@@ -23,8 +25,6 @@ drain (fixed), and an HTTPS read that failed while its gateway was killed.
 - [One cached reader](read-cost.md) gets 54% of a raw socket, sparse cached reads less than half of the release's rate, and paced reads cost 3.1 CPU-s/GB.
 - Planning slices have a p99 of 62 to 82 ms, and simulated mean turnaround rose from 1,973 to 3,806 s.
 - At the [design target](control-plane-scale.md#after-the-schedulers-rewrite) with tasks, a saturated agent makes a small job behind 5,000 others take 2.3 s. At a tenth of the size, that phase timed out in one of three runs, cause unknown.
-- The new write path has had no real
-  power loss.
 - 500 concurrent downloads are slower than before their memory was bounded, and each close of an output on the mount scans all of its
   writer's descriptors; see [large inputs](large-inputs.md).
 
