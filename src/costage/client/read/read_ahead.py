@@ -147,7 +147,8 @@ class Stream:
         """The window moves again when a read passes this offset."""
         self._sequential_end = -1
         """The scan's position, including the reads that only `continue_scan` has seen."""
-        self._unpredicted_end = 0
+        self._unpredicted_number = -1
+        """The first block of a read that was not predicted. Its other blocks cost no further round trip."""
         """The blocks before this offset that are missing were requested only by the read that needs them."""
 
     def attach_sink(self, sink: BlockSink) -> None:
@@ -180,7 +181,7 @@ class Stream:
                     self._read_ahead.sink_lost_block_at = now
                     window.shrink_window(0)
             if not window.has_block(number):
-                self._unpredicted_end, self._advance_offset = access.end, 0
+                self._unpredicted_number, self._advance_offset = number, 0
             has_advanced = detector.record_access(now, access, is_buffered, unseen_span)
             if old_scan and detector.scan is not old_scan:
                 self._advance_offset = 0
@@ -200,7 +201,7 @@ class Stream:
         while offset < end_offset:
             (number, start), length = divmod(offset, window.block_size), end_offset - offset
             if (data := window.find_block(number)) is None:
-                data = window.wait_for_block(call, number, length * (offset - start < self._unpredicted_end))
+                data = window.wait_for_block(call, number, length * (number == self._unpredicted_number))
             if data is None:
                 return None
             chunks.append(data if not start and len(data) <= length else memoryview(data)[start : start + length])
