@@ -196,6 +196,7 @@ def test_copies_of_cached_files_take_no_more_space_while_the_search_is_open(test
     content_ids = testbed.run_function("east", lambda: {costage.Client().stat(path).content_id for path in paths})
     testbed.run_function("east", read_archive_files, paths)
     old_keys = {key for key in list_keys() if key.content_id in content_ids}
+    assert len(old_keys) == len(paths)
     testbed.faults.kill_process("server-west-0")
     run_admin_command(testbed, "restore", "--force", tmp_path / "backup")
 

@@ -70,6 +70,8 @@ class _Candidate:
     holders: defaultdict[_Source, set[str]] = field(default_factory=lambda: defaultdict(set))
     manifest: UploadManifest | None = None
     archive_file: FileInfo | None = None
+    copied_sources: frozenset[_Source] = frozenset()
+    """The replicas of a cached file that a copy at their site has replaced."""
     failed_round_count: int = 0
 
 
@@ -381,7 +383,8 @@ class PieceSearch:
         found: dict[str, tuple[int, Layout]] = {}
         unmatched: dict[_Source, list[Holding]] = {}
         for (generation, site), names in sorted(candidate.holders.items()):
-            if (content_id, generation, site) not in self._tombstones:
+            is_copied = (generation, site) in candidate.copied_sources
+            if (content_id, generation, site) not in self._tombstones and not is_copied:
                 held = await self._query_blocks(PieceKey(content_id, generation), names)
                 all_layouts = (self._initial_layouts | self._state.layouts).values()
                 layouts = [each for each in all_layouts if each.site == site]
@@ -393,10 +396,13 @@ class PieceSearch:
                     unmatched[generation, site] = holdings
         if not found and (copy := await self._copy_with_guessed_layouts(content_id, file, unmatched)):
             found[copy[1].site] = copy
-            # Otherwise a large cache would fill its disks, and no output could be copied until the search has ended.
             for generation, site in () if is_output else unmatched:
                 if site == copy[1].site and generation != copy[0]:
-                    await self._delete_pieces(PieceKey(content_id, generation), candidate.holders[generation, site])
+                    candidate.copied_sources |= {(generation, site)}
+        # Otherwise a large cache would fill its disks, and no output could be copied until the search has ended.
+        # A server that joined after the backup may be listed only after the copy.
+        for generation, site in candidate.copied_sources:
+            await self._delete_pieces(PieceKey(content_id, generation), candidate.holders[generation, site])
         if is_output and len(found) == 1:
             # If this fails, a repair gives the output its second replica.
             with contextlib.suppress(UnavailableError):

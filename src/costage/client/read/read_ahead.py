@@ -149,7 +149,6 @@ class Stream:
         """The scan's position, including the reads that only `continue_scan` has seen."""
         self._unpredicted_number = -1
         """The first block of a read that was not predicted. Its other blocks cost no further round trip."""
-        """The blocks before this offset that are missing were requested only by the read that needs them."""
 
     def attach_sink(self, sink: BlockSink) -> None:
         """Offer the blocks of read-ahead to `sink`, unless an earlier handle has left its own."""
