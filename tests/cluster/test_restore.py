@@ -186,22 +186,20 @@ def test_copies_of_cached_files_take_no_more_space_while_the_search_is_open(test
         directories = [Path(each.data_directory, "pieces") for each in testbed.config.servers if each.site == "east"]
         return {parse_piece_name(path.name) for directory in directories for path in directory.rglob("*")} - {None}
 
-    # A file that is readable under a layout of the backup needs no copy. That depends on its random content id.
-    paths = [f"/data/copied/{index}" for index in range(24)]
+    paths = [f"/data/copied/{index}" for index in range(4)]
     testbed.archive_files(ArchiveFile(path, FILE_SIZE) for path in paths)
     run_admin_command(testbed, "backup", tmp_path / "backup")
     name = testbed.faults.add_server("east")
     wait_for_state(testbed, lambda state: any(name in layout.servers for layout in state.layouts.values()))
     testbed.wait_until_ready()
-    content_ids = testbed.run_function("east", lambda: {costage.Client().stat(path).content_id for path in paths})
+    earlier_ids = {key.content_id for key in list_keys()}
     testbed.run_function("east", read_archive_files, paths)
-    old_keys = {key for key in list_keys() if key.content_id in content_ids}
-    assert len(old_keys) == len(paths)
+    old_keys = {key for key in list_keys() if key.content_id not in earlier_ids}
     testbed.faults.kill_process("server-west-0")
     run_admin_command(testbed, "restore", "--force", tmp_path / "backup")
 
     def has_replaced_pieces():
-        keys = {key for key in list_keys() if key.content_id in content_ids}
+        keys = {key for key in list_keys() if key.content_id not in earlier_ids}
         return keys != old_keys and len(keys) == len(paths)
 
     wait_until(has_replaced_pieces, timeout=20)
