@@ -181,7 +181,10 @@ def test_restore_finishes_without_a_server_that_left_the_configuration_undrained
     wait_for_state(testbed, lambda state: not state.recoveries)
 
 
-def test_copies_of_cached_files_take_no_more_space_while_the_search_is_open(testbed, tmp_path):
+def test_copies_of_cached_files_take_no_more_space_while_the_search_is_open(start_testbed, topology, tmp_path):
+    # The shared testbed has lost a server, which an added one can replace without a new layout.
+    testbed = start_testbed(topology)
+
     def list_keys():
         directories = [Path(each.data_directory, "pieces") for each in testbed.config.servers if each.site == "east"]
         return {parse_piece_name(path.name) for directory in directories for path in directory.rglob("*")} - {None}
