@@ -396,9 +396,9 @@ class PieceSearch:
                     unmatched[generation, site] = holdings
         if not found and (copy := await self._copy_with_guessed_layouts(content_id, file, unmatched)):
             found[copy[1].site] = copy
-            for generation, site in () if is_output else unmatched:
-                if site == copy[1].site and generation != copy[0]:
-                    candidate.copied_sources |= {(generation, site)}
+            if not is_output:
+                candidate.copied_sources |= {source for source in unmatched if source[1] == copy[1].site}
+                candidate.copied_sources -= {(copy[0], copy[1].site)}
         # Otherwise a large cache would fill its disks, and no output could be copied until the search has ended.
         # A server that joined after the backup may be listed only after the copy.
         for generation, site in candidate.copied_sources:
