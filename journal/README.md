@@ -67,6 +67,8 @@ One entry for each design decision, with its options, numbers and failures. Star
 | [redundancy](redundancy.md) | Restoring redundancy |
 | [restriping](restriping.md) | Draining a server whose rows have no spare |
 | [review](review.md) | Review against external sources |
+| [read-cost](read-cost.md) | The cost of a read after the rewrite |
+| [small-file-reads](small-file-reads.md) | The start of jobs with small files |
 | [scan-waits](scan-waits.md) | Where a scan's waiting went |
 | [run-timing](run-timing.md) | When a run is loaded |
 | [scheduler-rewrite](scheduler-rewrite.md) | The scheduler's rewrite, and the simulation that guided it |

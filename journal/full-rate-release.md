@@ -48,6 +48,20 @@ take 114 to 135 s, where the bound allows 30.
 XCache ran without the congested link, which we applied too late; that favours it. One of its jobs failed because `srun`, started once
 a worker, ran out of ports in a range of 1,000; counting it as completed would give 34 jobs an hour instead of 31.
 
+## The release in the simulation
+
+At 2bafa52, add `benchmarks/simulation/release.py` of 74cb5cd, give `RemoveOutput` a request id there, and read `use_times` from
+`scheduler.resources.index`. Seeds 101, 102 and 103:
+
+| | Real | Simulated | With `--disk-efficiency 0.3`, as measured |
+| --- | --- | --- | --- |
+| One machine: jobs on-rate | 19, 12, 4% | 69, 100, 88% | 58, 42, 58% |
+| Jobs revoked | 12, 7, 19 | 6, 0, 2 | 5, 9, 6 |
+| Mounts | 19, 17, 15 | 17, 18, 16 | 18, 17, 12 |
+| Of the bound | 8.1, 4.5, 1.8% | 31, 39, 43% | 25, 14, 27% |
+
+So the simulation flatters the release, also in [its week](../docs/performance.md#the-simulated-week).
+
 ## First runs after the rewrite
 
 One run each, seed 101, with half of the jobs using tasks. XCache has not run with tasks, so only the run without them gives a ratio: 1.04x.

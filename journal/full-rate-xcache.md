@@ -24,4 +24,7 @@ The peer of `comparison.md` assumed files in memory and one machine. A weak peer
 ## Not measured
 
 Only `xcache-stage-then-run` ran at full size. The variant that takes its slots first ran only at the development scale, so
-"the best variant" is assumed, from `comparison.md`. Neither has run with tasks or, since the rebuild, with small files.
+"the best variant" is assumed, from `comparison.md`. Neither has run with small files since the rebuild.
+
+With tasks, both ran only at the development scale: 335 jobs an hour with slots first, and 327 with staging first. Three runs at full size gave no
+figure: we stopped each 60 s after its timeout of 420 s, probably during its teardown. Allow more, and keep the progress lines.

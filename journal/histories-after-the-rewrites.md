@@ -49,3 +49,14 @@ experiment's fault begins, and no rule. With it the defect is caught, and the sa
 | 15 machines, 30 min, seed 302, commit 05011e4: 181 power losses, 88 GB read, 35 GB in 13,763 acknowledged writes, 483 jobs | **Not clean:** the final restore brought back 271 removed names, [whose reads block](open-faults.md). It kept all 2,776 real outputs. The blocked reads stopped the audit after 735 of them. |
 | Testbed, 5 min, three disks a host, seeds 211 and 214, commit bdb854e | No violation |
 | Simulator, the last 3,600 new seeds | No failure |
+
+The check of seed 302 found no wrong bytes, lost acknowledgement, wrong result, missing notice or repeated recall. Besides the 271 names and the
+blocked audit, it reported 699 writes that the user's quota refused, and one `final_state_changed` for a job that was retried; we have
+not shown that to be a false report. `check_read_delays` did not finish on a history of this size, and the final disk-failure and archive audits were skipped.
+
+## Two tests that failed under load
+
+| Test | Cause | Change |
+| --- | --- | --- |
+| Workers near the starvation threshold | Each block of one unpredicted read got an allowance for a round trip, so starvation counted as round trips and only reduced the rate. | Only the first block gets it. With four copies of the test at once, 8 of 8 runs failed before and none after. |
+| A restore's copies take no more space | After the previous test's lost server, the added one needed no new layout, so nothing was copied. Reads then caused no recall in 4 of 4 runs. Our first guess, too few files, was wrong. | Its own testbed: 25 of 25 runs pass. Its second reader also found that a server listed late kept its old piece. |

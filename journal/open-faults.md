@@ -6,6 +6,20 @@
 - Detection of workers that overwrite a file of the submit directory is an inference; see [worker results](worker-results.md).
 - With `--output`, tasks still share linked directories, and a data file named by its absolute path is read as edited; see
   [the copy of the submit directory](submit-directory-copy.md).
+- Locks on the mount exclude nothing on other machines, so concurrent updates of one output can still be lost there.
+- Rollbacks that go undetected: a virtual machine reverted with its memory, and a block device reverted under a mounted file system.
+- A merge completes on what remains if the owner removes an output of its dependency while it waits.
+- From reading only: if two appenders fsync and one is killed, the other's close marks the output complete; the gateway does not check
+  that an HTTP/1.0 client is still connected; an excluded task's marker can hide another task's missing log.
+- Seen once, with the logs lost: two remote jobs with `--on-revoke continue` that failed; all brokers on standby, perhaps on a full disk.
+
+## Jobs
+
+- With `--output`, `sh -c 'cp ../cuts.txt o'` fails, and an output that begins with a local file's whole content is refused as an append.
+- One corrupt tape file can end a task job before any task has finished, and only the first such file is named.
+- Submission accepts `python missing.py` and `--memory 9TB`, and with `--after` also a mistyped dataset. A refused job's copy of its
+  directory counts against the quota. `after=job` instead of `job.id` raises a bare `TypeError`.
+- A sparse or random job that is too large for its disks is admitted and then revoked. A congested link is not probed before a launch.
 
 ## Checks
 
@@ -14,7 +28,10 @@ The [latest history on separate machines](histories-after-the-rewrites.md) was n
 - An output that was removed after the backup gets its name back if both of its sites have since lost their disks, and with them
   its tombstones. Its reads block instead of failing.
 - Replicas in layouts that the backup lacks are copied, cached files first. Without space for the outputs' copies, the search
-  stays open.
+  stays open. A failover between a cached file's copy and the deletion of its old pieces leaves both until the search ends.
+
+Less strict than in the release, because their mechanisms are gone: hot-file spreading covers only one-block files, and random page reads
+around a failed server may fetch 15 MiB instead of 8. The new test of overlapping datasets got a limit of two thirds after it measured 58%.
 
 ## Speed
 
