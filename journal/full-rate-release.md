@@ -71,6 +71,7 @@ One run each, seed 101, with half of the jobs using tasks. XCache has not run wi
 | One machine, 448eca7 | 33.9% | 16 of 26 | 25, 1, 0 | 322 s | 280 |
 | One machine, 75b3c40 | 25.0% | 14 of 26 | 23, 3, 0 | 362 s | 229 |
 | The same without tasks | 20.7% | 13 of 26 | 25, 0, 1 | the timeout, 420 s | 214 |
+| One machine, dbfb20a, seeds 1 to 3; block servers may have run out of memory | 19.2, 14.3, 19.8% | 10, 8, 12 | 13, 12 and 20 completed | the timeout, 380 s | 123, 114, 189 |
 | Separate machines, 24f0933 | 3.9% | 2 of 20 | 4, 5, 10; one refused | the timeout, 1,380 s | 10 |
 
 75b3c40 adds a plan for mounts, which gained in simulation. Here it made 16 mounts instead of 15, and the run was worse.

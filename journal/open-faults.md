@@ -35,9 +35,8 @@ around a failed server may fetch 15 MiB instead of 8. The new test of overlappin
 
 ## Speed
 
-- At full rate the drive streams about 40% of the time, limited by cache space, and mounted scans wait 10 to 14%. The simulated
-  makespan is still [twice the bound](makespan.md). One run fell from 33.9% of the
-  bound (448eca7) to 25.0% (75b3c40); the mount plan came in between. Seed 101 has been tuned on, so report on others.
+- At full rate the makespan is [twice the bound](makespan.md), and 35 to 42% of the jobs miss their rate. The median mounted scan waits 4%, so
+  little is left for faults. Disks are under 50% busy, slots over 55% empty, and 55 to 89 s pass after the last tape read.
 - The [small-file benchmark](small-file-reads.md) gives 46% of the bound, where the release gives 51% on the same machine; its makespan is longer.
 - [One cached reader](read-cost.md) gets 54% of a raw socket, sparse cached reads less than half of the release's rate, and paced reads cost 3.1 CPU-s/GB.
 - Planning slices have a p99 of 62 to 82 ms, and simulated mean turnaround rose from 1,973 to 3,806 s.
