@@ -7,6 +7,7 @@ here, and a new measurement of 8d81a88 if it alters a measured workload.
 | --- | --- | --- |
 | `development` has one cartridge | Repeated mounts took 25 to 30 s of a run meant to last a minute | No figure uses that scale |
 | `task_fraction` defaults to 0.5 | `--files-per-task` now exists | None: `--task-fraction 0` gives the measured workload |
+| `cold-job` uses tasks | The same | The release has no tasks |
 
 ## The problem
 

@@ -31,8 +31,8 @@ def list_pieces(directory, content_id, kind="pieces"):
     return list(directory.glob(f"data/**/{kind}/{content_id:016x}*"))
 
 
+@require_programs("fusermount3")
 def test_open_output_survives_changes_of_its_name(testbed, tmp_path):
-    require_programs("fusermount3")
     directory, mount_point = testbed.directory, tmp_path / "mount"
 
     def read_after_changes():
