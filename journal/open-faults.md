@@ -43,6 +43,10 @@ around a failed server may fetch 15 MiB instead of 8. The new test of overlappin
 - At the [design target](control-plane-scale.md#after-the-schedulers-rewrite) with tasks, a saturated agent makes a small job behind 5,000 others take 2.3 s. At a tenth of the size, that phase timed out in one of three runs, cause unknown.
 - 500 concurrent downloads are slower than before their memory was bounded, and each close of an output on the mount scans all of its
   writer's descriptors; see [large inputs](large-inputs.md).
+- The release and XCache were measured at full rate before [the links carried their rate](separate-machines.md#the-link-forwarder). Repeat both.
+- The scheduler has about 7,000 lines, and must have fewer than the release's 5,858. `protocol/` lacks the design's packages.
+- `find_timely_route` has no measured gain, and is to be deleted.
+- With a host down, sparse API scans read 4.0 disk bytes a byte instead of 2.9. Remote reconstruction transfers 1.8 times the bytes.
 
 ## What integration taught
 
