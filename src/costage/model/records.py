@@ -10,8 +10,8 @@ import msgspec
 from costage.model.striping.geometry import Layout
 
 PROVISIONAL_GENERATION_BASE = 1 << 62
-"""The broker numbers generations from 1. A small output is written before the broker hears of it, which saves two round
-trips; its generation is this base plus the Unix second from which the broker refuses its commit."""
+"""The broker numbers generations from 1. Earlier releases wrote small outputs before the broker heard of them; the
+generation of such a replica is this base plus the Unix second from which the broker refused its commit."""
 PROVISIONAL_LIFETIME = 60
 
 
@@ -248,6 +248,8 @@ class UploadManifest(msgspec.Struct, frozen=True):
     is_staged: bool = False
     """The output gets its name only if its task finishes."""
     version: int = 1
+    needs_label: bool = False
+    """The commit stores a label, so pieces without one are no evidence of it."""
 
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self)
@@ -281,9 +283,11 @@ class Recovery(Record, frozen=True):
 
 
 class RemovedContent(Record, frozen=True):
-    """An output that was removed during a recovery. A server that returns with its pieces must not bring it back."""
+    """A removed or replaced output, or an aborted upload. A server that still has its pieces must not bring it back."""
 
     content_id: int
+    committed_at: int = 0
+    """0 if the upload was not committed, or so long ago that no client repeats the commit."""
 
 
 class MeasuredCost(Record, frozen=True):

@@ -51,6 +51,10 @@ class ClusterStatus(msgspec.Struct, frozen=True):
     """The servers that a recovery awaits, or None if there is no recovery."""
     stale_catalog_sites: tuple[str, ...] = ()
     """The sites that may still serve replaced or removed archive files."""
+    unverified_servers: tuple[str, ...] = ()
+    """The servers that count as up, but whose present disks no agent has compared with the state."""
+    has_unexamined_outputs: bool = False
+    """Whether `under_replicated_output_count` may be too low."""
 
 
 class GetClusterStatus(BrokerRequest[ClusterStatus], frozen=True):

@@ -53,6 +53,8 @@ class ReserveUpload(ChangeRequest[UploadReservation], frozen=True):
 
     spec: UploadSpec
     excluded_sites: tuple[str, ...] = ()
+    is_renewal: bool = False
+    """The client may have written pieces, so a broker without the upload's record must not open it again."""
 
     def list_subjects(self) -> list[str]:
         return [_get_upload_subject(self.spec.upload_id)]
@@ -95,6 +97,9 @@ class CommitUpload(ChangeRequest[Output], frozen=True):
     is_complete: bool
     replicas: tuple[ReplicaLocation, ...]
     """The replicas that are sealed and fsynced."""
+    lacking_servers: tuple[str, ...] = ()
+    silent_servers: tuple[str, ...] = ()
+    """The forwarding agent sets both: the servers that lack a block of their piece now, and those that did not say."""
 
     def list_subjects(self) -> list[str]:
         return [get_output_subject(self.spec.path), _get_upload_subject(self.spec.upload_id)]
