@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
+import msgspec
 from msgspec.structs import replace
 
 from costage.broker.storage.output_reservations import OutputReservations
@@ -21,6 +22,7 @@ from costage.store.namespace import Namespace
 SILENCE_TIMEOUT = 6 * REPORT_INTERVAL
 """An agent, mover or server that has been silent for this long is unreachable."""
 _MAX_SPACE_REQUEST_COUNT = 1000
+_CHANGE_DECODER = msgspec.msgpack.Decoder(Change)
 
 Handlers = dict[type, Callable[[float, Identity, Any], Any]]
 
@@ -72,6 +74,8 @@ class BrokerContext:
     def apply(self, change: Change) -> None:
         if self.is_read_only:
             raise TypeError(f"only the handler of a ChangeRequest may apply a {type(change).__name__}")
+        # A value that followers cannot decode must fail its own request or job, not the whole delta.
+        _CHANGE_DECODER.decode(msgspec.msgpack.encode(change))
         self.state.apply(change)
         self.changes.append(change)
 

@@ -171,10 +171,14 @@ class TaskGrant(Record, frozen=True):
     job_id: int
     version: int
     """Increases with each change, from 1. The agent's reports quote it."""
-    width: int
+    width: int | bool
     """The number of tasks that may run at once; their slots and bandwidth are booked. A decrease stops no task."""
     ready_tasks: bytes
     """A bitmap of the tasks whose files are sealed and pinned. It may keep tasks that have ended."""
+
+    def __post_init__(self) -> None:
+        # Logs and backups of an earlier release may have `true` for a width of 1.
+        msgspec.structs.force_setattr(self, "width", int(self.width))
 
 
 class NoticeKind(enum.StrEnum):

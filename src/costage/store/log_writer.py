@@ -160,6 +160,7 @@ class LogWriter:
         if len(data) > MAX_DELTA_SIZE:
             # etcd would refuse every retry. This error makes the broker resign and discard the uncommitted changes.
             raise ProtocolError(f"delta {delta.sequence} has {len(data)} bytes: the limit is {MAX_DELTA_SIZE}")
+        decode_value(data, log.LogEntry)  # An undecodable delta would stop every follower, also after a restart.
         position = log.compute_position(delta, data)
         conditions = [self._fence, compare_value(log.HEAD_KEY, encode_value(self.head))]
         writes = build_large_write(log.get_delta_key(position.sequence), data)

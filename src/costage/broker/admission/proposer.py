@@ -102,7 +102,9 @@ class Proposer:
     def select_tasks(self, window: Proposal, is_kept: Booleans) -> Proposal:
         """Return `window` with only the tasks all of whose files are kept."""
         job_input = window.job_input
-        sources = window.sources * job_input.expand_tasks(job_input.find_covered_tasks(is_kept))
+        # A task outside the window, such as a finished one, must not keep the secondary files.
+        is_selected = job_input.find_covered_tasks(is_kept) & (job_input.sum_by_task(window.sources > 0) > 0)
+        sources = window.sources * job_input.expand_tasks(is_selected)
         return (
             window
             if (sources == window.sources).all()

@@ -69,7 +69,7 @@ def group_files(
     columns = [
         np.stack([each.file_ids, each.sizes, each.positions, job_codes[each.cartridge_indexes]])[:, selection]
         for each, selection in zip(inputs, selections, strict=True)
-        for job_codes in [np.array([codes.setdefault(name, len(codes)) for name in each.cartridges])]
+        for job_codes in [np.array([codes.setdefault(name, len(codes)) for name in each.cartridges], np.int64)]
     ]
     entries, job_indexes = np.hstack(columns), np.repeat(np.arange(len(requests)), list(map(len, selections)))
     _, first_entries, file_indexes = np.unique(entries[0], return_index=True, return_inverse=True)

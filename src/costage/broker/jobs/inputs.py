@@ -39,7 +39,7 @@ class JobInput:
                 self.cartridge_indexes[position] = indexes.setdefault(name, len(indexes))
             self.cartridges = list(indexes)
         self._thread_counts = split_workers(job.worker_count, job.spec.process_count or job.worker_count)
-        self._active_thread_counts = np.array(self._thread_counts)
+        self._active_thread_counts = np.array(self._thread_counts, np.int64)
         if process_indexes is not None:
             self._active_thread_counts *= np.isin(np.arange(len(self._thread_counts)), process_indexes)
         self.worker_count = 0 if job.spec.kind is JobKind.STAGE else int(self._active_thread_counts.sum())
@@ -116,7 +116,7 @@ class JobInput:
         """Return how many workers may read the selected files, which are at least one, at the same time."""
         has_secondary = bool(selection[self.primary_count :].any())
         if self.job.spec.files_per_task:
-            return max(int(np.count_nonzero(self.sum_by_task(selection))), has_secondary)
+            return max(int(np.count_nonzero(self.sum_by_task(selection))), int(has_secondary))
         if has_secondary or selection.all() or not self._has_shares:
             return self.worker_count
         return int(self._count_threads(selection).sum())
