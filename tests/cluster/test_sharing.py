@@ -61,3 +61,30 @@ def test_used_up_quota_refuses_a_job_before_any_recall(testbed, run_costage):
         assert "output quota of ada" in run_costage(f"submit /data/a {option} -- true", 1, user="ada")
     assert "2 kB of 2 kB" in run_costage("quota", user="ada")
     assert testbed.tape.read_log() == []
+
+
+@pytest.mark.parametrize(
+    ("scope", "target"),
+    [
+        ("compute.create", "/outputs/.snapshots/demo/a"),
+        ("storage.read:/outputs/demo/readable", "/outputs/demo/readable/a"),
+        ("storage.modify:/outputs/demo/scratch", "/outputs/demo/scratch/a"),
+        ("storage.read:/data", "/outputs/demo/shared/a"),
+    ],
+)
+def test_rename_grants_no_access_that_the_token_lacks(testbed, run_costage, scope, target):
+    source = "/outputs/demo/private/a"
+    for path in (source, "/outputs/demo/shared/existing"):
+        run_costage(f"put --overwrite - {path}", input="data")
+    run_costage("share /outputs/demo/shared --user bob")
+    token = testbed.issue_token(Identity("demo", ("storage.create:/", scope)))
+
+    def rename_output(path, new_path):
+        testbed.run_function("east", lambda: costage.Client(token=token).rename_output(path, new_path))
+
+    with pytest.raises(AccessDeniedError):
+        rename_output(source, target)
+    rename_output(source, f"{source}.renamed")
+    rename_output(f"{source}.renamed", source)
+    testbed.run_function("east", lambda: costage.Client().rename_output(source, target))
+    assert run_costage(f"cat {target}") == "data"

@@ -101,6 +101,12 @@ class Identity(msgspec.Struct, frozen=True):
         actions = ("storage.modify",) if modify else ("storage.create", "storage.modify")
         self._raise_denial(self._find_denial(actions, path, is_file=True), path)
 
+    def require_rename(self, path: str, new_path: str) -> None:
+        """Check that `new_path` gives the caller no right to the content that `path` does not."""
+        for action in ("storage.read", "storage.modify"):
+            if self._find_denial((action,), new_path) is None:
+                self._raise_denial(self._find_denial((action,), path), path)
+
     def require_jobs(self, action: Literal["create", "read", "modify", "cancel"], owner: str | None = None) -> None:
         """Check the scope `compute.<action>`, and that the job's `owner`, if given, is the caller."""
         if self.is_privileged:

@@ -15,7 +15,7 @@ from costage.model.errors import (
     VersionConflictError,
 )
 from costage.model.identity import Identity
-from costage.model.paths import EARLIER_ATTEMPTS_NAME, OUTPUT_ROOT, normalize_path, parse_job_output_path
+from costage.model.paths import EARLIER_ATTEMPTS_NAME, OUTPUT_ROOT, is_within, normalize_path, parse_job_output_path
 from costage.model.records import Dataset, Output
 from costage.model.tasks import count_tasks, encode_task_set, unite_task_sets
 from costage.protocol.user_api import (
@@ -145,12 +145,20 @@ class OutputNames:
         new_path = normalize_path(request.new_path)
         if new_path == output.path:
             return
+        identity.require_rename(output.path, new_path)
+        # Like a share, a move into a shared directory needs the right to read the content.
+        if not identity.can_read(output.path) and self._list_grantees(new_path) - self._list_grantees(output.path):
+            identity.require_read(output.path)
         self.check_task_overwrite(identity, request.task_index, output)
         if replaced := self.check_name(identity, new_path, request.overwrite):
             task_index = output.task_index if request.task_index is None else request.task_index
             self.check_task_overwrite(identity, task_index, replaced)
             self.retire_output(now, identity, replaced)
         self._move_output(now, output, new_path)
+
+    def _list_grantees(self, path: str) -> set[str]:
+        records = self._context.state.shared_paths.items()
+        return {grantee for grantee, record in records if any(is_within(path, each) for each in record.paths)}
 
     def _register_dataset(self, now: float, identity: Identity, request: RegisterDataset) -> None:
         datasets = self._context.state.datasets
