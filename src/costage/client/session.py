@@ -130,7 +130,8 @@ class Session:
         Retries for `timeout` seconds, and then raises UnavailableError with each agent's failure.
         """
         deadline = time.monotonic() + timeout
-        attempt_timeout = BROKER_ATTEMPT_TIMEOUT if isinstance(request, BrokerRequest) else LOOKUP_ATTEMPT_TIMEOUT
+        needs_broker = isinstance(request, BrokerRequest | ConditionalRequest)
+        attempt_timeout = BROKER_ATTEMPT_TIMEOUT if needs_broker else LOOKUP_ATTEMPT_TIMEOUT
         failures: dict[str, str] = {}
         for round_number in itertools.count(1):
             for address in self._rank_agents(site):

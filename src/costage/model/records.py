@@ -190,6 +190,14 @@ class UploadState(enum.StrEnum):
     ABORTED = "aborted"
 
 
+class OpenWriters(msgspec.Struct, frozen=True):
+    """Why a version is incomplete. An append completes it only once all of these writers have closed it."""
+
+    ids: tuple[int, ...]
+    accepts_appends: bool = False
+    """The version holds a finished write, and is incomplete only because appenders have the output open."""
+
+
 class Output(Record, frozen=True):
     """The name of a saved output."""
 
@@ -209,6 +217,8 @@ class Output(Record, frozen=True):
     renamed_at: float = 0.0
     has_several_writers: bool = False
     """Task `task_index` has appended to another task's version, or updated it."""
+    open_writers: OpenWriters | None = None
+    """None if the output is complete, or if its unfinished writers are unknown."""
 
     @property
     def named_at(self) -> float:

@@ -4,7 +4,7 @@ import msgspec
 
 from costage.model.errors import ConflictError
 from costage.model.paths import is_within, normalize_path
-from costage.model.records import Capability, ClusterMap, Dataset, FileLocation
+from costage.model.records import Capability, ClusterMap, Dataset, FileLocation, OpenWriters
 from costage.protocol.batches import check_batch_length
 from costage.protocol.rpc_base import BrokerRequest, ChangeRequest, Request
 
@@ -53,6 +53,7 @@ class Entry(msgspec.Struct, frozen=True):
     partial_result: PartialResult | None = None
     failure_margin: int | None = None
     """How many more disk failures the disk copies survive; -1 if they lack a block. None in listings."""
+    open_writers: OpenWriters | None = None
 
 
 class StatPath(Request[Entry], frozen=True):

@@ -70,6 +70,7 @@ class OutputSpool:
     def _record_change(self) -> None:
         if not (self.is_unfinished or self.is_unlinked):
             mark_output(self._uploader.path, self._uploader.marker_index)
+        self._uploader.record_change()
         self.is_unfinished = self._has_unsaved_changes = True
 
     def replace_content(self) -> None:

@@ -84,6 +84,7 @@ class OutputFile(io.BufferedIOBase):
         if not self._is_marked and not self.closed:
             self._is_marked = True
             mark_output(self.name, self._uploader.marker_index)
+        self._uploader.record_change()
         try:
             return operation(argument)
         except OSError:

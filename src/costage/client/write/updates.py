@@ -71,6 +71,11 @@ class UpdateUploader(Uploader):
                     shutil.copyfileobj(source, target, BLOCK_SIZE)
                     return source.content_id, source.is_complete
 
+    def _resolve_earlier_commit(self) -> None:
+        # The save that follows meets the same conflict, and merges an append.
+        with contextlib.suppress(VersionConflictError):
+            self._resolve_commit()
+
     def _save_content(self, descriptor: int, is_complete: bool) -> Output:
         if self._has_diverged and not self.is_append_only:
             raise VersionConflictError(f"{self.path}: another writer has changed the output, so only appends are saved")

@@ -3,7 +3,6 @@
 import concurrent.futures
 import contextlib
 import contextvars
-import itertools
 import logging
 import math
 import os
@@ -20,10 +19,13 @@ from costage.client.session import LOOKUP_ATTEMPT_TIMEOUT, Session, current_call
 from costage.client.worker_share import get_task_index, get_worker_id
 from costage.model.checksums import Hasher
 from costage.model.errors import (
+    AccessDeniedError,
+    AuthenticationError,
     ConflictError,
     CostageError,
     CostageTimeoutError,
     OutcomeUnknownError,
+    ProtocolError,
     UnavailableError,
     UploadExpiredError,
 )
@@ -35,7 +37,6 @@ from costage.protocol.conditions import Condition
 from costage.protocol.rpc_base import ReplyT, Request
 from costage.protocol.unfinished_outputs import unmark_output
 from costage.protocol.upload_api import (
-    MAX_PROVISIONAL_UPLOAD_SIZE,
     AbortUpload,
     CheckOutputName,
     CommitUpload,
@@ -43,7 +44,6 @@ from costage.protocol.upload_api import (
     ReserveUpload,
     UploadSpec,
     UploadTicket,
-    WriteSmallOutput,
 )
 from costage.transfer.pool import ConnectionPool
 from costage.transfer.write.transport import open_threaded_transport
@@ -53,6 +53,8 @@ _NOTICE_DELAY = 10.0
 _RENEWAL_INTERVAL = 60.0
 _RETRY_DELAY = 0.2
 _MAX_RETAINED_TAGS_COUNT = 4096
+_INCONCLUSIVE_ERRORS = CostageTimeoutError, OutcomeUnknownError, AuthenticationError, AccessDeniedError, ProtocolError
+"""They do not tell whether an earlier copy of a commit took effect."""
 
 _logger = logging.getLogger(__name__)
 _pools: dict[Hashable, tuple[ConnectionPool, StragglerSet]] = {}
@@ -124,6 +126,14 @@ class Uploader:
         self._has_warned = False
         self._pending_commit: CommitUpload | None = None
         """A commit whose result is unknown. It is resolved first, so that it cannot overtake a later version."""
+        self._requested_completeness: bool | None = None
+        """`is_complete` of the latest `save_file`, or None if the local file has changed since."""
+        self._committed_output: Output | None = None
+        """The result of that call's commit."""
+
+    def record_change(self) -> None:
+        """Declare that the local file has changed. Otherwise a repeated `save_file` is the same request."""
+        self._requested_completeness = None
 
     def prepare_upload(self) -> None:
         """Raise now if the name is taken or forbidden. An outage is left for `save_file` to wait out."""
@@ -133,12 +143,18 @@ class Uploader:
 
     def save_file(self, descriptor: int, *, is_complete: bool = True) -> Output:
         self._started_at = time.monotonic()
-        self._resolve_commit()
+        self._resolve_earlier_commit()
+        if self._committed_output and self._requested_completeness == is_complete:
+            return self._committed_output
+        self._requested_completeness, self._committed_output = is_complete, None
         return self._save_content(descriptor, is_complete)
+
+    def _resolve_earlier_commit(self) -> None:
+        self._resolve_commit()
 
     def _save_content(self, descriptor: int, is_complete: bool) -> Output:
         source = _Source(descriptor, self.path)
-        for attempt in itertools.count():
+        while True:
             spec = UploadSpec(secrets.token_hex(16), self.path, source.size, self._overwrite, self._session.site)
             spec = replace(
                 spec,
@@ -147,13 +163,7 @@ class Uploader:
                 expected_content_id=self.expected_content_id,
             )
             try:
-                if attempt == 0 and source.size <= MAX_PROVISIONAL_UPLOAD_SIZE:
-                    data = b"".join(map(source.read_data, range(count_blocks(source.size))))
-                    replicas = self._send_request(WriteSmallOutput(spec, source.checksum, is_complete, data))
-                else:
-                    replicas = self._write_replicas(
-                        OpenUpload(ReserveUpload(spec), source.checksum, is_complete), source
-                    )
+                replicas = self._write_replicas(OpenUpload(ReserveUpload(spec), source.checksum, is_complete), source)
                 self._pending_commit = CommitUpload(spec, source.checksum, is_complete, replicas)
                 if output := self._resolve_commit():
                     self._report_progress(source.size)
@@ -165,24 +175,17 @@ class Uploader:
                     # An empty context has no caller check: the abort is also for a caller that has gone.
                     contextvars.Context().run(self._session.call, AbortUpload(spec.upload_id), timeout=0.5)
                 raise
-        raise AssertionError("unreachable")
 
     def _resolve_commit(self) -> Output | None:
         if self._pending_commit is None:
             return None
         output = None
         try:
-            output = self._send_request(self._pending_commit)
+            output = self._send_commit(self._pending_commit)
             self._record_commit(output)
-        except OutcomeUnknownError:
-            # A repeated append could add its bytes twice. The upload id makes any other repeated commit harmless.
-            if self.expected_content_id is not None:
-                raise
-            self._pending_commit = replace(self._pending_commit, condition=Condition())
-            return self._resolve_commit()
         except UploadExpiredError as error:
             self._check_deadline(error)
-        except CostageTimeoutError:
+        except _INCONCLUSIVE_ERRORS:
             raise
         except CostageError:
             self._pending_commit = None
@@ -190,7 +193,17 @@ class Uploader:
         self._pending_commit = None
         return output
 
+    def _send_commit(self, commit: CommitUpload) -> Output:
+        try:
+            return self._send_request(commit)
+        except OutcomeUnknownError:
+            # The upload id keeps a new request from committing twice. Its refusal may follow a successful commit.
+            with contextlib.suppress(CostageError):
+                return self._send_request(replace(commit, condition=Condition()))
+            raise
+
     def _record_commit(self, output: Output) -> None:
+        self._committed_output = output
         if output.is_complete:
             unmark_output(output.path, self.marker_index)
         self._overwrite = True
@@ -231,7 +244,8 @@ class Uploader:
 
     def _open_upload(self, request: OpenUpload, failed_sites: set[str]) -> UploadTicket:
         if failed_sites:
-            moved = replace(request, reservation=ReserveUpload(request.reservation.spec, tuple(sorted(failed_sites))))
+            reservation = replace(request.reservation, excluded_sites=tuple(sorted(failed_sites)))
+            moved = replace(request, reservation=reservation)
             with contextlib.suppress(UnavailableError):
                 return self._session.call(moved, timeout=min(LOOKUP_ATTEMPT_TIMEOUT, self._get_remaining_time()))
             # No other site can take the output, so the failed ones get another try.
@@ -245,6 +259,7 @@ class Uploader:
         try:
             while True:
                 ticket = self._open_upload(request, failed_sites)
+                request = replace(request, reservation=replace(request.reservation, is_renewal=True))
                 replicas = ticket.location.replicas
                 get_io_loop().call_soon_threadsafe(self._get_pool, ticket)
                 for replica in writes.keys() - replicas:
