@@ -17,7 +17,14 @@ import msgspec
 
 from costage.client.worker_share import get_task_index, get_worker_id
 from costage.model.config import load_config
-from costage.model.errors import AuthenticationError, SupersededError, TaskOverwriteError, UnavailableError, UsageError
+from costage.model.errors import (
+    AuthenticationError,
+    CostageError,
+    SupersededError,
+    TaskOverwriteError,
+    UnavailableError,
+    UsageError,
+)
 from costage.protocol.incidents import record_incident
 from costage.protocol.rpc_base import BrokerRequest, ChangeRequest, ConditionalRequest, GetRevision, ReplyT, Request
 from costage.protocol.rpc_sync import RpcClient, TransportError, get_boot_time
@@ -144,7 +151,7 @@ class Session:
                         address, request, min(attempt_timeout * round_number, remaining_time)
                     )
                 except TaskOverwriteError as error:
-                    self._fail_task(str(error))
+                    self.fail_task(str(error))
                     raise
                 except UnavailableError as error:
                     failures.setdefault(address, str(error))
@@ -153,12 +160,14 @@ class Session:
             time.sleep(max(0.0, min(0.1 * round_number, 1.0, deadline - time.monotonic())))
         raise AssertionError("unreachable")
 
-    def _fail_task(self, message: str) -> None:
+    def fail_task(self, message: str) -> None:
         """ROOT continues after a failed `unlink`, and `curl` exits with 0 after an error status."""
         from costage.protocol.worker_api import ReportReadFailure  # Deferred: it would slow every command's start.
 
-        if not record_incident("output_failed", message, self.get_task_index()):
-            self.call(ReportReadFailure(self.get_task_index(), message))
+        if not record_incident("output_failed", message, self.get_task_index()) and self.job_id is not None:
+            # The report fails once the attempt has ended or its site is lost, and then no task finishes any more.
+            with contextlib.suppress(CostageError):
+                self.call(ReportReadFailure(self.get_task_index(), message), timeout=self.config.server_lost_timeout)
 
     def _call_conditionally(self, address: str, request: Request[ReplyT], timeout: float) -> ReplyT:
         """Quote the latest revision in a request that has a condition, and again whenever that is superseded."""

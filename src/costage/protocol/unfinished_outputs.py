@@ -4,10 +4,13 @@ A marker exists from the first write, because a writer that is killed can report
 """
 
 import contextlib
+import errno
 import hashlib
 import os
+from collections.abc import Iterator
 from pathlib import Path
 
+from costage.model.errors import PathExistsError
 from costage.protocol.incidents import INCIDENT_FILE_VARIABLE
 
 _DIRECTORY_NAME = "unfinished_outputs"
@@ -20,10 +23,28 @@ def _get_marker_path(path: str, task_index: int | None) -> Path:
 
 
 def mark_output(path: str, task_index: int | None) -> None:
-    with contextlib.suppress(KeyError, OSError):
+    if INCIDENT_FILE_VARIABLE not in os.environ:
+        return
+    try:
         marker_path = _get_marker_path(path, task_index)
         marker_path.parent.mkdir(exist_ok=True)
         marker_path.write_text(path, encoding="utf-8")
+    except OSError as error:
+        # A container may inherit the variable without write access to the job directory.
+        if error.errno not in (errno.ENOENT, errno.EACCES, errno.EROFS):
+            raise
+
+
+@contextlib.contextmanager
+def mark_until_saved(path: str, task_index: int | None) -> Iterator[None]:
+    """Leave a marker unless the block saves `path`, or another writer wins its exclusive creation."""
+    mark_output(path, task_index)
+    try:
+        yield
+    except PathExistsError:
+        unmark_output(path, task_index)
+        raise
+    unmark_output(path, task_index)
 
 
 def unmark_output(path: str, task_index: int | None) -> None:

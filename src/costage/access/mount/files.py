@@ -145,7 +145,8 @@ class OpenFiles:
         require_output_path(node.path)
         with node.lock:
             if (spool := node.spool) is None:
-                spool = OutputSpool(self._session, node.path, not flags & os.O_EXCL, node.record_save)
+                may_only_read = flags & (os.O_ACCMODE | os.O_CREAT | os.O_TRUNC | os.O_APPEND) == os.O_RDWR
+                spool = OutputSpool(self._session, node.path, not flags & os.O_EXCL, node.record_save, may_only_read)
                 is_placeholder = node.entry.checksum and not node.entry.size
                 # The kernel passes O_CREAT only if its lookup found no file.
                 if flags & os.O_CREAT and not node.entry.checksum:

@@ -23,7 +23,14 @@ from costage.protocol.user_api import ABSENT_CONTENT_ID
 class OutputSpool:
     """Shared by all descriptors that one task has for the output. Thread-safe."""
 
-    def __init__(self, session: Session, path: str, overwrite: bool, on_save: Callable[[Output], None]) -> None:
+    def __init__(
+        self,
+        session: Session,
+        path: str,
+        overwrite: bool,
+        on_save: Callable[[Output], None],
+        may_only_read: bool = False,
+    ) -> None:
         self.writers = Writers()
         self.is_unfinished = False
         """The content has changed, and the last writer has not closed the file yet."""
@@ -38,7 +45,7 @@ class OutputSpool:
         self._may_overwrite = overwrite
         self._on_save = on_save
         self._uploader = UpdateUploader(session, path, overwrite=overwrite)
-        self._uploader.prepare_upload()
+        self._uploader.prepare_upload(may_only_read=may_only_read)
         self._file = tempfile.TemporaryFile(prefix="costage-")  # noqa: SIM115
         self._lock = threading.Lock()
         self._has_unsaved_changes = False
@@ -87,7 +94,7 @@ class OutputSpool:
         return os.fstat(self._file.fileno()).st_size
 
     def read_data(self, offset: int, length: int) -> bytes:
-        self._was_read = True
+        self._was_read = self._uploader.was_read = True
         return os.pread(self._file.fileno(), length, offset)
 
     def write_data(self, offset: int, data: memoryview, flags: int) -> None:
@@ -98,6 +105,7 @@ class OutputSpool:
             self._uploader.is_append_only &= is_append and not is_update
             # The kernel's offset may count bytes that another writer appended.
             offset = self.get_size() if is_append else offset
+            self._uploader.record_write(offset, len(data))
             while data:
                 length = os.pwrite(self._file.fileno(), data, offset)
                 offset, data = offset + length, data[length:]
@@ -107,6 +115,7 @@ class OutputSpool:
             # The kernel answers a read of an empty file itself.
             if self.get_size() and not (size or self._was_read):
                 self._uploader.set_base(None)  # The new content does not derive from the saved version.
+            self._uploader.record_truncation(size)
             self._uploader.is_append_only = False
             os.ftruncate(self._file.fileno(), size)
 

@@ -20,7 +20,7 @@ from costage.client.write.upload import Uploader
 from costage.model.errors import PathExistsError, PathNotFoundError, UsageError
 from costage.model.paths import normalize_path
 from costage.model.records import Output
-from costage.protocol.unfinished_outputs import mark_output, unmark_output
+from costage.protocol.unfinished_outputs import mark_output, mark_until_saved, unmark_output
 from costage.protocol.user_api import ABSENT_CONTENT_ID
 
 OUTPUT_MODES = ("wb", "w+b", "wb+", "xb", "x+b", "xb+", "ab", "a+b", "ab+", "r+b", "rb+")
@@ -63,9 +63,11 @@ class OutputFile(io.BufferedIOBase):
         return True
 
     def read(self, size: int | None = -1) -> bytes:
+        self._uploader.was_read = True
         return self._spool.read(size)
 
     def read1(self, size: int = -1) -> bytes:
+        self._uploader.was_read = True
         return self._spool.read1(size)
 
     def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
@@ -74,11 +76,15 @@ class OutputFile(io.BufferedIOBase):
     def write(self, data: Any) -> int:
         if "a" in self.mode:
             self._modify_spool(lambda offset: self.seek(offset, os.SEEK_END), 0)
-        return self._modify_spool(self._spool.write, data)
+        length = self._modify_spool(self._spool.write, data)
+        self._uploader.record_write(self._spool.tell() - length, length)
+        return length
 
     def truncate(self, size: int | None = None) -> int:
         self._uploader.is_append_only = False
-        return self._modify_spool(self._spool.truncate, size)
+        size = self._modify_spool(self._spool.truncate, size)
+        self._uploader.record_truncation(size)
+        return size
 
     def _modify_spool(self, operation: Callable[[Any], int], argument: Any) -> int:
         if not self._is_marked and not self.closed:
@@ -196,7 +202,7 @@ def upload_file(
         on_progress=on_progress,
         is_staged=is_staged,
     )
-    with open(local_path, "rb") as source:
+    with open(local_path, "rb") as source, mark_until_saved(uploader.path, uploader.marker_index):
         status = os.fstat(source.fileno())
         is_complete = not status.st_mode & stat.S_ISVTX
         # A pipe has no size, and a file in /proc reports 0.

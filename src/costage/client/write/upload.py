@@ -9,7 +9,7 @@ import os
 import secrets
 import time
 import weakref
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Hashable, Iterator
 
 from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
@@ -26,6 +26,8 @@ from costage.model.errors import (
     CostageTimeoutError,
     OutcomeUnknownError,
     ProtocolError,
+    QuotaExceededError,
+    ReservationRevokedError,
     UnavailableError,
     UploadExpiredError,
 )
@@ -135,19 +137,34 @@ class Uploader:
         """Declare that the local file has changed. Otherwise a repeated `save_file` is the same request."""
         self._requested_completeness = None
 
-    def prepare_upload(self) -> None:
-        """Raise now if the name is taken or forbidden. An outage is left for `save_file` to wait out."""
+    @contextlib.contextmanager
+    def _record_refusal(self) -> Iterator[None]:
+        """Fail the caller's task if a quota or its token refuses the output, since programs ignore such errors."""
+        try:
+            yield
+        except (AccessDeniedError, AuthenticationError, QuotaExceededError, ReservationRevokedError) as error:
+            if not self._is_staged:  # The supervisor fails the task itself.
+                self._session.fail_task(str(error))
+            raise
+
+    def prepare_upload(self, *, may_only_read: bool = False) -> None:
+        """Raise now if the name is taken or forbidden. An outage is left for `save_file` to wait out.
+
+        With `may_only_read`, a refusal fails no task: Fortran opens each input with O_RDWR, and then with O_RDONLY.
+        """
         request = CheckOutputName(self.path, self._overwrite, allows_stale_success=True)
-        with contextlib.suppress(UnavailableError):
+        recorder = contextlib.nullcontext() if may_only_read else self._record_refusal()
+        with contextlib.suppress(UnavailableError), recorder:
             self._session.call(request, timeout=LOOKUP_ATTEMPT_TIMEOUT)
 
     def save_file(self, descriptor: int, *, is_complete: bool = True) -> Output:
         self._started_at = time.monotonic()
-        self._resolve_earlier_commit()
-        if self._committed_output and self._requested_completeness == is_complete:
-            return self._committed_output
-        self._requested_completeness, self._committed_output = is_complete, None
-        return self._save_content(descriptor, is_complete)
+        with self._record_refusal():
+            self._resolve_earlier_commit()
+            if self._committed_output and self._requested_completeness == is_complete:
+                return self._committed_output
+            self._requested_completeness, self._committed_output = is_complete, None
+            return self._save_content(descriptor, is_complete)
 
     def _resolve_earlier_commit(self) -> None:
         self._resolve_commit()
