@@ -111,6 +111,7 @@ class BrokerCore:
             SetMaintenance: self._maintenance.set_maintenance,
             SetUserPolicy: self._set_user_policy,
         }
+        self.scheduler.release_removed_sites(now)
 
     def receive_request(self, now: float, identity: Identity, request: BrokerRequest[ReplyT]) -> ReplyT:
         """Handle a request from the network, which may be a late or a repeated copy."""

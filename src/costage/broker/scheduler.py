@@ -32,6 +32,7 @@ from costage.broker.context import SILENCE_TIMEOUT, Handlers
 from costage.broker.indexes import StateIndexes
 from costage.broker.jobs.bookings import Booking, BookingTable
 from costage.broker.jobs.inputs import JobInput
+from costage.broker.jobs.isolation import isolate_job, release_removed_sites
 from costage.broker.jobs.lifecycle import JobLifecycle
 from costage.broker.jobs.reasons import Assessment, Reason, WaitCause
 from costage.broker.jobs.requests import LONG_QUEUE_JOB_COUNT, JobRequests
@@ -95,10 +96,16 @@ class Scheduler:
         """Whether work waits for the next tick."""
         return self._active is not None or self.stager.is_busy or self._next_staging_time == math.inf
 
+    def release_removed_sites(self, now: float) -> None:
+        release_removed_sites(self._context, self._lifecycle, now)
+
+    def _load_plans(self, now: float) -> None:
+        self._table.load_plans(partial(isolate_job, self._context, self._lifecycle, now))
+
     def _call_handler(
         self, handler: Callable[[float, Identity, Any], Any], now: float, identity: Identity, request: Any
     ) -> Any:
-        self._table.load_plans()
+        self._load_plans(now)
         return handler(now, identity, request)
 
     def _observe_change(self, old: Change | None, new: Change | None) -> None:
@@ -125,7 +132,7 @@ class Scheduler:
         self._forecast.handle_agent_report(now, report)
         # The catalog may be loading. The agent repeats its job reports, and its heartbeats must still count.
         with contextlib.suppress(UnavailableError):
-            self._table.load_plans()
+            self._load_plans(now)
             for job_report in report.jobs:
                 booking = self._table.bookings.get(job_report.job_id)
                 if booking and (booking.plan.site, booking.plan.attempt) == (report.site, job_report.attempt):
@@ -136,7 +143,7 @@ class Scheduler:
 
     def abandon_inputs(self, now: float, job_reasons: dict[int, str], file_ids: set[int]) -> None:
         """Fail jobs, and create no further replicas of `file_ids`."""
-        self._table.load_plans()
+        self._load_plans(now)
         for job_id, text in job_reasons.items():
             self._lifecycle.end_job(now, job_id, JobState.FAILED, Reason("input_removed", text))
         for file_id in sorted(file_ids.intersection(self.index.pending.nonzero()[0].tolist())):
@@ -198,7 +205,7 @@ class Scheduler:
     def handle_tick(self, now: float) -> None:
         # Every step is level-triggered, so the next tick repeats one that a loading catalog interrupts.
         with contextlib.suppress(UnavailableError):
-            self._table.load_plans()
+            self._load_plans(now)
             self._release_pins()
             self._requests.dependencies.handle_tick(now)
             if now >= self._next_staging_time or (not self._active and self._next_staging_time < math.inf):
@@ -228,6 +235,7 @@ class Scheduler:
         self._round_start_time, self._next_round_time = now, now + PLANNING_INTERVAL
         self._next_search_time = min(self._next_search_time, now + PLANNING_INTERVAL / 2)
         self._dispatcher.expire_records(now)
+        self._feasibility.record_silent_sites(now)
         self._tape.measure_progress(now)
         self._quotas.remove_expired_charges(now)
         self.best_effort.redirect_recalls(now)

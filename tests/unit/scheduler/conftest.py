@@ -4,6 +4,7 @@ import itertools
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
 from benchmarks.goodput.workload import File
 from benchmarks.simulation.cluster_model import ClusterModel, build_model_config
@@ -53,6 +54,20 @@ class CheckedModel(ClusterModel):
     def stop_servers(self, site):
         self.sites[site].stopped_servers = {server.name for server in self.config.servers if server.site == site}
 
+    def remove_site(self, name):
+        """Stop the site, and restart the broker with a configuration that lacks it."""
+        config = self.config
+        self.config = replace(
+            config,
+            sites=tuple(site for site in config.sites if site.name != name),
+            agents=tuple(agent for agent in config.agents if agent.site != name),
+            servers=tuple(server for server in config.servers if server.site != name),
+            links=tuple(link for link in config.links if name not in link.sites),
+        )
+        self.sites["archive"].stopped_servers |= {server.name for server in config.servers if server.site == name}
+        self.unreachable.add(self.sites.pop(name).name)
+        self.restart_broker()
+
     def assert_space_is_within_capacity(self):
         sizes = Counter()
         for replica in self.state.files.iterate_replicas():
@@ -61,7 +76,7 @@ class CheckedModel(ClusterModel):
 
 
 @pytest.fixture
-def create_model():
+def create_model(caplog):
     """Return a factory. `file_counts` gives the number of 50 MB files of each `/data/NAME`, on its own cartridge.
 
     `cartridges` maps a name to another cartridge.
@@ -86,5 +101,6 @@ def create_model():
         return models[-1]
 
     yield create
+    assert not [record.exc_info for record in caplog.get_records("call") if record.exc_info]
     for model in models:
         model.assert_space_is_within_capacity()

@@ -1,5 +1,6 @@
 """Commits decisions: books all of a job's resources in one delta, and keeps the round's timeline in step."""
 
+import contextlib
 import math
 from dataclasses import dataclass
 
@@ -8,6 +9,7 @@ from msgspec.structs import replace
 from costage.broker.admission.calendars import Demand, Resource
 from costage.broker.admission.costs import CostModel
 from costage.broker.admission.decisions import Action, Decision
+from costage.broker.admission.overruns import compute_overrun_time
 from costage.broker.admission.proposer import Staging
 from costage.broker.admission.space import SpacePlanner
 from costage.broker.admission.timeline import Timeline, get_start_duration, get_task_time_limit
@@ -18,6 +20,7 @@ from costage.broker.jobs.lifecycle import JobLifecycle
 from costage.broker.jobs.reasons import WaitCause
 from costage.broker.tape.quotas import RecallQuotas
 from costage.model.config import ClusterConfig
+from costage.model.errors import UnavailableError
 from costage.model.jobs import Job, JobPlan, Notice, NoticeKind
 from costage.model.units import format_rate
 
@@ -75,7 +78,7 @@ class Booker:
         )
         start, stop_end = booking.started_at + booking.excused_time, now + get_stop_time(self.context.config)
         if job.spec.files_per_task:
-            is_overrun = self.context.started_at < booking.started_at and now > start + job.time_limit
+            is_overrun = now > compute_overrun_time(self.context, booking, booking.started_at)
             start, duration = now, duration * task_round_count * (not is_overrun)
             runtime *= duration / job.time_limit
         end = now if self.lifecycle.is_stopping(booking) else start + duration
@@ -116,7 +119,9 @@ class Booker:
         table.commit_plan(booking, replace(plan, link_factor=self._choose_link_factor(booking.job, plan)))
         if self.space.find_stalled_files(proposal).any() and not self.lifecycle.is_stopping(booking):
             is_cold = index.find_cold_files(job_input.file_ids)
-            self.space.request_replicas(self.timeline.now, proposal, staging.allowance)
+            # A loading catalog must not interrupt a launch. The next round repeats the request.
+            with contextlib.suppress(UnavailableError):
+                self.space.request_replicas(self.timeline.now, proposal, staging.allowance)
             size = int(job_input.sizes[is_cold & ~index.find_cold_files(job_input.file_ids)].sum())
             self.quotas.charge_recall(self.timeline.now, proposal.job.user, size)
 

@@ -14,7 +14,7 @@ from costage.broker.context import BrokerContext
 from costage.broker.jobs.bookings import Proposal, build_proposal
 from costage.broker.jobs.inputs import JobInput
 from costage.broker.jobs.reasons import WaitCause, WaitReason
-from costage.model.jobs import ANY_SITE, JobKind
+from costage.model.jobs import ANY_SITE, Job, JobKind
 from costage.model.records import ServerState
 from costage.model.striping.geometry import get_stored_size
 from costage.model.units import format_rate, format_size
@@ -43,6 +43,14 @@ class FeasibilityCheck:
         self._placer = Placer(context.config, index, space.cache)
         self._results: WeakKeyDictionary[JobInput, tuple[int, dict[str, SiteMasks]]] = WeakKeyDictionary()
         """The version of the forecast, and the sources by site."""
+        self._silence_times = {agent.site: context.started_at for agent in context.config.agents}
+        """By site whose agent was recently silent, when it last was. Acknowledged jobs wait for its lost servers."""
+
+    def record_silent_sites(self, now: float) -> None:
+        context, config = self._context, self._context.config
+        self._silence_times = {
+            site: time for site, time in self._silence_times.items() if now < time + config.server_lost_timeout
+        } | {agent.site: now for agent in config.agents if not context.is_site_reachable(now, agent.site)}
 
     def list_sites(self, requested_site: str) -> list[str]:
         return [agent.site for agent in self._context.config.agents] if requested_site == ANY_SITE else [requested_site]
@@ -60,7 +68,7 @@ class FeasibilityCheck:
         if self._find_sources(job_input):
             return None
         reason = self.explain_infeasibility(job_input)
-        return reason if reason.code is WaitCause.SLOTS or not self.find_outage() else None
+        return reason if reason.code is WaitCause.SLOTS or not self.find_outage(job_input.job) else None
 
     def find_closure(self, job_input: JobInput) -> WaitReason | None:
         """Return why an accepted job waits if an operator has since set the `slots` of its sites to 0."""
@@ -121,7 +129,7 @@ class FeasibilityCheck:
         slot_count = _count_required_workers(job_input) * job_input.job.slots_per_worker
         return not needs_slots or slot_count <= self._context.config.get_site(site).slots
 
-    def find_outage(self) -> str:
+    def find_outage(self, job: Job) -> str:
         """Return why the present capacity may be temporary, so that it justifies no refusal; else the empty string."""
         context = self._context
         placed_names = {
@@ -130,12 +138,13 @@ class FeasibilityCheck:
             for layout in context.servers.list_active_layouts(site)
             for name in layout.servers
         }
+        is_waiting = (status := context.state.job_statuses.get(job.job_id)) and not status.state.is_final
         for server in context.state.servers.values():
-            if (
-                server.state not in (ServerState.LOST, ServerState.FAILED)
-                and not server.is_draining
-                and server.name not in placed_names
-            ):
+            if server.state in (ServerState.LOST, ServerState.FAILED):
+                is_awaited = is_waiting and server.site in self._silence_times
+            else:
+                is_awaited = server.name not in placed_names
+            if is_awaited and not server.is_draining:
                 return f"{server.name} takes no data at present"
         return ""
 

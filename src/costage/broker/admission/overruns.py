@@ -21,6 +21,16 @@ _SAVE_WAIT_INTERVAL = 2.0
 """A save that still waits is recorded again within this time."""
 
 
+def compute_overrun_time(context: BrokerContext, booking: Booking, started_at: float) -> float:
+    job, takeover_time = booking.job, context.started_at
+    deadline = started_at + job.time_limit
+    if started_at < takeover_time:
+        # The earlier leader knew for how long a task job was below its width.
+        allowance = job.time_limit if job.spec.files_per_task else min(job.time_limit, TAKEOVER_ALLOWANCE)
+        deadline = max(deadline, takeover_time + allowance)
+    return deadline + LAUNCH_ALLOWANCE + booking.excused_time
+
+
 class OverrunRevoker:
     def __init__(self, context: BrokerContext, lifecycle: JobLifecycle) -> None:
         self._context, self._lifecycle, self._bookings = context, lifecycle, lifecycle.table.bookings
@@ -49,15 +59,6 @@ class OverrunRevoker:
         for job_id in context.save_wait_times.keys() - self._bookings.keys():
             del context.save_wait_times[job_id]
 
-    def _compute_deadline(self, booking: Booking, started_at: float) -> float:
-        job, takeover_time = booking.job, self._context.started_at
-        deadline = started_at + job.time_limit
-        if started_at < takeover_time:
-            # The earlier leader knew for how long a task job was below its width.
-            allowance = job.time_limit if job.spec.files_per_task else min(job.time_limit, TAKEOVER_ALLOWANCE)
-            deadline = max(deadline, takeover_time + allowance)
-        return deadline + LAUNCH_ALLOWANCE + booking.excused_time
-
     def _list_ending_jobs(self, now: float) -> tuple[list[Booking], list[Booking]]:
         """Return the jobs that are stopping, and the others that are past their time limits."""
         stopping, overruns = [], []
@@ -65,7 +66,7 @@ class OverrunRevoker:
             if booking.started_at is not None:
                 if self._lifecycle.is_stopping(booking):
                     stopping.append(booking)
-                elif now > self._compute_deadline(booking, booking.started_at):
+                elif now > compute_overrun_time(self._context, booking, booking.started_at):
                     overruns.append(booking)
         return stopping, overruns
 

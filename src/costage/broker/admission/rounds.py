@@ -5,6 +5,7 @@ import itertools
 import math
 from collections import Counter, defaultdict
 from collections.abc import Generator, Iterator
+from contextlib import AbstractContextManager
 
 from costage.broker.admission.booker import Booker, get_stop_time
 from costage.broker.admission.decisions import Action, Decider, Decision
@@ -16,7 +17,8 @@ from costage.broker.cache.replica_index import Booleans
 from costage.broker.context import SILENCE_TIMEOUT
 from costage.broker.jobs.bookings import Booking, Proposal, SourceUse
 from costage.broker.jobs.inputs import JobInput
-from costage.broker.jobs.reasons import Assessment, Reason, WaitCause, WaitReason
+from costage.broker.jobs.isolation import isolate_job
+from costage.broker.jobs.reasons import Assessment, Reason, WaitCause, WaitReason, describe_silence
 from costage.model.jobs import ANY_SITE, Job, JobKind, JobState
 from costage.model.units import format_size
 
@@ -70,12 +72,16 @@ class PlanningRound:
             return booking.started_at is None or bool(is_growing)
         return job_id in self._lifecycle.queued_ids
 
+    def _isolate_job(self, job_id: int) -> AbstractContextManager[None]:
+        return isolate_job(self._context, self._lifecycle, self.timeline.now, job_id)
+
     def iterate_booking_steps(self) -> Iterator[float]:
         """Enter the bookings into the timeline."""
         bookings = self._table.bookings
         for booking in sorted(bookings.values(), key=lambda each: (each.started_at is None, each.booked_start)):
             if booking.job.job_id in bookings:
-                self._booker.enter_booking(booking)
+                with self._isolate_job(booking.job.job_id):
+                    self._booker.enter_booking(booking)
                 yield 1 / 8
         self._has_all_bookings = True
 
@@ -107,8 +113,10 @@ class PlanningRound:
         if job_id not in self._planned_ids and self._is_planned(job_id):
             self._planned_ids.add(job_id)
             cost, version = 1 if job_id in self._table.inputs else _LOADING_COST, self._index.version
-            self._plan_job(job_input := self._table.inputs.get_input(job_id), self._urgencies.get(job_id, 0))
-            yield cost * _estimate_work(job_input.job) + _CHANGE_COST * (self._index.version - version)
+            with self._isolate_job(job_id):
+                self._plan_job(self._table.inputs.get_input(job_id), self._urgencies.get(job_id, 0))
+            job = self._context.state.jobs[job_id]
+            yield cost * _estimate_work(job) + _CHANGE_COST * (self._index.version - version)
 
     def iterate_steps(self, plan_times: dict[int, float]) -> Iterator[float]:
         """Run the round. Each step yields its work, and the state may change between steps."""
@@ -119,7 +127,8 @@ class PlanningRound:
             yield from self._order_queue()
         for job_id in reversed(list(bookings)):
             if booking := bookings.get(job_id):
-                self._supervisor.supervise_booking(self._booker, booking)
+                with self._isolate_job(job_id):
+                    self._supervisor.supervise_booking(self._booker, booking)
                 yield _estimate_work(booking.job) / 4
         self._supervisor.relieve_links(self.timeline)
         job_ids = yield from self._order_queue()
@@ -143,7 +152,7 @@ class PlanningRound:
         positions = dict(zip(job_ids, itertools.count()))
         self.prefetch_requests.sort(key=lambda request: positions.get(request.job_input.job.job_id, math.inf))
         for job_id, booking in bookings.items():
-            if not self._is_planned(job_id):
+            if not self._is_planned(job_id) and job_id in self.timeline.expected_intervals:
                 end_time = self.timeline.expected_intervals[job_id].end
                 self._add_prefetch_request(booking.proposal, booking.proposal.sources > 0, end_time)
         for job_id in plan_times.keys() - lifecycle.queued_ids - bookings.keys():
@@ -167,14 +176,16 @@ class PlanningRound:
         for job_id in job_ids[:_LOOK_AHEAD_JOB_COUNT]:
             if file_count < _LOOK_AHEAD_FILE_COUNT and self._is_planned(job_id):
                 cost = 0.1 if job_id in self._table.inputs else _LOADING_COST
-                job_input, booking = self._table.inputs.get_input(job_id), self._table.bookings.get(job_id)
-                sites = [booking.plan.site] if booking else self._feasibility.list_sites(job_input.job.site)
-                queue[job_id] = (
-                    job_input.file_ids[self._table.find_needed_files(job_input)],
-                    self._index.build_mask(sites),
-                )
-                file_count, max_size = file_count + len(job_input.file_ids), max(max_size, job_input.job.total_size)
-                yield cost * _estimate_work(job_input.job)
+                job, booking = self._context.state.jobs[job_id], self._table.bookings.get(job_id)
+                with self._isolate_job(job_id):
+                    job_input = self._table.inputs.get_input(job_id)
+                    sites = [booking.plan.site] if booking else self._feasibility.list_sites(job.site)
+                    queue[job_id] = (
+                        job_input.file_ids[self._table.find_needed_files(job_input)],
+                        self._index.build_mask(sites),
+                    )
+                file_count, max_size = file_count + len(job.file_ids), max(max_size, job.total_size)
+                yield cost * _estimate_work(job)
         self._urgencies = {job_id: len(queue) - position for position, job_id in enumerate(queue)}
         self._space.cache.order.set_queue(list(queue.values()), max_size)
         self._space.cache.invalidate_candidates()
@@ -183,8 +194,11 @@ class PlanningRound:
         """Plan a job as if it were the last of the queue. Changes nothing."""
         if plans := self._feasibility.list_idle_plans(job_input):
             return self._assess_decision(self.decider.decide_job(plans, 0, self._promised_sizes[job_input.job.user]))
+        job, now = job_input.job, self.timeline.now
+        if job.site != ANY_SITE and not self._context.is_site_reachable(now, job.site):
+            return Assessment(describe_silence(self._context, now, job.site))
         code, text = self._feasibility.explain_infeasibility(job_input)
-        return Assessment(WaitReason(code, f"{text} while {self._feasibility.find_outage()}"))
+        return Assessment(WaitReason(code, f"{text} while {self._feasibility.find_outage(job)}"))
 
     def _assess_decision(self, decision: Decision) -> Assessment:
         proposal, index = decision.staging.proposal, self._index

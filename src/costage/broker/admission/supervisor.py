@@ -65,6 +65,8 @@ class Replanner:
             self._enforce_time_limit(now, booking, booking.started_at)
         if booking.job.job_id not in self._lifecycle.table.bookings or self._lifecycle.is_stopping(booking):
             return
+        if self._leave_closed_site(now, booking):
+            return
         is_missing = booking.proposal.find_missing_files(self._index)
         if (missing_count := int(is_missing.sum())) != booking.missing_count:
             booking.missing_count, booking.progressed_at = missing_count, now
@@ -79,6 +81,24 @@ class Replanner:
             )
         elif not booking.job.spec.files_per_task:
             self._repair_sources(booker, booking, is_missing)
+
+    def _leave_closed_site(self, now: float, booking: Booking) -> bool:
+        """Requeue a task job whose site has lost the slots for even one worker, and return whether it did."""
+        job, config, site = booking.job, self._context.config, booking.plan.site
+        if not job.spec.files_per_task or (slot_count := config.get_site(site).slots) >= job.slots_per_worker:
+            return False
+        if booking.started_at is not None:
+            if booking.held_worker_count:
+                return False
+            # A task that has exited but is unfinished has failed, or is still saving its outputs.
+            unfinished = get_unfinished_tasks(job, self._context.state.job_statuses[job.job_id])
+            unstarted = subtract_task_set(unfinished, booking.exited_tasks or b"")
+            booking.idle_since = booking.idle_since or now
+            if not unstarted or (unstarted != unfinished and now < booking.idle_since + config.server_lost_timeout):
+                return False
+        text = f"a worker needs {job.slots_per_worker} slots, but the site {site} now has {slot_count}"
+        self._lifecycle.end_attempt(now, booking, JobState.REVOKED, Reason(TASKS_LOST_CODE, text))
+        return True
 
     def _have_shares_exited(self, booking: Booking) -> bool:
         if booking.job.spec.files_per_task or not booking.exited_tasks:
@@ -96,18 +116,21 @@ class Replanner:
             self._lifecycle.revoke_job(now, booking.job.job_id, Reason(CACHE_CODE, text))
 
     def _enforce_launch(self, now: float, booking: Booking) -> None:
-        """Revoke a job whose site fell silent before it confirmed the launch, once the start deadline has passed."""
-        job, context = booking.job, self._context
+        """At the start deadline, an unconfirmed launch gets a warning, or a revocation if its site is silent."""
+        job, context, site = booking.job, self._context, booking.plan.site
         if (
-            job.spec.kind is JobKind.COMPUTE
-            and now > max(booking.plan.start_deadline, context.started_at + SILENCE_TIMEOUT)
-            and not context.state.job_statuses[job.job_id].is_launched
-            and not context.is_site_reachable(now, booking.plan.site)
-            and not self._lifecycle.is_stopping(booking)
+            job.spec.kind is not JobKind.COMPUTE
+            or now
+            <= max(booking.plan.start_deadline, max(context.started_at, booking.started_at or 0) + SILENCE_TIMEOUT)
+            or context.state.job_statuses[job.job_id].is_launched
+            or self._lifecycle.is_stopping(booking)
         ):
-            reason = Reason(
-                "start_deadline", f"missed its start deadline: {describe_silence(context, now, booking.plan.site).text}"
-            )
+            return
+        if context.is_site_reachable(now, site):
+            text = f"missed its start deadline: the agent of {site} has started 0 of its {job.worker_count} workers"
+            self._lifecycle.add_notices(now, job.job_id, [Notice(NoticeKind.WARNING, "start_deadline", text, job.rate)])
+        else:
+            reason = Reason("start_deadline", f"missed its start deadline: {describe_silence(context, now, site).text}")
             self._lifecycle.revoke_job(now, job.job_id, reason)
             # The workers may run all the same, so a requeue waits for the end of the booking.
             if job.spec.on_revoke is not RevokePolicy.REQUEUE:
@@ -130,6 +153,8 @@ class Replanner:
             # A task that runs twice counts once, so its job need not wait for the end of its workers.
             if job.spec.files_per_task:
                 self._lifecycle.end_attempt(now, booking, JobState.REVOKED, Reason(TASKS_LOST_CODE, text))
+            elif context.state.job_statuses[job.job_id].state.is_final:
+                self._lifecycle.release_booking(now, job.job_id)
             elif now > started_at + job.time_limit + get_stop_time(context.config):
                 reason = Reason("site_unreachable", f"{text}, and the time limit of {limit} has passed")
                 self._lifecycle.end_attempt(now, booking, JobState.REVOKED, reason)
@@ -196,7 +221,8 @@ class Replanner:
 
     def _revoke_for_link(self, now: float, link: Resource, capacity: float, rates: dict[int, float]) -> None:
         """Revoke the largest bookings, which are the fewest, if that restores at least one other."""
-        job_ids = sorted(rates, key=rates.__getitem__)
+        # A revocation for another link may have released a reservation.
+        job_ids = sorted(filter(self._lifecycle.table.bookings.__contains__, rates), key=rates.__getitem__)
         kept_count = int((np.cumsum([rates[job_id] for job_id in job_ids]) <= capacity).sum())
         for job_id in job_ids[kept_count:] if kept_count else ():
             text = (

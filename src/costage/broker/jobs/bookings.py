@@ -1,5 +1,7 @@
 """Proposals, and the bookings that commit them. Pins are derived from the bookings."""
 
+from collections.abc import Callable
+from contextlib import AbstractContextManager
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -77,6 +79,8 @@ class Booking:
     """None until the agent reports."""
     widths: dict[int, int] = field(default_factory=dict)
     """By grant version, the workers that the agent may hold because of it."""
+    idle_since: float | None = None
+    """When its last task at a closed site exited."""
 
     @property
     def job(self) -> Job:
@@ -101,13 +105,14 @@ class BookingTable:
         self._next_order = 1 + max((plan.admission_order for plan in context.state.job_plans.values()), default=0)
         self._unpinned_ids: list[Integers] = []
 
-    def load_plans(self) -> None:
+    def load_plans(self, isolate_job: Callable[[int], AbstractContextManager[None]]) -> None:
         """Load the plans of the previous leader. Must succeed before any eviction, since it restores the pins."""
         state = self._context.state
         if len(self.bookings) < len(state.job_plans):
             for plan in sorted(state.job_plans.values(), key=lambda plan: plan.admission_order):
                 if plan.job_id not in self.bookings:
-                    self._load_plan(plan)
+                    with isolate_job(plan.job_id):
+                        self._load_plan(plan)
 
     def _load_plan(self, plan: JobPlan) -> None:
         state, job_input, site_bits = self._context.state, self.inputs.get_input(plan.job_id), self._index.site_bits
@@ -181,12 +186,14 @@ class BookingTable:
                 booking.widths = {report.grant_version: report.held_worker_count} | later_widths
         return previous != (booking.exited_tasks, booking.held_worker_count)
 
-    def remove_booking(self, job_id: int) -> Booking:
-        self._context.remove_record(JobPlan, job_id)
+    def remove_booking(self, job_id: int) -> None:
+        """Remove whichever of the job's plan, grant and booking exist."""
+        if job_id in self._context.state.job_plans:
+            self._context.remove_record(JobPlan, job_id)
         if job_id in self._context.state.task_grants:
             self._context.remove_record(TaskGrant, job_id)
-        self._unpinned_ids.append(self.bookings[job_id].proposal.job_input.file_ids)
-        return self.bookings.pop(job_id)
+        if booking := self.bookings.pop(job_id, None):
+            self._unpinned_ids.append(booking.proposal.job_input.file_ids)
 
     def release_pins(self) -> bool:
         """Derive the pins again if a booking has given up any, and return whether one has."""

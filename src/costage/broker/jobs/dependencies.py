@@ -3,6 +3,7 @@
 from collections.abc import Callable
 
 from costage.broker.context import BrokerContext
+from costage.broker.jobs.isolation import isolate_job
 from costage.broker.jobs.lifecycle import JobLifecycle
 from costage.broker.jobs.reasons import Reason, WaitCause, WaitReason
 from costage.model.errors import CostageError, JobRefusedError, UnavailableError
@@ -39,7 +40,8 @@ class JobDependencies:
     def handle_tick(self, now: float) -> None:
         self._due_ids &= self._lifecycle.blocked_ids
         for job_id in sorted(self._due_ids - self._context.output_scan_cursors.keys())[:_BATCH_SIZE]:
-            self._examine_job(now, self._context.state.jobs[job_id])
+            with isolate_job(self._context, self._lifecycle, now, job_id):
+                self._examine_job(now, self._context.state.jobs[job_id])
             self._due_ids.discard(job_id)
 
     def _examine_job(self, now: float, job: Job) -> None:
