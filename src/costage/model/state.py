@@ -88,6 +88,7 @@ COUNTER_NAMES = (
     "next_segment_index",
     "emptied_at",
     "recovered_at",
+    "settings_lost_since",
 )
 
 
@@ -123,6 +124,8 @@ class ClusterState:
         """When a broker started without any state."""
         self.recovered_at = 0.0
         """When a broker last continued from an earlier state."""
+        self.settings_lost_since = 0.0
+        """Changes of bans, shares and other settings may be missing from this time until `recovered_at`."""
         self.files = FileTable()
         self.segments: dict[str, CatalogSegment] = {}
         self.stale_catalogs: dict[str, StaleCatalog] = {}

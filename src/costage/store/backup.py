@@ -27,6 +27,7 @@ from costage.store.etcd import DEFAULT_TIMEOUT, CompactedError, EtcdClient, buil
 from costage.store.log_writer import LEASE_DURATION, LogWriter
 from costage.store.peers import TRANSFER_TIMEOUT, PeerClient, connect_peers
 from costage.store.registration import ProgressCallback, wait_for_catalogs
+from costage.store.restored_settings import keep_present_settings
 from costage.store.segment_store import compute_segment_id, fetch_segment
 
 _STATE_MEMBER = "state"
@@ -153,6 +154,7 @@ class _RemoteSegments:
 async def _replace_state(
     config: ClusterConfig,
     etcd: EtcdClient,
+    peers: PeerClient,
     logged: log.LoggedState,
     min_epoch: int,
     segments: _RemoteSegments,
@@ -167,6 +169,11 @@ async def _replace_state(
 
     async def rewrite_after_lease() -> None:
         await asyncio.sleep(LEASE_DURATION)
+        # Only now can no broker acknowledge a further change.
+        present = await _read_latest_state(etcd, peers)
+        keep_present_settings(logged.state, present)
+        # An earlier restore of this backup has used the ids that follow the skipped ones.
+        logged.state.next_job_id = max(logged.state.next_job_id, present.next_job_id)
         await writer.write_entries(environments)
         await writer.rewrite_state()
 
@@ -181,7 +188,20 @@ async def _replace_state(
 async def _read_state(etcd: EtcdClient) -> ClusterState:
     while True:
         with contextlib.suppress(CompactedError):
-            return log.load_image(await log.read_image(etcd, await log.read_log_status(etcd, DEFAULT_TIMEOUT))).state
+            image = await log.read_image(etcd, await log.read_log_status(etcd, DEFAULT_TIMEOUT))
+            # The event loop may have a lease to renew.
+            return (await asyncio.to_thread(log.load_image, image)).state
+
+
+async def _read_latest_state(etcd: EtcdClient, peers: PeerClient) -> ClusterState:
+    """After a loss of etcd's disks, an agent or a broker has a later state than etcd."""
+    latest_peer, latest_position = None, (await log.read_log_status(etcd, DEFAULT_TIMEOUT)).head
+    for peer, status in (await peers.collect_statuses()).items():
+        if latest_position.precedes(status.position):
+            latest_peer, latest_position = peer, status.position
+    if latest_peer is None:
+        return await _read_state(etcd)
+    return (await asyncio.to_thread(log.load_image, await peers.fetch_image(latest_peer))).state
 
 
 async def restore_backup(
@@ -199,8 +219,6 @@ async def restore_backup(
         is_used = current.segments or current.jobs if current.sequence else any(each.sequence for each in positions)
         if is_used and not may_replace:
             raise ConflictError("the cluster still has a catalog or jobs: --force replaces them with the backup's")
-        # An earlier restore of this backup has used the ids that follow the skipped ones.
-        logged.state.next_job_id = max(logged.state.next_job_id, current.next_job_id)
         segments = _RemoteSegments(peers, statuses)
         with zipfile.ZipFile(path) as archive:
             environments = _read_environments(archive)
@@ -208,7 +226,7 @@ async def restore_backup(
                 report_progress("Copying", index, len(logged.state.segments))
                 await segments.write_segment(archive.read(_SEGMENT_PREFIX + segment_id))
         min_epoch = 1 + max(each.epoch for each in [logged.position, *positions])
-        await _replace_state(config, etcd, logged, min_epoch, segments, environments)
+        await _replace_state(config, etcd, peers, logged, min_epoch, segments, environments)
         await wait_for_catalogs(peers, logged.position.sequence, len(logged.state.segments), report_progress)
         started_at = time.monotonic()
         while (current := await _read_state(etcd)).is_searching_outputs:

@@ -41,4 +41,5 @@ def begin_recovery(state: ClusterState, epoch: int, now: float) -> None:
         next_layout_id=state.next_layout_id + has_history * _SKIPPED_LAYOUT_COUNT,
     )
     state.apply(recovery)
+    state.settings_lost_since = max(state.settings_lost_since, state.time)
     state.time = now
