@@ -194,3 +194,28 @@ def test_issuer_keys_change_without_a_restart(tmp_path, external_key, monkeypatc
     path.unlink()
     with pytest.raises(AuthenticationError, match="not trusted"):
         verifier.verify_token(token)
+
+
+def test_external_issuer_cannot_name_the_user_of_the_operator_commands(verifier, external_key):
+    with pytest.raises(AuthenticationError, match="'admin' is reserved"):
+        verifier.verify_token(issue_external_token(external_key, sub="admin"))
+
+
+def test_issuer_has_exactly_the_keys_of_its_files(tmp_path, external_key, monkeypatch):
+    monkeypatch.setattr(time, "monotonic", itertools.count(step=10).__next__)
+    create_security_directory(tmp_path, [])
+    (tmp_path / "issuers").mkdir()
+    verifier, token = TokenVerifier(tmp_path), issue_external_token(external_key)
+    key = convert_to_jwk(external_key.public_key())
+
+    def write_keys(name, keys):
+        (tmp_path / f"issuers/{name}.json").write_text(json.dumps({"issuer": EXTERNAL_ISSUER, "keys": keys}))
+
+    write_keys("a", [key])
+    assert verifier.verify_token(token).user == "alice"
+    write_keys("a", [])
+    with pytest.raises(AuthenticationError, match="no key 'key1'"):
+        verifier.verify_token(token)
+    write_keys("a", [key])
+    write_keys("b", [key | {"kid": "key2"}])
+    assert verifier.verify_token(token).user == "alice"

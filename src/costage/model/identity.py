@@ -9,6 +9,8 @@ import msgspec
 from costage.model.errors import AccessDeniedError, UsageError
 from costage.model.paths import SNAPSHOT_ROOT
 
+ADMIN_USER = "admin"
+"""The user of the operator commands, who cannot be banned."""
 DEFAULT_SCOPES = (
     "storage.read:/",
     "storage.stage:/",

@@ -13,7 +13,7 @@ import jwt
 import msgspec
 
 from costage.model.errors import AuthenticationError, UsageError
-from costage.model.identity import Identity, UserName, derive_user_name
+from costage.model.identity import ADMIN_USER, Identity, UserName, derive_user_name
 from costage.protocol import tls
 from costage.protocol.pki import load_private_key, load_private_keys
 from costage.protocol.token_discovery import split_task_token
@@ -50,6 +50,9 @@ class _IssuerFile(msgspec.Struct, forbid_unknown_fields=True):
     """The `keys` of the issuer's JSON Web Key Set."""
     audience: str = CLUSTER_AUDIENCE
     user_claim: str = "sub"
+
+    def load_keys(self) -> list[jwt.PyJWK]:
+        return jwt.PyJWKSet(self.keys).keys if self.keys else []
 
 
 class TokenIssuer:
@@ -100,7 +103,8 @@ class TokenVerifier:
         self._cluster_keys = [_convert_key(key.public_key()) for key in private_keys]
         self._issuer_directory = Path(security_directory, tls.ISSUERS_DIRECTORY)
         self._issuer_files: dict[Path, _IssuerFile] = {}
-        self._issuers: dict[str, tuple[_IssuerFile, jwt.PyJWKSet]] = {}
+        self._issuers: dict[str, dict[str | None, tuple[_IssuerFile, jwt.PyJWK]]] = {}
+        """By issuer and key id."""
         self._decode_cached = functools.lru_cache(VERIFICATION_CACHE_SIZE)(self._decode_token)
         self._load_errors = self._load_issuers()
         if self._load_errors:
@@ -115,12 +119,15 @@ class TokenVerifier:
             try:
                 file = msgspec.json.decode(path.read_text(encoding="utf-8-sig"), type=_IssuerFile)
                 if file != files.get(path):
-                    jwt.PyJWKSet(file.keys)
+                    file.load_keys()
                 files[path] = file
             except (OSError, ValueError, msgspec.DecodeError, jwt.PyJWTError) as error:
                 messages.append(f"{path}: {error}")
         if files != self._issuer_files:
-            self._issuers = {file.issuer: (file, jwt.PyJWKSet(file.keys)) for file in files.values()}
+            issuers: dict[str, dict[str | None, tuple[_IssuerFile, jwt.PyJWK]]] = {}
+            for file in files.values():
+                issuers.setdefault(file.issuer, {}).update({key.key_id: (file, key) for key in file.load_keys()})
+            self._issuers = issuers
             # A new cache, so that a removed key stops working.
             self._decode_cached = functools.lru_cache(VERIFICATION_CACHE_SIZE)(self._decode_token)
             self._issuer_files = files
@@ -163,10 +170,13 @@ class TokenVerifier:
             payload = self._verify_cluster_signature(token)
             user, privileges = payload["sub"], (*payload["costage"], payload.get("costage_attempt", 0))
         elif issuer_name in self._issuers:
-            issuer, key_set = self._issuers[issuer_name]
-            key = key_set[jwt.get_unverified_header(token).get("kid", "")]
+            if (key_id := jwt.get_unverified_header(token).get("kid", "")) not in self._issuers[issuer_name]:
+                raise AuthenticationError(f"invalid token: the issuer {issuer_name!r} has no key {key_id!r}")
+            issuer, key = self._issuers[issuer_name][key_id]
             payload = _verify_signature(token, key, ["ES256", "RS256"], issuer.audience)
             user, privileges = derive_user_name(msgspec.convert(payload.get(issuer.user_claim), str)), ()
+            if user == ADMIN_USER:
+                raise AuthenticationError(f"invalid token: the user name {user!r} is reserved for operator commands")
         else:
             raise AuthenticationError(f"invalid token: the issuer {issuer_name!r} is not trusted")
         claims = msgspec.convert(payload, _Claims)

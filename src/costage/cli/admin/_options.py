@@ -9,7 +9,7 @@ import msgspec
 from costage.client.session import Session
 from costage.model.config import Name, load_config
 from costage.model.errors import UsageError
-from costage.model.identity import Identity, UserName
+from costage.model.identity import ADMIN_USER, Identity, UserName
 from costage.protocol import tls
 from costage.protocol.tokens import TokenIssuer
 
@@ -23,7 +23,6 @@ add_config_option = click.option(
     help="The cluster's configuration file.",
 )
 
-ADMIN_USER = "admin"
 # The token stays in memory, and must outlast the drain of a large server.
 _SESSION_TOKEN_LIFETIME = 7 * 86400.0
 

@@ -5,8 +5,9 @@ from pathlib import Path
 import click
 
 from costage.cli._output import format_count, print_table
-from costage.cli.admin._options import ADMIN_USER, add_config_option, open_admin_session, validate_name
+from costage.cli.admin._options import add_config_option, open_admin_session, validate_name
 from costage.model.errors import UsageError
+from costage.model.identity import ADMIN_USER
 from costage.protocol.admin_api import GetClusterStatus, SetBan
 from costage.protocol.job_api import CancelJob, ListJobs
 
