@@ -9,6 +9,7 @@ import pytest
 import costage
 from costage.model import segments
 from costage.model.checksums import Hasher
+from costage.model.errors import IntegrityError
 from costage.mover.scheduler import MAX_READ_COUNT
 from costage.protocol import pki
 from costage.tape.drive import TapeFile
@@ -62,6 +63,16 @@ def test_command_backend_survives_an_outage(start_testbed, tmp_path):
     (tmp_path / "online").touch()
     jobs.wait_for_result(JOB_TIMEOUT)
     assert f"{PATHS[0]}: connection refused" in listing and "0 failed files" in listing
+
+
+def test_entry_of_size_zero_is_read_only_with_the_checksum_of_an_empty_file(start_testbed):
+    testbed = start_cluster(start_testbed, "command", {"command": ["false"]}, [TapeFile("/data/b", 0, "", "", 0)])
+    entries = [segments.ArchiveFile("/data/wrong", 0, "adler32:024d0127")]
+    testbed.run_function("east", register_entries, testbed.config, entries, user="admin")
+    testbed.faults.kill_process("mover-0")
+    assert testbed.run_function("east", lambda: costage.open("/data/b").read()) == b""
+    with pytest.raises(IntegrityError, match=r"/data/wrong.*size 0"):
+        testbed.run_function("east", lambda: costage.open("/data/wrong").read())
 
 
 def test_rest_backend_survives_an_expired_token_and_an_interrupted_download(start_testbed, tmp_path):

@@ -13,6 +13,7 @@ from xxhash import xxh3_64_intdigest
 from costage.agent.leases import LeaseKeeper
 from costage.agent.reservations import Reservations
 from costage.agent.wakeups import Wakeups, compute_poll_deadline
+from costage.model.checksums import Hasher, get_algorithm
 from costage.model.config import ClusterConfig
 from costage.model.errors import UnavailableError, UsageError, VersionConflictError
 from costage.model.identity import Identity
@@ -293,6 +294,8 @@ class LookupService:
         if is_output_path(file.path) and not is_reserved:
             self._leases.record_lookup(file.file_id)
             located = replace(located, lease=OutputLease(file.file_id, file.content_id, grant))
+        if failure := _explain_empty_file_mismatch(file):
+            return replace(located, location=replace(located.location, replicas=()), failure=failure)
         if usable:
             return located
         if failure := self._state.file_failures.get(file.file_id):
@@ -300,3 +303,10 @@ class LookupService:
         if estimate and estimate.wait_reason:
             return replace(located, wait_reason=estimate.wait_reason, estimated_wait=estimate.estimated_wait)
         return replace(located, wait_reason="no whole disk copy is reachable")
+
+
+def _explain_empty_file_mismatch(file: FileInfo) -> str:
+    """The reader of an empty file needs no block, so it does not wait for the mover's verification."""
+    if file.size or is_output_path(file.path) or Hasher(get_algorithm(file.checksum)).get_checksum() == file.checksum:
+        return ""
+    return f"cannot read {file.path}: the catalog has size 0, but {file.checksum} is not the checksum of an empty file"
