@@ -8,8 +8,9 @@ import aiohttp
 import msgspec
 
 from costage.model.config import ClusterConfig
-from costage.model.errors import CostageError, UnavailableError
+from costage.model.errors import CostageError, IntegrityError, ProtocolError, UnavailableError
 from costage.protocol.tls import create_client_context
+from costage.store.codec import decode_value
 from costage.store.hedging import Failover
 
 DEFAULT_TIMEOUT = 5.0
@@ -23,7 +24,9 @@ _FRAGMENT_SIZE = 3 * 2**20
 """The gateway of etcd 3.4.16 accepts a larger value, but refuses every reply above 4 MiB."""
 MAX_FRAGMENT_COUNT = MAX_REQUEST_SIZE // _FRAGMENT_SIZE + 1
 _MAX_SCAN_COUNT = 256
-_ABSENT_KEY = b"/costage/absent"
+_LOG_PREFIX = b"/costage/log/"
+_COMPARED_KEYS = (_LOG_PREFIX + b"leader", _LOG_PREFIX + b"head")
+"""A member on which one of these is damaged refuses the transactions that the others commit, and so stays behind."""
 
 Reply = TypeVar("Reply")
 Operation = dict[str, Any]
@@ -109,6 +112,10 @@ def build_get(key: bytes, end: bytes = b"") -> Operation:
 
 def build_delete(key: bytes, end: bytes = b"") -> Operation:
     return {"request_delete_range": {"key": key, "range_end": end}}
+
+
+BARRIER = build_delete(b"/costage/absent")
+"""Deleting a key that never exists changes no revision, but orders the transaction in the Raft log."""
 
 
 def build_large_write(key: bytes, value: bytes) -> list[Operation]:
@@ -207,10 +214,9 @@ class EtcdClient:
     async def read_keys(self, keys: Sequence[bytes], timeout: float = DEFAULT_TIMEOUT) -> TransactionReply:
         """Read the latest values of `keys`.
 
-        In older releases, a member that was paused can answer a linearizable read with stale values. Deleting a key
-        that never exists changes no revision, but orders the transaction in the Raft log.
+        In older releases, a member that was paused can answer a linearizable read with stale values.
         """
-        return await self.transact([], [build_delete(_ABSENT_KEY), *map(build_get, keys)], timeout=timeout)
+        return await self.transact([], [BARRIER, *map(build_get, keys)], timeout=timeout)
 
     async def scan(self, start: bytes, end: bytes, revision: int = 0, *, keys_only: bool = False) -> list[KeyValue]:
         """Return the entries from `start` up to `end` as of `revision`, by default the latest, in key order."""
@@ -242,8 +248,20 @@ class EtcdClient:
     ) -> TransactionReply:
         puts = [operation["request_put"] for operation in success if "request_put" in operation]
         upload_time = sum(len(put["value"]) for put in puts) / _MIN_UPLOAD_RATE
-        request = {"compare": compare, "success": success, "failure": failure}
-        return await self.call("kv/txn", request, TransactionReply, timeout + upload_time, _HEDGE_DELAY + upload_time)
+        probes = list(map(build_get, _COMPARED_KEYS))
+        # A comparison that succeeds is its own check.
+        branches = {True: [*success, *([] if compare else probes)], False: [*failure, *probes]}
+        request = {"compare": compare, "success": branches[True], "failure": branches[False]}
+
+        async def call_member(endpoint: str, remaining: float) -> TransactionReply:
+            reply = await self.call_endpoint(endpoint, "kv/txn", request, TransactionReply, remaining)
+            for operation, response in zip(branches[reply.succeeded], reply.responses, strict=False):
+                for entry in response.response_range.kvs:
+                    _verify_entry(endpoint, operation["request_range"], entry)
+            response_count = len(success if reply.succeeded else failure)
+            return msgspec.structs.replace(reply, responses=reply.responses[:response_count])
+
+        return await self._failover.call("etcd kv/txn", call_member, timeout + upload_time, _HEDGE_DELAY + upload_time)
 
     async def compact(self, revision: int) -> None:
         with contextlib.suppress(CompactedError):
@@ -277,6 +295,19 @@ class EtcdClient:
         except UnavailableError:
             self._failover.prefer_index(index + 1)
             raise
+
+
+def _verify_entry(endpoint: str, request: Operation, entry: KeyValue) -> None:
+    """Raise `UnavailableError` for a damaged reply to the read of one key, so that another member is asked."""
+    if request["range_end"]:
+        return
+    try:
+        if entry.key != request["key"]:
+            raise IntegrityError(f"its name is {entry.key!r}")
+        if entry.key.startswith(_LOG_PREFIX):
+            decode_value(entry.value, Any)
+    except (IntegrityError, ProtocolError) as error:
+        raise UnavailableError(f"etcd at {endpoint} has a damaged record {request['key']!r}: {error}") from None
 
 
 async def _read_lines(stream: aiohttp.StreamReader) -> AsyncIterator[bytes]:

@@ -7,6 +7,8 @@ import logging
 import os
 import signal
 import socket
+import subprocess
+import sys
 import tempfile
 import time
 from collections.abc import AsyncIterator, Callable
@@ -21,9 +23,19 @@ from costage.model.config import ClusterConfig, EtcdConfig, ProcessConfig, load_
 from costage.model.errors import UnavailableError, UsageError
 from costage.protocol import tls
 from costage.protocol.store_api import POSITION_PATH, Position
+from costage.store import member_check
 from costage.store.codec import decode_value
 from costage.store.disk_guard import ROLLBACK_FLAG, DiskGuard
-from costage.store.etcd import BACKEND_QUOTA, MAX_REQUEST_SIZE, EtcdClient, RangeReply, TransactionReply, build_put
+from costage.store.etcd import (
+    BACKEND_QUOTA,
+    BARRIER,
+    MAX_REQUEST_SIZE,
+    EtcdClient,
+    Operation,
+    RangeReply,
+    TransactionReply,
+    build_put,
+)
 from costage.store.etcd_install import find_etcd, read_version
 from costage.store.log import HEAD_KEY
 from costage.store.voting import MemberStatus, explain_unsafe_vote, read_disk_position
@@ -41,6 +53,7 @@ _MIN_FREE_SIZE = 128 * 1024 * 1024
 """etcd preallocates two write-ahead log files of 64 MB."""
 
 _logger = logging.getLogger(__name__)
+_set_process_option = ctypes.CDLL(None).prctl
 
 
 class _Member(msgspec.Struct, frozen=True):
@@ -271,7 +284,7 @@ class MemberLauncher:
         # A majority that runs may still be electing a leader.
         while 2 * sum(map(bool, await self._fetch_member_lists())) > len(self._config.etcd):
             with contextlib.suppress(UnavailableError):
-                await self._others.transact([], [build_put(_BARRIER_KEY, b"")], timeout=2)
+                await self._others.transact([], [BARRIER], timeout=2)
                 return True
             if time.monotonic() > deadline:
                 break
@@ -331,25 +344,31 @@ class MemberLauncher:
         }
 
     async def _catch_up(self) -> bool:
-        """Run etcd on a private client port until it is a voter that has caught up, or until it exits.
+        """Run etcd on a private client port until it is a voter that has caught up, and has the majority's keys.
 
-        Raft exits when the leader remembers an acknowledgement that the disk has lost.
+        Return False if its keys differ, or if it exits. Raft exits when the leader remembers an acknowledgement that
+        the disk has lost.
         """
         host = self._member.address.rpartition(":")[0]
         client_address = f"{host}:{_bind_address(f'{host}:0')}"
-        set_process_option = ctypes.CDLL(None).prctl
+        check = member_check.MemberCheck(self._peer_url, self._config.security_directory)
         process = await asyncio.create_subprocess_exec(
             *self.build_command(client_address),
             pass_fds=self.guard.writer_descriptors,
-            preexec_fn=lambda: set_process_option(_PR_SET_PDEATHSIG, signal.SIGKILL),
+            preexec_fn=_exit_with_parent,
         )
         try:
             while process.returncode is None:
                 with contextlib.suppress(UnavailableError):
                     # A learner refuses this write, and a voter answers once it has applied every earlier entry.
-                    request = {"success": [build_put(_BARRIER_KEY, b"")]}
-                    await self._others.call_endpoint(client_address, "kv/txn", request, TransactionReply, timeout=1)
-                    return True
+                    await self._run_operation(client_address, BARRIER)
+                    # The revision of a put shows a skipped entry. etcd refuses the put while its quota is exceeded.
+                    with contextlib.suppress(UnavailableError):
+                        await self._run_operation(client_address, build_put(_BARRIER_KEY, b""))
+                    if (is_intact := await check.compare_keys()) is not None:
+                        return is_intact
+                    self._condition = "it waits until a majority of the members confirms the hash of its keys"
+                    await asyncio.sleep(_VOTE_RETRY_INTERVAL)
                 with contextlib.suppress(UnavailableError):
                     await self._promote_learner()
                 await asyncio.sleep(_POLL_INTERVAL)
@@ -359,10 +378,17 @@ class MemberLauncher:
                 process.kill()
             await process.wait()
 
+    async def _run_operation(self, address: str, operation: Operation) -> None:
+        await self._others.call_endpoint(address, "kv/txn", {"success": [operation]}, TransactionReply, timeout=1)
+
     async def _promote_learner(self) -> None:
         """The leader refuses the promotion until the learner has caught up."""
         if (member := await self._find_own_member()) and member.is_learner and member.client_urls:
             await self._others.call("cluster/member/promote", {"ID": member.member_id}, _MemberList, timeout=1)
+
+
+def _exit_with_parent() -> None:
+    _set_process_option(_PR_SET_PDEATHSIG, signal.SIGKILL)
 
 
 def _resolve_url(address: str) -> str:
@@ -401,4 +427,6 @@ async def run_service(config_path: Path, name: str) -> None:
                 _logger.error("%s", error)
                 await launcher.wait_for_free_space()
     launcher.guard.start()
+    arguments = str(os.getpid()), f"https://{member.peer_address}", config.security_directory
+    subprocess.Popen([sys.executable, "-P", "-m", member_check.__name__, *arguments], preexec_fn=_exit_with_parent)
     os.execv(executable, launcher.build_command(member.address))

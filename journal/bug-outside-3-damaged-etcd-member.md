@@ -1,0 +1,26 @@
+# One damaged etcd member gave two active brokers
+
+**Found by** a model that tested tape services, catalogs and etcd.
+
+**Symptom.** After one flipped bit in a member's backend, its site's broker became active too, reads were stale, and
+acknowledged outputs were lost with that site.
+
+**Cause.** Each member evaluates a transaction on its own backend, which has no checksum. Nothing compared the members.
+
+**Fix.**
+
+- The launcher opens the client port only when a majority has the member's hash of the key history. If a majority has
+  another, the member is replaced.
+- A monitor process repeats the comparison, and kills a member that has diverged.
+- Until it does, clients verify the leader and head records with each read and each refused transaction, and ask
+  another member if one is damaged.
+
+My first draft called `/v3/maintenance/hashkv`, for which etcd 3.4.16 answers 404. The peer port has `/members/hashkv`.
+etcd's periodic check was not tried, because its alarm stops the whole cluster.
+
+**Test.** `tests/cluster/test_damaged_etcd.py`, for a stopped and a running member. The reproduction holds.
+
+**Cost.** One more process for each member. While two members differ and the third is absent, one that starts waits.
+
+**Not covered.** Damage to a record's revision number on a running member shows only at the next comparison. An external
+cluster gets only the clients' check.

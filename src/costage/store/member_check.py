@@ -1,0 +1,118 @@
+"""Compares an etcd member's keys with those of the other members.
+
+etcd's backend has no checksum, and each member evaluates transactions on its own copy, so one damaged record makes it
+diverge. etcd's own checks skip members that are absent at the start, or stop the whole cluster with an alarm.
+
+As a program, this module repeats the comparison while etcd, its parent process, runs.
+"""
+
+import asyncio
+import contextlib
+import os
+import signal
+import sys
+import time
+
+import aiohttp
+import msgspec
+
+from costage.protocol.tls import create_client_context
+
+_MIN_CHECK_INTERVAL, _MAX_CHECK_INTERVAL = 5.0, 120.0
+_MAX_HASH_TIME_FRACTION = 0.02
+_REQUEST_TIMEOUT = aiohttp.ClientTimeout(total=120, connect=3)
+_REVISION_TIMEOUT = 30.0
+"""A revision that the other members do not reach within this time was never committed."""
+_POLL_INTERVAL = 0.1
+_REQUEST_ERRORS = (aiohttp.ClientError, OSError, msgspec.DecodeError)
+
+
+class _Member(msgspec.Struct, frozen=True):
+    peer_urls: tuple[str, ...] = msgspec.field(name="peerURLs")
+    is_learner: bool = msgspec.field(name="isLearner", default=False)
+
+
+class _Header(msgspec.Struct, frozen=True):
+    revision: int
+
+
+class _HashReply(msgspec.Struct, frozen=True):
+    header: _Header
+    hash: int = 0
+    compact_revision: int = 0
+
+
+class MemberCheck:
+    """Uses the peer ports, which also answer while a member's client port is still closed."""
+
+    def __init__(self, peer_url: str, security_directory: str) -> None:
+        self._peer_url = peer_url
+        self._security_directory = security_directory
+        self.hash_duration = 0.0
+
+    async def compare_keys(self) -> bool | None:
+        """Return whether a majority of the voters has the member's keys, or None if too few of them answer."""
+        context = create_client_context(self._security_directory, with_certificate=True)
+        connector = aiohttp.TCPConnector(ssl=context)
+        async with aiohttp.ClientSession(connector=connector, timeout=_REQUEST_TIMEOUT) as session:
+            with contextlib.suppress(*_REQUEST_ERRORS):
+                return await self._compare_with_voters(session)
+        return None
+
+    async def _compare_with_voters(self, session: aiohttp.ClientSession) -> bool | None:
+        async with session.get(f"{self._peer_url}/members") as response:
+            members = msgspec.json.decode(await response.read(), type=list[_Member])
+        urls = [each.peer_urls[0] for each in members if not each.is_learner and self._peer_url not in each.peer_urls]
+        started_at = time.monotonic()
+        own = msgspec.json.decode(await _fetch_hash(session, self._peer_url, 0), type=_HashReply)
+        self.hash_duration = time.monotonic() - started_at
+        if own.compact_revision > own.header.revision:
+            return False
+        results: list[bool | None] = [True]
+        pending = {asyncio.create_task(_compare_hash(session, url, own)) for url in urls}
+        try:
+            while True:
+                for is_equal in (True, False):
+                    if 2 * results.count(is_equal) > len(urls) + 1:
+                        return is_equal
+                if not pending:
+                    return None
+                finished, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+                results += [task.result() for task in finished]
+        finally:
+            for task in pending:
+                task.cancel()
+
+
+async def _fetch_hash(session: aiohttp.ClientSession, peer_url: str, revision: int) -> bytes:
+    """Request the hash of the history up to `revision`, or for 0 up to the latest."""
+    async with session.get(f"{peer_url}/members/hashkv", json={"revision": revision}) as response:
+        return await response.read()
+
+
+async def _compare_hash(session: aiohttp.ClientSession, peer_url: str, expected: _HashReply) -> bool | None:
+    deadline = time.monotonic() + _REVISION_TIMEOUT
+    with contextlib.suppress(*_REQUEST_ERRORS):
+        while b"future revision" in (body := await _fetch_hash(session, peer_url, expected.header.revision)):
+            if time.monotonic() > deadline:
+                return False
+            await asyncio.sleep(_POLL_INTERVAL)
+        reply = msgspec.json.decode(body, type=_HashReply)
+        if reply.compact_revision == expected.compact_revision:
+            return reply.hash == expected.hash
+    return None
+
+
+async def wait_for_divergence(check: MemberCheck) -> None:
+    while True:
+        interval = min(check.hash_duration / _MAX_HASH_TIME_FRACTION, _MAX_CHECK_INTERVAL)
+        await asyncio.sleep(max(interval, _MIN_CHECK_INTERVAL))
+        if await check.compare_keys() is False:
+            return
+
+
+if __name__ == "__main__":
+    process_descriptor = os.pidfd_open(int(sys.argv[1]))
+    asyncio.run(wait_for_divergence(MemberCheck(sys.argv[2], sys.argv[3])))
+    print("killing etcd, whose keys differ from those of the majority: start it again", file=sys.stderr, flush=True)
+    signal.pidfd_send_signal(process_descriptor, signal.SIGKILL)

@@ -1,0 +1,61 @@
+"""An etcd member with a damaged record is replaced, and none of its answers is believed."""
+
+import asyncio
+import os
+import re
+from pathlib import Path
+
+import psutil
+import pytest
+
+from costage.store.etcd import connect_etcd
+from costage.testbed import Server, Site, Tape, Topology, wait_until
+from tests.output_load import check_outputs, save_outputs, wait_for_etcd_member
+
+SITES = ("archive", "east", "west")
+
+
+@pytest.fixture(scope="module")
+def topology():
+    return Topology(sites=tuple(Site(name, servers=(Server(count=1),)) for name in SITES), tape=Tape(drives=1))
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+def test_member_with_a_flipped_bit_is_replaced(testbed, is_running):
+    process, key = testbed.get_process("etcd-west"), b"/costage/log/leader"
+    directory = Path(process.data_directory)
+    backend_path, replacement_count = directory / "member/snap/db", len(list(directory.glob("replaced-*")))
+    wait_until(lambda: key in backend_path.read_bytes())
+    if not is_running:
+        testbed.faults.kill_process("etcd-west")
+    with backend_path.open("r+b") as file:
+        # A running member has the keys in memory, so the bit is in the value there.
+        for match in re.finditer(re.escape(key) + rb".{6,12}?\x2a.\x01", file.read(), re.DOTALL):
+            offset = match.end() + 5 if is_running else match.start() + 1
+            os.pwrite(file.fileno(), bytes([match.string[offset] ^ 1]), offset)
+    paths = [f"/outputs/demo/{is_running}/{index}" for index in range(2)]
+    if is_running:
+        testbed.run_function("east", save_outputs, paths[:1])
+        testbed.run_function("west", check_outputs, paths[:1])
+        wait_until(lambda: not psutil.pid_exists(process.pid), timeout=150)
+    testbed.faults.restart_process("etcd-west")
+    wait_for_etcd_member(testbed, "west")
+    assert len(list(directory.glob("replaced-*"))) > replacement_count
+    testbed.run_function("east", save_outputs, paths[1:])
+    testbed.run_function("west", check_outputs, paths[1:])
+    assert not [site for site in SITES[:2] if any(directory.with_name(f"etcd-{site}").glob("replaced-*"))]
+
+
+def test_member_that_restarts_under_a_quota_alarm_serves(testbed):
+    config = testbed.config
+
+    async def change_alarm(action):
+        async with connect_etcd(config, "east") as etcd:
+            await etcd.call("maintenance/alarm", {"action": action, "memberID": "1", "alarm": "NOSPACE"}, dict, 30)
+
+    testbed.run_function("east", lambda: asyncio.run(change_alarm("ACTIVATE")))
+    testbed.faults.kill_process("etcd-west")
+    testbed.faults.restart_process("etcd-west")
+    wait_for_etcd_member(testbed, "west")
+    testbed.run_function("east", lambda: asyncio.run(change_alarm("DEACTIVATE")))
+    testbed.run_function("west", save_outputs, ["/outputs/demo/alarm/0"])
