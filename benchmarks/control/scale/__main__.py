@@ -66,7 +66,7 @@ class ScaleRun:
             if process.name in self._control_names:
                 # One catalog file serves all processes, since none of them adds a segment during the run.
                 Path(process.data_directory, "store").mkdir()
-                for path in (catalog / "segments", *catalog.glob("catalog-*.sqlite")):
+                for path in (catalog / "segments", *catalog.glob("*catalog-*.sqlite")):
                     Path(process.data_directory, "store", path.name).symlink_to(path.absolute())
         arguments = self._config, self._scale, catalog, output_count, testbed.directory, SITES, catalog / "segments"
         testbed.run_function(SITES[0], seed_state, *arguments)

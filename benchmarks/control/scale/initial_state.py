@@ -5,6 +5,7 @@ import gc
 import multiprocessing
 import pickle
 import random
+import shutil
 import sqlite3
 import time
 from concurrent.futures import ProcessPoolExecutor
@@ -22,8 +23,9 @@ from costage.model.records import FileInfo, Removal, Replica, ReplicaState, Serv
 from costage.model.segments import CatalogSegment, Segment
 from costage.model.state import ClusterState
 from costage.model.striping.domains import build_layout, divide_servers
-from costage.store.catalog import Catalog, open_catalog, remove_database
+from costage.store.catalog import Catalog, open_catalog
 from costage.store.codec import encode_value
+from costage.store.database import get_mirror_path, remove_database
 from costage.store.etcd import EtcdClient
 from costage.store.log import LoggedState, read_log_status
 from costage.store.log_writer import LogWriter
@@ -148,7 +150,7 @@ def create_catalog(directory: Path, file_count: int) -> None:
     shards = [range(file_count)[start : start + _FILES_PER_SHARD] for start in range(0, file_count, _FILES_PER_SHARD)]
     with (
         ProcessPoolExecutor(mp_context=multiprocessing.get_context("spawn")) as executor,
-        contextlib.closing(sqlite3.connect(next(directory.glob("catalog-*.sqlite")))) as database,
+        contextlib.closing(sqlite3.connect(catalog_path := next(directory.glob("catalog-*.sqlite")))) as database,
     ):
         database.execute("PRAGMA synchronous=OFF")
         for path in executor.map(partial(_create_shard, directory), shards):
@@ -158,7 +160,10 @@ def create_catalog(directory: Path, file_count: int) -> None:
                 "INSERT INTO column_pages SELECT * FROM shard.column_pages; DETACH shard"
             )
             remove_database(path)
+            remove_database(get_mirror_path(path))
         database.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+    remove_database(get_mirror_path(catalog_path))
+    shutil.copyfile(catalog_path, get_mirror_path(catalog_path))
 
 
 def _create_cached_pages(catalog_path: Path, scale: Scale, site: str) -> dict[int, FilePage]:

@@ -1,23 +1,23 @@
 """The SQLite index of the catalog segments: archive files, old output names and finished jobs."""
 
 import itertools
-import logging
 import re
 import sqlite3
-import threading
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 from typing import Any
 
 import msgspec
 import numpy as np
 
-from costage.model.errors import IntegrityError
+from costage.model.errors import UnavailableError
 from costage.model.file_table import FILES_PER_PAGE
 from costage.model.jobs import Job, JobState, JobStatus
 from costage.model.records import FileInfo, Output
 from costage.model.segments import CatalogSegment, Segment, SegmentKind
 from costage.store.codec import decode_value, encode_value
+from costage.store.database import MirroredDatabase, erase_deleted_rows
+from costage.store.database import open_database as open_database
 from costage.store.file_columns import FileColumns, encode_column_page, read_columns
 
 SCHEMA_VERSION = 1
@@ -56,26 +56,6 @@ _IN_LIST = "IN (SELECT value FROM json_each(?))"
 FinishedJob = tuple[Job, JobStatus]
 
 
-def open_database(path: Path | None, schema: str) -> sqlite3.Connection:
-    """Open a database that survives a crash intact, but may lose its last transactions in a power failure."""
-    connection = sqlite3.connect(path or ":memory:", timeout=60, check_same_thread=False)
-    connection.executescript(
-        "PRAGMA secure_delete=ON;"
-        f"PRAGMA journal_mode=WAL; PRAGMA synchronous=NORMAL; PRAGMA journal_size_limit={64 << 20}; {schema}"
-    )
-    return connection
-
-
-def erase_deleted_rows(connection: sqlite3.Connection) -> None:
-    """Empty the write-ahead log, which has earlier versions of pages."""
-    connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
-
-
-def remove_database(path: Path) -> None:
-    for suffix in ("-wal", "-shm", ""):
-        Path(f"{path}{suffix}").unlink(missing_ok=True)
-
-
 def _encode_list(values: Iterable[int | str]) -> str:
     return msgspec.json.encode(list(values)).decode()
 
@@ -89,36 +69,63 @@ def _update_column_pages(connection: sqlite3.Connection, file_ids: Iterable[int]
 
 
 class Catalog:
-    """Each thread gets its own connection, so a `path` of None (in memory) serves only one thread."""
+    """With a `path` of None it is in memory, and serves only one thread."""
 
     def __init__(self, path: Path | None = None) -> None:
-        self._path = path
-        self._connections: dict[int, sqlite3.Connection] = {}
-        self.segments: dict[str, CatalogSegment] = {
-            segment_id: decode_value(record, CatalogSegment)
-            for segment_id, record in self._run_query("SELECT * FROM segments")
-        }
+        self._database = MirroredDatabase(path, _SCHEMA, self._handle_corruption)
+        self.segments: dict[str, CatalogSegment] = {}
         """The loaded segments. Each change replaces the dictionary, so its identity versions the catalog."""
+        self.corruption_listeners: list[Callable[[], object]] = []
+        """Called by the thread that detects a corruption."""
+        self.is_rebuilding = False
+        """Set from a corruption until all segments are loaded again. Every query raises `UnavailableError` meanwhile,
+        because its caller may have checked `segments` earlier."""
+        try:
+            rows = self._run_query("SELECT * FROM segments")
+            self.segments = {segment_id: decode_value(record, CatalogSegment) for segment_id, record in rows}
+        except UnavailableError:
+            if not self.is_rebuilding:
+                raise
+            self.discard_if_corrupt()
+            self.is_rebuilding = False  # No caller has seen the former segments.
 
-    def _get_connection(self) -> sqlite3.Connection:
-        thread_id = threading.get_ident()
-        if thread_id not in self._connections:
-            self._connections[thread_id] = open_database(self._path, _SCHEMA)
-        return self._connections[thread_id]
+    def _handle_corruption(self) -> None:
+        self.is_rebuilding, self.segments = True, {}
+        for listener in self.corruption_listeners:
+            listener()
+
+    def discard_if_corrupt(self) -> None:
+        if self._database.is_corrupt:
+            self._database.discard_files()
+            self.segments = {}
+
+    def finish_rebuild(self) -> None:
+        """Call this when all segments have been loaded since `discard_if_corrupt`."""
+        self.is_rebuilding = False
+        # In this order, because another thread may detect a corruption at any time.
+        if self._database.is_corrupt:
+            self.is_rebuilding = True
 
     def _run_query(self, statement: str, *parameters: object) -> list[Any]:
-        return self._get_connection().execute(statement, parameters).fetchall()
+        if self.is_rebuilding:
+            raise UnavailableError("the catalog is loading: its index was corrupt")
+        return self._database.run_query(statement, parameters)
 
     def add_files(self, files: Iterable[FileInfo]) -> None:
         """Add files that belong to no segment, as a simulation does."""
         rows = list(map(msgspec.structs.astuple, files))
-        with self._get_connection() as connection:
+
+        def insert_rows(connection: sqlite3.Connection) -> None:
             connection.executemany("INSERT INTO files VALUES (?,?,?,?,?,?,?)", rows)
             _update_column_pages(connection, (row[0] for row in rows))
+
+        self._database.run_transaction(insert_rows)
         self.segments = dict(self.segments)
 
     def load_segment(self, record: CatalogSegment, segment: Segment) -> None:
-        with self._get_connection() as connection:
+        def insert_rows(connection: sqlite3.Connection) -> None:
+            if connection.execute("SELECT 1 FROM segments WHERE segment_id = ?", (record.segment_id,)).fetchall():
+                return
             connection.execute("INSERT INTO segments VALUES (?,?)", (record.segment_id, encode_value(record)))
             removed_rows, removed_ids = f"FROM files WHERE file_id {_IN_LIST}", _encode_list(segment.removed_file_ids)
             connection.execute(f"INSERT INTO removed_files SELECT file_id, path {removed_rows}", (removed_ids,))
@@ -137,7 +144,9 @@ class Catalog:
                 ((file.checksum, file.cartridge, file.position, file.path) for file in segment.updated_files),
             )
             new_ids = range(record.first_file_id, record.first_file_id + len(segment.files))
-            updated_ids = self.find_file_ids(file.path for file in segment.updated_files)
+            updated_paths = _encode_list(file.path for file in segment.updated_files)
+            updated_rows = connection.execute(f"SELECT file_id FROM files WHERE path {_IN_LIST}", (updated_paths,))
+            updated_ids = [file_id for (file_id,) in updated_rows]
             _update_column_pages(connection, [*new_ids, *updated_ids, *segment.removed_file_ids])
             replaced_paths = [*segment.removed_output_paths, *(output.path for output in segment.outputs)]
             connection.execute(f"DELETE FROM outputs WHERE path {_IN_LIST}", (_encode_list(replaced_paths),))
@@ -151,27 +160,33 @@ class Catalog:
             for job, status in segment.jobs:
                 columns = (job.job_id, job.user, job.spec.name, job.spec.label, status.state.value, record.index)
                 connection.execute("REPLACE INTO jobs VALUES (?,?,?,?,?,?,?)", (*columns, encode_value((job, status))))
+
+        self._database.run_transaction(insert_rows)
         self.segments = self.segments | {record.segment_id: record}
 
     def unload_segments(self, records: Sequence[CatalogSegment]) -> None:
         """Remove the result of `find_obsolete_segments`."""
         segment_ids = {record.segment_id for record in records}
+
+        def delete_rows(connection: sqlite3.Connection) -> None:
+            connection.execute(f"DELETE FROM segments WHERE segment_id {_IN_LIST}", (_encode_list(segment_ids),))
+            for kind in (SegmentKind.OUTPUTS, SegmentKind.JOBS):
+                indexes = _encode_list(record.index for record in records if record.kind is kind)
+                connection.execute(f"DELETE FROM {kind.value} WHERE segment_index {_IN_LIST}", (indexes,))
+            if any(record.kind is SegmentKind.FILES for record in records):
+                for table in ("files", "removed_files", "column_pages"):
+                    connection.execute(f"DELETE FROM {table}")
+
         previous_segments = self.segments
         # Readers must see the catalog as stale before any row disappears.
         self.segments = {key: record for key, record in self.segments.items() if key not in segment_ids}
         try:
-            with self._get_connection() as connection:
-                connection.execute(f"DELETE FROM segments WHERE segment_id {_IN_LIST}", (_encode_list(segment_ids),))
-                for kind in (SegmentKind.OUTPUTS, SegmentKind.JOBS):
-                    indexes = _encode_list(record.index for record in records if record.kind is kind)
-                    connection.execute(f"DELETE FROM {kind.value} WHERE segment_index {_IN_LIST}", (indexes,))
-                if any(record.kind is SegmentKind.FILES for record in records):
-                    for table in ("files", "removed_files", "column_pages"):
-                        connection.execute(f"DELETE FROM {table}")
-        except sqlite3.Error:
-            self.segments = previous_segments
+            self._database.run_transaction(delete_rows)
+        except UnavailableError:
+            if not self._database.is_corrupt:
+                self.segments = previous_segments
             raise
-        erase_deleted_rows(connection)
+        self._database.run_transaction(erase_deleted_rows)
 
     def _select_files(self, condition: str, *parameters: object) -> list[FileInfo]:
         return list(itertools.starmap(FileInfo, self._run_query(f"SELECT * FROM files WHERE {condition}", *parameters)))
@@ -299,10 +314,4 @@ def find_obsolete_segments(
 
 def open_catalog(directory: Path) -> Catalog:
     """Open the catalog in `directory`. A corrupt one is discarded, to be rebuilt from the segments."""
-    path = directory / f"catalog-v{SCHEMA_VERSION}.sqlite"
-    try:
-        return Catalog(path)
-    except (sqlite3.DatabaseError, IntegrityError) as error:
-        logging.getLogger(__name__).error("discarding the catalog %s: %s", path, error)
-        remove_database(path)
-        return Catalog(path)
+    return Catalog(directory / f"catalog-v{SCHEMA_VERSION}.sqlite")

@@ -11,8 +11,8 @@ from pathlib import Path
 
 from costage.model.errors import CostageError
 from costage.protocol.store_api import Position
-from costage.store.catalog import erase_deleted_rows, open_database, remove_database
 from costage.store.codec import decode_value, encode_value
+from costage.store.database import erase_deleted_rows, open_database, remove_database
 from costage.store.disk_marker import read_marker, remove_marker, write_marker
 from costage.store.log import Checkpoint, Image, LoggedState, load_image
 from costage.store.pages import PageSnapshot

@@ -6,7 +6,6 @@ import hashlib
 import logging
 import os
 import re
-import sqlite3
 import time
 from collections.abc import Callable, Collection
 from pathlib import Path
@@ -103,13 +102,15 @@ class SegmentStore:
     async def maintain_catalog(self, catalog: Catalog, state: ClusterState, notify: Callable[[], None]) -> None:
         """Load each committed segment, and call `notify` when the catalog matches the state."""
         state.observers.append(lambda old, new: self.request_update() if isinstance(new, Purge) else None)
+        loop = asyncio.get_running_loop()
+        catalog.corruption_listeners.append(lambda: loop.call_soon_threadsafe(self.request_update))
         while True:
             self._is_changed.clear()
             try:
                 await self._update_catalog(catalog, state)
                 notify()
                 await self._check_files(state.segments.keys() | self._page_segment_ids)
-            except (UnavailableError, IntegrityError, OSError, sqlite3.OperationalError) as error:
+            except (UnavailableError, IntegrityError, OSError) as error:
                 _logger.warning("cannot update the catalog: %s", error)
                 await asyncio.sleep(_RETRY_INTERVAL)
                 continue
@@ -118,6 +119,8 @@ class SegmentStore:
                     await self._is_changed.wait()
 
     async def _update_catalog(self, catalog: Catalog, state: ClusterState) -> None:
+        if catalog.is_rebuilding:
+            await asyncio.to_thread(catalog.discard_if_corrupt)
         # The leader's state also has records that may never commit; its time advances only at a commit.
         committed = (record for record in state.segments.values() if record.created_at <= state.time)
         records = sorted(committed, key=lambda record: record.index)
@@ -136,6 +139,7 @@ class SegmentStore:
             if record.segment_id not in catalog.segments:
                 segment = await asyncio.to_thread(decode_value, await self.ensure_segment(record.segment_id), Segment)
                 await asyncio.to_thread(catalog.load_segment, record, segment)
+        catalog.finish_rebuild()
 
     async def _check_files(self, segment_ids: set[str]) -> None:
         """Fetch the missing files, verify one other, and remove those that no record can refer to any more."""
