@@ -294,8 +294,8 @@ class LookupService:
         if is_output_path(file.path) and not is_reserved:
             self._leases.record_lookup(file.file_id)
             located = replace(located, lease=OutputLease(file.file_id, file.content_id, grant))
-        if failure := _explain_empty_file_mismatch(file):
-            return replace(located, location=replace(located.location, replicas=()), failure=failure)
+        if mismatch := _explain_empty_file_mismatch(file):
+            return replace(located, location=replace(located.location, replicas=()), failure=mismatch)
         if usable:
             return located
         if failure := self._state.file_failures.get(file.file_id):
