@@ -170,7 +170,6 @@ MUTATIONS = {
     "unsafe commit": (
         "slow_server",
         set_constant("costage.broker.storage.uploads.OUTPUT_SITE_COUNT", 1),
-        set_constant("tests.simulation.simulator.agents.OUTPUT_SITE_COUNT", 1),
     ),
     "uncommitted reply": ("crash", wrap_method(Broker, "wait_for_commit", skip_commit)),
     "lost name": ("crash", wrap_method(BrokerContext, "apply", remove_new_name)),

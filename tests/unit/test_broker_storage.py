@@ -2,6 +2,7 @@ import random
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
 from costage.broker.core import BrokerCore
 from costage.model.config import ClusterConfig, ServerConfig, SiteConfig, TapeConfig
@@ -26,7 +27,7 @@ from costage.model.records import (
 )
 from costage.model.state import ClusterState
 from costage.model.striping.geometry import BLOCK_SIZE, FILE_SIZE_LIMITS, get_stored_size
-from costage.protocol.admin_api import SetDraining, SetUserPolicy
+from costage.protocol.admin_api import GetClusterStatus, SetDraining, SetUserPolicy
 from costage.protocol.rpc_base import GetRevision
 from costage.protocol.service_api import AgentReport, ReplicaKey, ServerHeartbeat
 from costage.protocol.upload_api import AbortUpload, CommitUpload, ReserveUpload, UploadSpec
@@ -204,15 +205,51 @@ def test_aborted_upload_is_tombstoned_and_cannot_commit(cluster, is_explicit):
         cluster.call(commit)
 
 
-def test_provisional_generation_commits_only_before_it_expires(cluster):
+def test_commit_without_a_reservation_is_refused(cluster):
     generation = PROVISIONAL_GENERATION_BASE + int(cluster.now) + 5
     layouts = cluster.core.context.servers.list_output_layouts(cluster.config, "east", 0)[:2]
     replicas = tuple(ReplicaLocation(layout.site, generation, layout.layout_id) for layout in layouts)
-    output = cluster.call(CommitUpload(UploadSpec("first", PATH, 10, True, "east"), CHECKSUM, True, replicas))
+    with pytest.raises(UploadExpiredError):
+        cluster.call(CommitUpload(UploadSpec("first", PATH, 10, True, "east"), CHECKSUM, True, replicas))
+    assert not cluster.state.outputs
+
+
+def test_commit_needs_both_replicas_on_the_present_disks(cluster):
+    commit, names = cluster.reserve_upload(), ("east-0", "east-1")
+    with pytest.raises(UnavailableError, match="have not confirmed"):
+        cluster.call(replace(commit, lacking_servers=names[:1], silent_servers=names[1:]))
+    assert set(cluster.get_states(0).values()) == {"FILLING"}
+    with pytest.raises(UploadExpiredError):
+        cluster.call(replace(commit, lacking_servers=names))
+    assert set(cluster.get_states(0).values()) == {"DELETING"}
+
+    commit = cluster.reserve_upload("second")
+    cluster.stopped.update(names)
     cluster.advance_time(5)
     with pytest.raises(UploadExpiredError):
-        cluster.call(CommitUpload(UploadSpec("second", PATH, 10, True, "east"), CHECKSUM, True, replicas))
-    assert cluster.state.outputs[PATH] == output
+        cluster.call(commit)
+    assert not cluster.state.outputs
+
+
+def test_status_of_a_new_leader_never_hides_an_output_at_one_site(cluster):
+    output = cluster.call(cluster.reserve_upload())
+    status = cluster.call(GetClusterStatus(), SERVICE)
+    assert not (status.has_unexamined_outputs or status.unverified_servers)
+    key = ReplicaKey(output.file_id, cluster.state.files.get_replica(output.file_id, "east").generation)
+    cluster.call(AgentReport("east", 0, damaged=(key,)), SERVICE)
+    assert cluster.call(GetClusterStatus(), SERVICE).has_unexamined_outputs
+    cluster.restart_broker()
+    assert set(cluster.call(GetClusterStatus(), SERVICE).unverified_servers) == cluster.state.servers.keys()
+    for _ in range(10):
+        status = cluster.call(GetClusterStatus(), SERVICE)
+        assert status.has_unexamined_outputs or status.under_replicated_output_count
+        cluster.advance_time(0.5)
+    assert not (status.has_unexamined_outputs or status.unverified_servers)
+
+
+def test_status_names_servers_that_only_probes_keep_up(cluster):
+    cluster.call(AgentReport("east", cluster.state.sequence), SERVICE)
+    assert cluster.call(GetClusterStatus(), SERVICE).unverified_servers == tuple(f"east-{index}" for index in range(4))
 
 
 def test_quota_and_site_limit(cluster):
@@ -364,19 +401,6 @@ def test_drain_waits_for_a_writer_whose_cells_have_moved():
     cluster.advance_time(6)
     cluster.reserve_upload("later", f"{PATH}2")
     assert cluster.call(request, SERVICE) == []
-
-
-def test_provisional_commit_is_refused_at_a_draining_site(cluster):
-    def commit_upload(upload_id):
-        cluster.call(CommitUpload(UploadSpec(upload_id, PATH, 1, True, "east"), CHECKSUM, True, replicas))
-
-    layouts = cluster.core.context.servers.list_output_layouts(cluster.config, "east", 0)[:2]
-    generation = PROVISIONAL_GENERATION_BASE + int(cluster.now) + 60
-    replicas = tuple(ReplicaLocation(layout.site, generation, layout.layout_id) for layout in layouts)
-    commit_upload("before")
-    cluster.call(SetDraining(("east-0",), True), SERVICE)
-    with pytest.raises(UploadExpiredError):
-        commit_upload("during")
 
 
 def test_lost_site_keeps_its_cache_while_its_servers_return_one_by_one(cluster):

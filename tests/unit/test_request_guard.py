@@ -25,7 +25,7 @@ UNGUARDED_REQUESTS = {
         *("GetHealth", "GetLastFailure", "ListLeases"),
     },
     "changes the state only through a ChangeRequest": {"LocateFiles", "OpenUpload"},
-    "stores data that counts only once a ChangeRequest names it": {"WriteSegment", "WriteSmallOutput"},
+    "stores data that counts only once a ChangeRequest names it": {"WriteSegment"},
     "affects only the attempt that its token names": {
         "ReportGatewayUse",
         "ReportNotice",

@@ -61,7 +61,9 @@ class AgentService:
             process.site, authority.issue_service_capability(process.name), create_client_context(security_directory)
         )
         output_capability = authority.issue_service_capability(process.name, RequestClass.RESERVED_WRITE)
-        self._output_pool = ConnectionPool(process.site, output_capability, create_client_context(security_directory))
+        self._output_pool = ConnectionPool(
+            process.site, output_capability, create_client_context(security_directory), config.servers
+        )
         self._broker = BrokerClient(follower.peers.client, [broker.address for broker in config.brokers])
         self._reconciler = MultiSiteReconciler(config, process.site, state)
         self._leases = LeaseKeeper(config, follower, authority, self._pool)
@@ -113,7 +115,7 @@ class AgentService:
             user_api.ListLeases: self._leases.list_leases,
             user_api.ReportCorruption: self._storage.report_corruption,
             upload_api.CheckOutputName: uploads.check_name,
-            upload_api.WriteSmallOutput: uploads.write_small_output,
+            upload_api.CommitUpload: functools.partial(uploads.commit_upload, forward=self._forward_request),
             upload_api.OpenUpload: functools.partial(uploads.open_upload, forward=self._forward_request),
         }
         self._server = RpcServer(security_directory, self._handlers, gate.handle_request, self._get_revision)

@@ -1,41 +1,42 @@
-"""Tickets for writing outputs, and the writes of small ones."""
+"""Tickets for writing outputs, and the verification of their replicas at the commit."""
 
 import asyncio
 import contextlib
-import functools
-import itertools
 import time
-from collections.abc import Awaitable, Callable, Coroutine
-from typing import Any
+from collections.abc import Awaitable, Callable
 
 from msgspec.structs import replace
 
-from costage.model.checksums import Hasher
+from costage.agent.storage.replica_index import get_piece_key
 from costage.model.config import ClusterConfig
-from costage.model.errors import IntegrityError, PathExistsError, UnavailableError, UploadExpiredError
+from costage.model.errors import CostageError, PathExistsError
 from costage.model.identity import Identity
 from costage.model.paths import normalize_path
 from costage.model.placement import OUTPUT_SITE_COUNT, ServerIndex, derive_request_key
-from costage.model.records import FileLocation, Output, ReplicaLocation, UploadManifest, compute_provisional_generation
-from costage.model.striping.geometry import Layout, get_block_extent
-from costage.model.striping.tags import TaggedBlock, tag_block
-from costage.protocol.block import PieceKey
+from costage.model.records import (
+    FileLocation,
+    Output,
+    Replica,
+    ReplicaState,
+    UploadManifest,
+)
 from costage.protocol.capabilities import Claims, RequestClass, load_authority, load_cluster_keys
 from costage.protocol.upload_api import (
     CheckOutputName,
+    CommitUpload,
     OpenUpload,
     ReserveUpload,
     UploadReservation,
     UploadSpec,
     UploadTicket,
-    WriteSmallOutput,
 )
 from costage.store.follower import StateFollower
 from costage.store.output_names import check_output_name
+from costage.transfer.admin import ServerAdmin
 from costage.transfer.pool import ConnectionPool
-from costage.transfer.write.writer import ReplicaWriter, StragglerSet
+from costage.transfer.write.writer import cancel_tasks
 
-SITE_HEDGE_DELAY = 1.0
+VERIFICATION_TIMEOUT = 4.0
 CONNECTION_CHECK_INTERVAL = 2.0
 CAPABILITY_LIFETIME = 900.0
 
@@ -43,7 +44,6 @@ CAPABILITY_LIFETIME = 900.0
 class UploadIssuer:
     def __init__(self, config: ClusterConfig, follower: StateFollower, pool: ConnectionPool) -> None:
         self._pool = pool
-        self._stragglers = StragglerSet()
         self._config = config
         self._follower = follower
         self._servers = ServerIndex(follower.state)
@@ -51,14 +51,14 @@ class UploadIssuer:
         self._authority = load_authority(config.security_directory)
 
     async def run_forever(self) -> None:
-        """Keep the connections of the next small outputs open, since opening one takes two round trips."""
+        """Keep the connections of the next commits open, since opening one takes two round trips."""
         servers = self._follower.state.servers
         while True:
             layouts = self._servers.list_output_layouts(self._config, self._pool.site, 0)[:OUTPUT_SITE_COUNT]
             sites = {layout.site for layout in layouts}
             for server in servers.values():
                 if server.site in sites and server.name not in self._servers.unavailable:
-                    self._pool.get_connection(server)
+                    ServerAdmin(self._pool, server).open_connection()
             await asyncio.sleep(CONNECTION_CHECK_INTERVAL)
 
     async def check_name(self, identity: Identity, request: CheckOutputName) -> bool:
@@ -95,60 +95,56 @@ class UploadIssuer:
         manifest = _encode_manifest(identity, spec, request.checksum, request.is_complete)
         return UploadTicket(location, reservation.cluster_map, self._authority.issue_capability(claims), manifest)
 
-    async def write_small_output(self, identity: Identity, request: WriteSmallOutput) -> tuple[ReplicaLocation, ...]:
-        """Write without the broker, which checks space, quota and name at the commit instead."""
-        spec, state, hasher = request.spec, self._follower.state, Hasher()
-        identity.require_write(normalize_path(spec.path))
-        hasher.update(request.data)
-        if (len(request.data), hasher.get_checksum()) != (spec.size, request.checksum):
-            raise IntegrityError(f"{spec.path}: the data does not have {spec.size} bytes and {request.checksum}")
-        content_id = derive_request_key(self._key, identity.user, spec.upload_id)
-        key = PieceKey(content_id, compute_provisional_generation(state.time))
-        manifest = _encode_manifest(identity, spec, request.checksum, request.is_complete)
+    async def commit_upload(
+        self, identity: Identity, request: CommitUpload, forward: Callable[[CommitUpload], Awaitable[Output]]
+    ) -> Output:
+        """Tell the broker what the disks hold now. One may have been replaced since the client wrote to it."""
+        identity.require_write(normalize_path(request.spec.path))
+        state, content_id = self._follower.state, derive_request_key(self._key, identity.user, request.spec.upload_id)
+        if (replicas := self._find_unsealed_replicas(content_id, request)) is None:
+            await self._follower.synchronize(VERIFICATION_TIMEOUT)
+            replicas = self._find_unsealed_replicas(content_id, request) or []
+        results: dict[str, bool] = {}
+        await asyncio.gather(*(self._verify_replica(replica, results) for replica in replicas))
+        lacking_names = tuple(name for name, is_whole in results.items() if not is_whole)
+        sites = {location.site for location in request.replicas}
+        silent_names = tuple(name for name, each in state.servers.items() if each.site in sites and name not in results)
+        return await forward(replace(request, lacking_servers=lacking_names, silent_servers=silent_names))
 
-        @functools.cache
-        def get_block(number: int) -> TaggedBlock:
-            offset, length = get_block_extent(spec.size, number)
-            return tag_block(content_id, number, memoryview(request.data)[offset : offset + length])
+    def _find_unsealed_replicas(self, content_id: int, request: CommitUpload) -> list[Replica] | None:
+        """Return None if the state lacks one of the replicas that `request` names."""
+        state, generations = self._follower.state, {location.generation for location in request.replicas}
+        upload = state.uploads.get(content_id)
+        replicas = state.files.list_replicas(upload.file_id) if upload else []
+        replicas = [replica for replica in replicas if replica.generation in generations]
+        unsealed = [replica for replica in replicas if replica.state is ReplicaState.FILLING]
+        return unsealed if len(replicas) == len(request.replicas) else None
 
-        async def read_block(number: int) -> TaggedBlock:
-            return get_block(number)
+    async def _verify_replica(self, replica: Replica, results: dict[str, bool]) -> None:
+        """Set in `results` whether each server's piece is whole, until enough of them are to read the replica."""
+        state = self._follower.state
+        if (layout := state.layouts.get(replica.layout_id)) is None:
+            return
+        pieces = layout.map_pieces(replica.content_id, replica.size)
 
-        async def write_replica(layout: Layout) -> ReplicaLocation:
-            servers = {name: state.servers[name] for name in layout.servers if name not in self._servers.unavailable}
-            writer = ReplicaWriter(self._pool, layout, servers, key, spec.size, read_block, record=manifest)
-            await writer.seal(self._stragglers)
-            return ReplicaLocation(layout.site, key.generation, layout.layout_id)
+        async def query_server(name: str) -> None:
+            with contextlib.suppress(CostageError):
+                held = await ServerAdmin(self._pool, state.servers[name]).describe_pieces([get_piece_key(replica)])
+                results[name] = bool(held) and set(held[0].block_numbers).issuperset(pieces[name])
 
-        layouts = self._servers.list_output_layouts(self._config, spec.site, content_id)
-        # With a stale state, the generation would expire before the commit.
-        if len(layouts) < OUTPUT_SITE_COUNT or not self._follower.is_etcd_reachable:
-            layouts = []
-        if len(replicas := await _write_first_sites(write_replica, layouts)) < OUTPUT_SITE_COUNT:
-            raise UploadExpiredError(f"{spec.path}: the agent reaches {len(replicas)} of {OUTPUT_SITE_COUNT} sites")
-        return tuple(replicas[:OUTPUT_SITE_COUNT])
+        queries = [asyncio.create_task(query_server(name)) for name in pieces]
+        try:
+            with contextlib.suppress(TimeoutError):
+                for query in asyncio.as_completed(queries, timeout=VERIFICATION_TIMEOUT):
+                    await query
+                    missing_names = self._servers.unavailable.union(name for name in pieces if not results.get(name))
+                    if layout.is_readable(replica.content_id, replica.size, missing_names):
+                        break
+        finally:
+            await cancel_tasks(queries)
 
 
 def _encode_manifest(identity: Identity, spec: UploadSpec, checksum: str, is_complete: bool) -> bytes:
     fields = normalize_path(spec.path), spec.size, checksum, is_complete, time.time(), identity.user, spec.upload_id
-    return UploadManifest(*fields, identity.job_id, identity.attempt, spec.task_index, spec.is_staged).encode()
-
-
-async def _write_first_sites(
-    write_replica: Callable[[Layout], Coroutine[Any, Any, ReplicaLocation]], layouts: list[Layout]
-) -> list[ReplicaLocation]:
-    """Write to the first of `layouts`, and to one more after each failure and each `SITE_HEDGE_DELAY`."""
-    replicas: list[ReplicaLocation] = []
-    pending = {asyncio.create_task(write_replica(layout)) for layout in layouts[:OUTPUT_SITE_COUNT]}
-    spare_layouts = iter(layouts[OUTPUT_SITE_COUNT:])
-    try:
-        while pending and len(replicas) < OUTPUT_SITE_COUNT:
-            done, pending = await asyncio.wait(pending, timeout=SITE_HEDGE_DELAY, return_when=asyncio.FIRST_COMPLETED)
-            written = [task.result() for task in done if not isinstance(task.exception(), UnavailableError)]
-            replicas += written
-            for layout in itertools.islice(spare_layouts, len(done) - len(written) if done else 1):
-                pending.add(asyncio.create_task(write_replica(layout)))
-    finally:
-        for task in pending:
-            task.cancel()
-    return replicas
+    job_fields = identity.job_id, identity.attempt, spec.task_index, spec.is_staged
+    return UploadManifest(*fields, *job_fields, needs_label=True).encode()

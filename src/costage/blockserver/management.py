@@ -71,12 +71,15 @@ class Manager:
                 await self._disk.run(self._store.delete_pieces, keys)
                 await self._disk.run(self._labels.delete_labels, keys)
                 _logger.info("deleted pieces", extra={"action": "delete_pieces", "pieces": list(map(str, keys))})
-            case block_admin.ListTombstones(after_key):
-                return await self._disk.run(self._store.list_tombstones, after_key, _MAX_TOMBSTONE_COUNT)
+            case block_admin.ListTombstones(after_key, min_generation):
+                return await self._disk.run(
+                    self._store.list_tombstones, after_key, _MAX_TOMBSTONE_COUNT, min_generation
+                )
             case block_admin.WriteLabels(labels):
                 for label in labels:
-                    if label.key in self._store.inventory:
-                        await self._disk.run(self._labels.write_label, label)
+                    await self._disk.run(self._write_label, label)
+            case block_admin.ReadLabels(keys):
+                return await self._disk.run(lambda: list(filter(None, map(self._labels.read_label, keys))))
             case block_admin.DeleteBlocks(pieces, condition):
                 for key, block_numbers in pieces:
                     await asyncio.shield(self._delete_blocks(key, block_numbers, condition))
@@ -89,6 +92,10 @@ class Manager:
             case block_admin.SetLinkRates(rates):
                 self._dispatcher.scheduler.set_link_rates(rates, minimum_rate=MIN_SEND_SIZE)
         return None
+
+    def _write_label(self, label: block_admin.Label) -> None:
+        if not self._store.has_tombstone(label.key):
+            self._labels.write_label(label)
 
     async def _record_observation(self, keys: list[PieceKey]) -> Revision:
         """Supersede every delayed deletion of blocks of `keys`, and wait for one that has started."""

@@ -155,7 +155,7 @@ class BrokerCore:
         self.context.agent_report_times[self.context.config.get_site(report.site).name] = now
         self.catalog_changes.handle_agent_report(report)
         deputy_sites = self._deputies.assign_sites(now, report)
-        for site_report in (report, *(each for each in report.deputy_reports if each.site in deputy_sites)):
+        for site_report in self._deputies.merge_reports(now, report):
             self.context.agent_reports[site_report.site] = site_report
             self.context.storage_report_times[site_report.site] = now
             self._servers.record_heartbeats(now, site_report)
@@ -216,6 +216,8 @@ class BrokerCore:
             endangered_outputs=self._repairer.list_endangered_outputs(),
             unsearched_servers=state.list_unsearched_servers() if state.recoveries else None,
             stale_catalog_sites=tuple(site.name for site in sites if site.name in state.stale_catalogs),
+            unverified_servers=self._servers.list_unverified_servers(now),
+            has_unexamined_outputs=self._repairer.has_unexamined_outputs(),
             user_policies=list(state.user_policies.values()),
             output_sizes={user: context.namespace.get_output_size(user) for user in users},
         )

@@ -52,6 +52,7 @@ class CoreRunner:
         self.core = core
         self.follower = follower
         self.get_time = get_time
+        self.wait_for_labels: Callable[[BrokerRequest[Any]], Awaitable[None]] = lambda request: asyncio.sleep(0)
         self._writer = writer
         self._audit_log = AuditLog(core.context)
         self._gate = RequestGate()
@@ -115,6 +116,7 @@ class CoreRunner:
                 raise
             if not (time.monotonic() < deadline and (event := self._find_poll_event(request, reply))):
                 await self.wait_for_commit()
+                await self.wait_for_labels(request)
                 return reply
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(deadline - time.monotonic()):

@@ -24,6 +24,12 @@ def accepts_replicas(server: Server) -> bool:
     )
 
 
+def list_label_servers(layout: Layout, content_id: int, size: int) -> Sequence[str]:
+    """Return the servers that store the label of a replica. One that has lost all of them is unreadable."""
+    row = layout.get_row(content_id, 0)
+    return (row[0], *row[layout.data_count :]) if size else row
+
+
 def is_scattered(replicas: Sequence[Replica]) -> bool:
     """Return whether no replica of the file is whole, but its damaged ones may together have every block."""
     states = [replica.state for replica in replicas if replica.is_readable]

@@ -298,6 +298,7 @@ class RemovedContent(Record, frozen=True):
     content_id: int
     committed_at: int = 0
     """0 if the upload was not committed, or so long ago that no client repeats the commit."""
+    removed_at: int = 0
 
 
 class MeasuredCost(Record, frozen=True):

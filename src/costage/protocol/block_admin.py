@@ -9,6 +9,7 @@ from costage.protocol.block import MAX_LOAD_BLOCK_COUNT, PieceKey, UInt64
 from costage.protocol.capabilities import RequestClass
 from costage.protocol.conditions import Condition, Revision
 
+TOMBSTONE_LIFETIME = 7 * 86400.0
 MAX_PIECES_PER_REQUEST = 1000
 MAX_UNDIVIDED_COPY_SIZE = 32 << 20
 """One server copies a file of up to this size alone, without asking the others which blocks they have."""
@@ -133,12 +134,17 @@ class ListTombstones(_Request, frozen=True):
     """The reply has the next keys, in ascending order, that `DeletePieces` has named recently."""
 
     after_key: PieceKey | None = None
+    min_generation: UInt64 = 0
 
 
 class WriteLabels(_Request, frozen=True):
-    """Durably label those of the pieces that the server holds."""
+    """Durably label the pieces that are not deleted. A label may arrive before its piece."""
 
     labels: Annotated[list[Label], msgspec.Meta(max_length=MAX_PIECES_PER_REQUEST)]
+
+
+class ReadLabels(_Request, frozen=True):
+    keys: PieceKeys
 
 
 class DescribePieces(_Request, frozen=True):
@@ -223,4 +229,5 @@ ManagementRequest = (
     | FetchPiece
     | ListTombstones
     | WriteLabels
+    | ReadLabels
 )

@@ -4,11 +4,10 @@ from typing import Annotated
 
 import msgspec
 
-from costage.model.records import Capability, ClusterMap, FileLocation, Output, ReplicaLocation
+from costage.model.records import Capability, ClusterMap, FileLocation, OpenWriters, Output, ReplicaLocation
 from costage.protocol.rpc_base import ChangeRequest, ConditionalRequest, Request
 from costage.protocol.user_api import get_output_subject
 
-MAX_PROVISIONAL_UPLOAD_SIZE = 1 << 20
 MAX_TASK_OUTPUT_COUNT = 50_000
 """Bounds the time for which one task's publication blocks the broker to about a second."""
 
@@ -79,24 +78,13 @@ class OpenUpload(ConditionalRequest[UploadTicket], frozen=True):
     is_complete: bool
 
 
-class WriteSmallOutput(Request[tuple[ReplicaLocation, ...]], frozen=True):
-    """Have the agent write and fsync two replicas of a provisional generation, over connections that it keeps open.
-
-    Raises UploadExpiredError if the client must use `OpenUpload` instead.
-    """
-
-    spec: UploadSpec
-    checksum: str
-    is_complete: bool
-    data: Annotated[bytes, msgspec.Meta(max_length=MAX_PROVISIONAL_UPLOAD_SIZE)]
-
-
 class CommitUpload(ChangeRequest[Output], frozen=True):
     spec: UploadSpec
     checksum: str
     is_complete: bool
     replicas: tuple[ReplicaLocation, ...]
     """The replicas that are sealed and fsynced."""
+    open_writers: OpenWriters | None = None
     lacking_servers: tuple[str, ...] = ()
     silent_servers: tuple[str, ...] = ()
     """The forwarding agent sets both: the servers that lack a block of their piece now, and those that did not say."""

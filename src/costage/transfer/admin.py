@@ -29,6 +29,9 @@ class ServerAdmin:
         self._pool = pool
         self._server = server
 
+    def open_connection(self) -> None:
+        self._pool.get_connection(self._server, _STREAM_INDEX)
+
     def get_reported_rate(self) -> float:
         """Return the service rate in the server's latest reply on this connection, or 0 without one."""
         return self._pool.get_connection(self._server, _STREAM_INDEX).service_rate
@@ -42,11 +45,14 @@ class ServerAdmin:
     async def list_inventory(self, after_key: PieceKey | None = None) -> block_admin.InventoryPage:
         return await self._send_request(block_admin.ListInventory(after_key), block_admin.InventoryPage)
 
-    async def list_tombstones(self, after_key: PieceKey | None = None) -> list[PieceKey]:
-        return await self._send_request(block_admin.ListTombstones(after_key), list[PieceKey])
+    async def list_tombstones(self, after_key: PieceKey | None = None, min_generation: int = 0) -> list[PieceKey]:
+        return await self._send_request(block_admin.ListTombstones(after_key, min_generation), list[PieceKey])
 
     async def write_labels(self, labels: list[block_admin.Label]) -> None:
         await self._send_request(block_admin.WriteLabels(labels), type(None))
+
+    async def read_labels(self, keys: list[PieceKey]) -> list[block_admin.Label]:
+        return await self._send_request(block_admin.ReadLabels(keys), list[block_admin.Label])
 
     async def describe_pieces(self, keys: Sequence[PieceKey]) -> list[PieceInfo]:
         """Return those of `keys` that the server holds."""

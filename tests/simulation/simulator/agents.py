@@ -11,17 +11,14 @@ from costage.agent.storage.calls import StartCall
 from costage.agent.storage.deputies import MultiSiteReconciler
 from costage.model.errors import CostageError, UnavailableError
 from costage.model.paths import is_output_path
-from costage.model.placement import OUTPUT_SITE_COUNT, ServerIndex, derive_request_key
-from costage.model.records import PROVISIONAL_GENERATION_BASE, ReplicaLocation, ReplicaState
+from costage.model.placement import ServerIndex
+from costage.model.records import ReplicaState
 from costage.protocol.block_admin import CopyFile
 from costage.protocol.stage_api import StageFiles
-from costage.protocol.upload_api import UploadReservation
 from costage.store.namespace import Namespace
-from tests.simulation.simulator.brokers import CONTENT_KEY, SERVICE, TICK_INTERVAL, BrokerClient
+from tests.simulation.simulator.brokers import SERVICE, TICK_INTERVAL, BrokerClient
 from tests.simulation.simulator.kernel import Process, Task
 from tests.simulation.simulator.workers import WorkerGroup
-
-PROVISIONAL_LIFETIME = 15
 
 
 @dataclass
@@ -195,14 +192,3 @@ class Agent(Process):
         replicas.sort(key=lambda replica: (not self._is_usable(replica), replica.site != site))
         failure = None if any(map(self._is_usable, replicas)) else state.file_failures.get(file.file_id)
         return file, replicas, state.build_cluster_map(replica.layout_id for replica in replicas), failure
-
-    def place_provisionally(self, identity, spec):
-        self._require_state()
-        content_id = derive_request_key(CONTENT_KEY, identity.user, spec.upload_id)
-        layouts = self._servers.list_output_layouts(self._config, spec.site, content_id)[:OUTPUT_SITE_COUNT]
-        if len(layouts) < OUTPUT_SITE_COUNT:
-            raise UnavailableError(f"only {len(layouts)} sites are writable")
-        generation = PROVISIONAL_GENERATION_BASE + int(self.state.time) + PROVISIONAL_LIFETIME
-        replicas = tuple(ReplicaLocation(layout.site, generation, layout.layout_id) for layout in layouts)
-        cluster_map = self.state.build_cluster_map(layout.layout_id for layout in layouts)
-        return UploadReservation(content_id, replicas, cluster_map)

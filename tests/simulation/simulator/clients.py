@@ -15,7 +15,7 @@ from costage.model.errors import (
 from costage.model.striping.geometry import PAGE_SIZE, count_blocks, get_block_extent
 from costage.model.striping.tags import TAG_SIZE, count_pages
 from costage.protocol.block import PieceKey
-from costage.protocol.upload_api import MAX_PROVISIONAL_UPLOAD_SIZE, CommitUpload, ReserveUpload, UploadSpec
+from costage.protocol.upload_api import CommitUpload, ReserveUpload, UploadSpec
 from costage.transfer.read.parts import WHOLE_BLOCK, Ping, Read
 from costage.transfer.read.planner import ReadPlanner
 from costage.transfer.read.sources import SourceFile, SourceReplica
@@ -144,30 +144,21 @@ class Client(Process):
         self._execute_commands()
 
     async def save_output(self, identity, path, size, is_staged=False):
-        is_provisional = size <= MAX_PROVISIONAL_UPLOAD_SIZE
         while True:
             spec = UploadSpec(f"{self.random.getrandbits(64):x}", path, size, True, self.site, is_staged=is_staged)
             with contextlib.suppress(UploadExpiredError, UnavailableError):
-                write_replicas = self._write_provisional_replicas if is_provisional else self._write_reserved_replicas
                 checksum = f"adler32:{self.random.getrandbits(32):08x}"
-                commit = CommitUpload(spec, checksum, True, await write_replicas(identity, spec))
+                commit = CommitUpload(spec, checksum, True, await self._write_reserved_replicas(identity, spec))
                 self.cluster.durability.record_commit_request(commit)
                 output = await self.cluster.names.send_request(self, identity, commit, path, checksum)
                 if not is_staged:
                     self.cluster.durability.check_acknowledgement(commit, output)
                 return output
-            is_provisional = False
 
     def _start_write(self, reservation, replica, size):
         cluster_map, key = reservation.cluster_map, PieceKey(reservation.content_id, replica.generation)
         self.cluster.copies.sizes[key.content_id] = size
         return write_replica(self, cluster_map.layouts[replica.layout_id], list_up_servers(cluster_map), key, size)
-
-    async def _write_provisional_replicas(self, identity, spec):
-        reservation = await self.call_agent("place_provisionally", identity, spec)
-        for write in [self._start_write(reservation, replica, spec.size) for replica in reservation.replicas]:
-            await write
-        return reservation.replicas
 
     async def _write_reserved_replicas(self, identity, spec):
         writes, failed_sites = {}, ()

@@ -52,6 +52,9 @@ class MockServerAdmin:
         for key in keys:
             self._disk.pieces.pop(key, None)
 
+    async def record_tombstones(self, keys):
+        self._disk.tombstones |= frozenset(keys)
+
     async def write_labels(self, values):
         self._restore.labels.update({(self._name, label.key): label.value for label in values})
 
@@ -135,7 +138,7 @@ class Restore:
     async def restore_backup(self, sequence, early_names, before_late_servers):
         cluster = self._cluster
         outputs = self._load_state(len(cluster.etcd.deltas)).outputs.values()
-        await labels.LabelWriter(self, self)._write_batch([output.file_id for output in outputs])
+        await asyncio.gather(*await labels.LabelWriter(self, self)._write_batch([each.file_id for each in outputs]))
         state = self._load_state(sequence)
         self.reachable_names = self.disks.keys() & early_names
         cluster.kernel.trace("RESTORE of delta", state.sequence, "reaches", sorted(self.reachable_names))

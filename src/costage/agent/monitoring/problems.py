@@ -151,6 +151,12 @@ def _check_outputs(status: ClusterStatus) -> Iterator[Problem]:
         yield Problem(
             "restore", name, f"the search awaits {name}; if it never returns, run `costage admin drain {name}`"
         )
+    for site in status.sites:
+        servers = (each for each in status.servers if each.site == site.name and each.name in status.unverified_servers)
+        if names := ", ".join(server.name for server in servers if server.name not in status.maintenance_times):
+            yield Problem("redundancy", f"{site.name} disks", f"no agent has verified the present disks of {names}")
+    if status.has_unexamined_outputs:
+        yield Problem("redundancy", "scan", "the broker has yet to check that every output is at two sites")
     if count := status.under_replicated_output_count:
         yield Problem("redundancy", "outputs", f"{format_count(count, 'output')} at fewer than two sites")
     if count := sum(output.failure_margin < 0 for output in status.endangered_outputs):

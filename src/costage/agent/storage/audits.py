@@ -53,6 +53,9 @@ class Auditor:
     def is_audited(self, server: SiteServer) -> bool:
         return server.status is not None and self._audited_ids.get(server.endpoint.name) == server.status.inventory_id
 
+    def has_completed_audit(self, server_name: str) -> bool:
+        return server_name in self._audited_ids
+
     def request_audit(self, server_name: str) -> None:
         self._next_audit_times[server_name] = -math.inf
 

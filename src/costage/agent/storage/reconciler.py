@@ -166,11 +166,8 @@ class StorageReconciler:
             tuple(itertools.islice(facts, MAX_FACTS_PER_REPORT))
             for facts in (inspector.sealed, inspector.damaged, inspector.displaced.keys(), self._deleter.deleted)
         )
-        unaudited_count = sum(
-            bool(server.status) > (server.is_reconciled and self._auditor.is_audited(server))
-            for server in self._poller.servers.values()
-        )
-        suspect_count = inspector.count_pending() + inspector.count_deferred() + len(displaced) + unaudited_count
+        suspect_count = inspector.count_pending() + inspector.count_deferred() + len(displaced)
+        suspect_count += len(self._moved_replicas) + sum(map(self._is_unaudited, self._poller.servers.values()))
         return AgentReport(
             self._site,
             self._state.sequence,
@@ -186,6 +183,16 @@ class StorageReconciler:
             writing_disk_count=self._poller.usage.writing_disk_count,
             pending_repair_count=len(self._degraded_ids) + suspect_count,
         )
+
+    def _is_unaudited(self, server: SiteServer) -> bool:
+        """Return whether the server may lack blocks that this agent has not yet queued for an inspection."""
+        if server.status:
+            return not (server.is_reconciled and self._auditor.is_audited(server))
+        name = server.endpoint.name
+        if name in self._servers.lost or self._auditor.has_completed_audit(name):
+            return False
+        layouts = map(self._state.layouts.get, self._index.layout_file_ids)
+        return any(layout and name in layout.servers for layout in layouts)
 
     def _observe_change(self, old: Change | None, new: Change | None) -> None:
         if isinstance(record := new or old, Replica):

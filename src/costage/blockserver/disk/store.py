@@ -24,12 +24,11 @@ from costage.model.errors import CostageError, IntegrityError, ProtocolError, Us
 from costage.model.striping.geometry import BLOCK_SIZE, PAGE_SIZE, get_stored_size
 from costage.model.striping.tags import TaggedBlock, verify_block
 from costage.protocol.block import BlockMissingError, DiskError, DiskFullError, PieceDeletedError, PieceKey
-from costage.protocol.block_admin import PieceInfo
+from costage.protocol.block_admin import TOMBSTONE_LIFETIME, PieceInfo
 
 logger = logging.getLogger(__name__)
 
 MAX_OPEN_PIECES = 1024
-TOMBSTONE_LIFETIME = 7 * 86400.0
 # The broker allocates the capacity. The server's own limit leaves room for retried writes and pending deletions.
 _CAPACITY_SLACK = 1.1
 _FULL_ERRNOS = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
@@ -284,11 +283,12 @@ class PieceStore:
             self.read_error = str(_convert_error(error, f"read {self._label_path}"))
         return self.read_error is None
 
-    def list_tombstones(self, after_key: PieceKey | None, limit: int) -> list[PieceKey]:
+    def list_tombstones(self, after_key: PieceKey | None, limit: int, min_generation: int = 0) -> list[PieceKey]:
         try:
-            keys = filter(None, map(parse_piece_name, os.listdir(self._deleted_directory)))
+            names = os.listdir(self._deleted_directory)
         except OSError as error:
             raise _convert_error(error, "list the tombstones") from error
+        keys = (key for key in map(parse_piece_name, names) if key and key.generation >= min_generation)
         return heapq.nsmallest(limit, (key for key in keys if after_key is None or key > after_key))
 
     def expire_tombstones(self) -> None:
@@ -373,8 +373,11 @@ class PieceStore:
     def _get_piece_path(self, key: PieceKey) -> str:
         return f"{self._pieces_directory}/{key}"  # `pathlib` would take as long as the system calls.
 
+    def has_tombstone(self, key: PieceKey) -> bool:
+        return os.access(f"{self._deleted_directory}/{key}", os.F_OK)
+
     def _check_tombstone(self, key: PieceKey) -> None:
-        if os.access(f"{self._deleted_directory}/{key}", os.F_OK):
+        if self.has_tombstone(key):
             raise PieceDeletedError(f"piece {key} was deleted")
 
     def _open_incoming(self, write: PendingWrite) -> PieceFile:

@@ -2,7 +2,6 @@
 
 import contextlib
 import logging
-import posixpath
 from collections.abc import Callable
 from pathlib import PurePosixPath
 
@@ -10,9 +9,10 @@ import msgspec
 from msgspec.structs import replace
 
 from costage.broker.core_runner import CoreRunner
+from costage.broker.storage.outputs import get_fallback_path
 from costage.model.errors import AccessDeniedError, UsageError
 from costage.model.identity import Identity
-from costage.model.paths import OUTPUT_ROOT, normalize_path
+from costage.model.paths import normalize_path
 from costage.model.placement import derive_request_key
 from costage.model.records import Output, Removal, UploadManifest
 from costage.model.segments import CANONICAL_CHECKSUM
@@ -45,17 +45,15 @@ def list_conflicts(namespace: Namespace, path: str) -> list[Output]:
 
 
 def _move_to_fallback_path(output: Output) -> Output:
-    name = f"recovered-{output.content_id:016x}-"
-    name += posixpath.basename(output.path).removeprefix(name)[:200]
-    return replace(output, path=f"{OUTPUT_ROOT}/{output.owner}/{name}")
+    return replace(output, path=get_fallback_path(output.owner, output.content_id, output.path))
 
 
 def build_output(content_id: int, manifest: UploadManifest) -> Output:
     """Return the output, without a file id, of pieces that have no label."""
     fields = manifest.size, content_id, manifest.checksum, manifest.owner, manifest.created_at, manifest.is_complete
     output = Output(manifest.path, 0, *fields, manifest.job_id, manifest.attempt, manifest.task_index)
-    if manifest.is_staged:
-        # Its task may never have finished.
+    if manifest.is_staged or manifest.needs_label:
+        # Its task may never have finished, or its commit may have been refused or never been sent.
         return _move_to_fallback_path(replace(output, is_complete=False))
     try:
         Identity(manifest.owner).require_write(manifest.path)

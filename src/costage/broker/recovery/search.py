@@ -16,9 +16,10 @@ import numpy as np
 from msgspec.structs import replace
 
 from costage.broker.core_runner import CoreRunner
-from costage.broker.recovery.labels import LabelWriter
+from costage.broker.recovery.labels import MARKER_GENERATION_BASE, LabelWriter, decode_marker
 from costage.broker.recovery.layouts import HeldBlocks, find_layout, infer_holdings, is_piece_in_layout
 from costage.broker.recovery.names import assign_name, build_output, find_output, list_conflicts, parse_manifest
+from costage.broker.request_guard import RECEIPT_RETENTION
 from costage.model.config import load_config
 from costage.model.errors import CostageError, UnavailableError, UsageError
 from costage.model.file_table import FileTable, ReplicaColumns
@@ -35,6 +36,7 @@ from costage.model.records import (
     ReplicaState,
     Server,
     ServerState,
+    Upload,
     UploadManifest,
     UploadState,
 )
@@ -129,6 +131,9 @@ class PieceSearch:
         """The content ids of the candidates that have pieces which were not yet examined."""
         self._tombstones: set[tuple[int, int, str]] = set()
         self._tombstoned_ids: set[int] = set()
+        self._removed_ids: set[int] = set()
+        """The content ids that have a removal marker."""
+        self._unapplied_markers: set[PieceKey] = set()
         self._suspect_file_ids = {each.file_id for each in pending_outputs if each.may_be_removed}
         """The outputs that lose their names unless a server has their data."""
         self._labels = {each.content_id: each.label for each in pending_outputs if each.label}
@@ -147,13 +152,14 @@ class PieceSearch:
         for kind in (SegmentKind.FILES, SegmentKind.OUTPUTS):
             self._context.namespace.require_segments(kind)
         await self._identify_archive_files()
+        await _run_concurrently(self._apply_marker, self._unapplied_markers, 1)
         known_ids = [content_id for content_id in self._pending_ids if self._find_file_id(content_id) is not None]
         await _run_concurrently(self._recover_file, known_ids, _FILE_CONCURRENCY)
         await _run_concurrently(self._remove_erased_output, self._suspect_file_ids, 1)
         await _run_concurrently(self._apply_label, self._labels, 1)
         versions: defaultdict[str, list[int]] = defaultdict(list)
         new_outputs = map(self._describe_output, self._pending_ids.difference(known_ids))
-        for output in sorted(new_outputs, key=lambda output: -output.named_at):
+        for output in sorted(new_outputs, key=lambda output: (-output.renamed_at, output.saved_at)):
             versions[output.path].append(output.content_id)
         await _run_concurrently(self._recover_versions, versions.values(), _FILE_CONCURRENCY)
         # The last renames may have freed further paths.
@@ -173,8 +179,7 @@ class PieceSearch:
         names = tuple(server.name for server in self._list_pending_servers())
         output_count = sum(self._candidates[content_id].manifest is not None for content_id in self._pending_ids)
         for recovery in list(self._state.recoveries.values()):
-            if not (names or output_count or self._suspect_file_ids):
-                self._runner.apply_changes([Removal("RemovedContent", key) for key in self._state.removed_contents])
+            if not (names or output_count or self._suspect_file_ids or self._unapplied_markers):
                 self._runner.apply_changes([Removal("PendingOutput", key) for key in self._state.pending_outputs])
                 self._runner.apply_changes([Removal("Recovery", recovery.epoch)])
             elif names != recovery.pending_servers:
@@ -206,7 +211,10 @@ class PieceSearch:
                 break
         while keys := await admin.list_tombstones(after_key):
             for key in keys:
-                if self._state.is_generation_under_recovery(key.generation):
+                if key.generation >= MARKER_GENERATION_BASE:
+                    self._removed_ids.add(key.content_id)
+                    self._unapplied_markers.add(key)
+                elif self._state.is_generation_under_recovery(key.generation):
                     self._examine_tombstone(server.site, key)
             after_key = keys[-1]
         self._listed_servers.add(server.name)
@@ -234,6 +242,25 @@ class PieceSearch:
             self._runner.apply_changes([replace(replica, state=ReplicaState.DELETING)])
             if replica.is_durable:
                 self._suspect_removal(replica)
+
+    async def _apply_marker(self, marker: PieceKey) -> None:
+        content_id, removed = marker.content_id, decode_marker(marker)
+        # The writer may still repeat its commit, whose receipt is lost.
+        if (
+            removed.committed_at > self._state.time - RECEIPT_RETENTION
+            and content_id not in self._state.removed_contents
+        ):
+            self._runner.apply_changes([removed])
+        file_id = self._find_file_id(content_id)
+        if file_id is not None and (output := find_output(self._context.namespace, file_id)):
+            self._remove_output(output)
+        self._unapplied_markers.remove(marker)
+
+    def _remove_output(self, output: Output) -> None:
+        replicas = self._list_live_replicas(output.file_id)
+        self._runner.apply_changes(replace(replica, state=ReplicaState.DELETING) for replica in replicas)
+        self._runner.apply_changes([Removal("Output", output.path)])
+        self._context.record_output_deletion(output, "it was deleted or replaced after the restored state")
 
     def _get_pending_output(self, file: Output | Replica) -> PendingOutput:
         return self._state.pending_outputs.get(file.content_id) or PendingOutput(file.content_id, file.file_id)
@@ -275,9 +302,7 @@ class PieceSearch:
         if output and not any(
             each.is_readable and (each.site, each.generation) not in empty_copies for each in replicas
         ):
-            self._runner.apply_changes(replace(replica, state=ReplicaState.DELETING) for replica in replicas)
-            self._runner.apply_changes([Removal("Output", output.path)])
-            self._context.record_output_deletion(output, "it was deleted or replaced after the restored state")
+            self._remove_output(output)
         if is_decided:
             self._suspect_file_ids.remove(file_id)
 
@@ -300,10 +325,20 @@ class PieceSearch:
         for holder in list_conflicts(self._context.namespace, output.path):
             if holder.named_at < output.named_at:
                 self._suspect_removal(holder)
+        self._record_commit(output)
         for displaced in assign_name(self._runner, output, may_displace):
             label = self._labels.setdefault(displaced.content_id, displaced)
             if (pending := self._get_pending_output(displaced)).label != label:
                 self._runner.apply_changes([replace(pending, label=label)])
+
+    def _record_commit(self, label: Output) -> None:
+        """A writer that missed the reply repeats its commit. That must succeed, also after a rename or a removal."""
+        state, candidate = self._state, self._candidates.get(label.content_id)
+        is_recent = label.renamed_at and label.saved_at > state.time - RECEIPT_RETENTION
+        manifest = candidate.manifest if candidate and is_recent else None
+        if manifest and not manifest.is_staged and label.content_id not in state.uploads:
+            fields = label.content_id, label.file_id, manifest.path, label.owner, label.size, UploadState.COMMITTED
+            self._runner.apply_changes([Upload(*fields, label.saved_at, output=replace(label, path=manifest.path))])
 
     def _is_deleted(self, output: Output) -> bool:
         """A restripe or a move to another site leaves a tombstone too, but also a new replica."""
@@ -317,7 +352,7 @@ class PieceSearch:
         return self._labels.get(content_id) or build_output(content_id, manifest)
 
     async def _recover_versions(self, content_ids: list[int]) -> None:
-        """The newest version of a path comes first, and gets the name."""
+        """The first version gets the name: that with the latest label, or else the oldest one, which none replaced."""
         for content_id in content_ids:
             await self._recover_file(content_id)
 
@@ -334,6 +369,7 @@ class PieceSearch:
         return (
             candidate.manifest is not None
             and content_id not in state.removed_contents
+            and content_id not in self._removed_ids
             and any(recovery.covers_generation(generation) for recovery, generation in pairs)
         )
 
@@ -486,9 +522,13 @@ async def run_recovery(runner: CoreRunner, site: str, content_key: bytes, config
     """Finish the state's recoveries, and keep the labels current for the next one."""
     state, security_directory = runner.follower.state, runner.core.context.config.security_directory
     capability = load_authority(security_directory).issue_service_capability("broker", RequestClass.REPAIR)
-    with contextlib.closing(ConnectionPool(site, capability, create_client_context(security_directory))) as pool:
+    forwarders = runner.core.context.config.servers
+    pool = ConnectionPool(site, capability, create_client_context(security_directory), forwarders)
+    label_writer = LabelWriter(runner, pool)
+    runner.wait_for_labels = label_writer.wait_for_labels
+    with contextlib.closing(pool):
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(LabelWriter(runner, pool).run_forever())
+            tasks.create_task(label_writer.run_forever())
             if state.recoveries:
                 await _finish_recoveries(runner, PieceSearch(runner, content_key, pool), config_path)
 

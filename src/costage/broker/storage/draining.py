@@ -75,6 +75,10 @@ class DrainMonitor:
         identity.require_admin()
         if resumed_names := sorted(set(request.servers) - self._context.servers.draining):
             raise ConflictError(f"the drain has ended: another command resumed {', '.join(resumed_names)}")
+        if self._context.state.recoveries:
+            # The servers may hold outputs that have no record yet.
+            names = ", ".join(self._context.state.list_unsearched_servers())
+            return ["the broker is searching the block servers for outputs" + (names and f", and awaits {names}")]
         sites = sorted({self._context.state.servers[name].site for name in request.servers})
         return [reason for site in sites for reason in self._list_hazards(now, site)]
 

@@ -20,6 +20,8 @@ from costage.protocol.admin_api import EndangeredOutput
 _REPAIR_BATCH_SIZE = 100
 _SCAN_PAGE_COUNT = 200
 _MAX_LISTED_OUTPUT_COUNT = 20
+_MAX_STATUS_CHECK_COUNT = 5000
+"""The queued outputs that one request for the status examines."""
 
 
 class _Shortfall(NamedTuple):
@@ -68,6 +70,7 @@ class OutputRepairer:
         )
         self.under_replicated_file_ids: dict[int, _Shortfall] = {}
         self._scan = context.state.files.iterate_irregular_outputs(OUTPUT_SITE_COUNT)
+        self._is_scanning = True
         servers = context.state.servers.values()
         for site in sorted({each.site for each in servers if each.is_draining or each.state is ServerState.FAILED}):
             self._queue_outputs(site)
@@ -75,6 +78,7 @@ class OutputRepairer:
 
     def _queue_outputs(self, site: str) -> None:
         pages = self._context.state.files.iterate_columns(site, 1)
+        self._is_scanning = True
         self._scan = itertools.chain(
             self._scan, (sorted(page["file_id"][page["is_durable"]].tolist()) for page in pages)
         )
@@ -98,11 +102,12 @@ class OutputRepairer:
                 self._uploading_file_ids.discard(new.file_id)
 
     def handle_tick(self, now: float) -> None:
+        pages = list(itertools.islice(self._scan, _SCAN_PAGE_COUNT))
+        self._is_scanning = len(pages) == _SCAN_PAGE_COUNT
+        self._pending_file_ids.update(dict.fromkeys(itertools.chain(*pages)))
         # A new leader first hears which sites are reachable.
         if now - self._context.started_at < SILENCE_TIMEOUT:
             return
-        for file_ids in itertools.islice(self._scan, _SCAN_PAGE_COUNT):
-            self._pending_file_ids.update(dict.fromkeys(file_ids))
         for file_id in list(itertools.islice(self._pending_file_ids, _REPAIR_BATCH_SIZE)):
             shortfall = None if file_id in self._uploading_file_ids else self._repair_output(now, file_id)
             del self._pending_file_ids[file_id]
@@ -119,6 +124,19 @@ class OutputRepairer:
             replicas = self._context.state.files.list_replicas(replica.file_id)
             if not any(each.state is ReplicaState.FILLING and self._is_progressing(now, each) for each in replicas):
                 self._add_replica(now, [replica], [], is_durable=False)
+
+    def has_unexamined_outputs(self) -> bool:
+        """Return whether `under_replicated_file_ids` may lack an output."""
+        queued_count = len(self._pending_file_ids) - len(self.under_replicated_file_ids)
+        if self._is_scanning or self._tracker.is_scanning or queued_count > _MAX_STATUS_CHECK_COUNT:
+            return True
+        file_ids = self._pending_file_ids.keys() - self.under_replicated_file_ids.keys() if queued_count else set()
+        return any(map(self._lacks_replica, file_ids - self._uploading_file_ids))
+
+    def _lacks_replica(self, file_id: int) -> bool:
+        replicas = self._context.state.files.list_replicas(file_id)
+        states = [each.state for each in replicas if each.is_durable and each.state is not ReplicaState.DELETING]
+        return bool(states) and states.count(ReplicaState.SEALED) < OUTPUT_SITE_COUNT
 
     def list_endangered_outputs(self) -> list[EndangeredOutput]:
         context, shortfalls = self._context, self.under_replicated_file_ids

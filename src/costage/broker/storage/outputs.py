@@ -34,6 +34,12 @@ MAX_DATASET_SPEC_SIZE = 500_000
 _DATASET_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.:@+-]{0,254}")
 
 
+def get_fallback_path(owner: str, content_id: int, path: str) -> str:
+    """Return where a recovery keeps an output that does not get the name `path`."""
+    prefix = f"recovered-{content_id:016x}-"
+    return f"{OUTPUT_ROOT}/{owner}/{prefix}{posixpath.basename(path).removeprefix(prefix)[:200]}"
+
+
 class OutputNames:
     def __init__(self, context: BrokerContext) -> None:
         self._context = context
@@ -91,7 +97,26 @@ class OutputNames:
 
     def _move_output(self, now: float, output: Output, new_path: str) -> None:
         self._context.apply(replace(output, path=new_path, renamed_at=now))
-        self._context.remove_record(Output, output.path)
+        self._release_path(now, output.path)
+
+    def _release_path(self, now: float, path: str) -> None:
+        context = self._context
+        context.remove_record(Output, path)
+        # An open search would give the free path to a version that lost it. A later naming time prevents that.
+        for label in [each.label for each in context.state.pending_outputs.values() if each.label]:
+            if posixpath.commonpath([path, label.path]) in (path, label.path):
+                loser = context.namespace.get_output(get_fallback_path(label.owner, label.content_id, label.path))
+                if loser:
+                    context.apply(replace(loser, renamed_at=now))
+
+    def discard_output(self, now: float, output: Output, cause: str) -> None:
+        self._require_unused([output])
+        self._delete_output(now, output, cause)
+
+    def _delete_output(self, now: float, output: Output, cause: str) -> None:
+        self._release_path(now, output.path)
+        self._context.record_output_deletion(output, cause)
+        self._context.delete_replicas(output.file_id)
 
     def retire_output(self, now: float, identity: Identity, output: Output) -> None:
         """Prepare the replacement of `output`. A retry never deletes what an earlier attempt has saved."""
@@ -124,21 +149,19 @@ class OutputNames:
         return output
 
     def _remove_output(self, now: float, identity: Identity, request: RemoveOutput) -> None:
-        self._delete_outputs(identity, [self._get_own_output(identity, request)], request.task_index)
+        self._delete_outputs(now, identity, [self._get_own_output(identity, request)], request.task_index)
 
     def _remove_outputs(self, now: float, identity: Identity, request: RemoveOutputs) -> None:
         paths = dict.fromkeys(map(normalize_path, request.paths))
         outputs = [self._get_own_output(identity, RemoveOutput(path)) for path in paths]
-        self._delete_outputs(identity, outputs, request.task_index)
+        self._delete_outputs(now, identity, outputs, request.task_index)
 
-    def _delete_outputs(self, identity: Identity, outputs: list[Output], task_index: int | None) -> None:
+    def _delete_outputs(self, now: float, identity: Identity, outputs: list[Output], task_index: int | None) -> None:
         self._require_unused(outputs)
         for output in outputs:
             self.check_task_overwrite(identity, task_index, output)
         for output in outputs:
-            self._context.remove_record(Output, output.path)
-            self._context.record_output_deletion(output, f"{identity.user} has removed it")
-            self._context.delete_replicas(output.file_id)
+            self._delete_output(now, output, f"{identity.user} has removed it")
 
     def _rename_output(self, now: float, identity: Identity, request: RenameOutput) -> None:
         self._require_unused([output := self._get_own_output(identity, request)])

@@ -36,6 +36,11 @@ class ReplicaTracker:
             self._observe_change(None, server)
         context.state.observers.append(self._observe_change)
 
+    @property
+    def is_scanning(self) -> bool:
+        """Whether a sealed replica may yet turn out to be damaged by a lost server."""
+        return bool(self._scans)
+
     def _observe_change(self, old: Change | None, new: Change | None) -> None:
         if not isinstance(new, Server):
             return

@@ -72,6 +72,13 @@ class ServerMonitor:
                 probe_servers.append(name)
         return probe_servers
 
+    def list_unverified_servers(self, now: float) -> tuple[str, ...]:
+        """A probe, or the record of an earlier leader, keeps a server up, but says nothing about its present disk."""
+        context = self._context
+        reports = (report for site, report in context.agent_reports.items() if context.is_storage_managed(now, site))
+        verified_names = {each.name for report in reports for each in report.servers if each.is_reconciled}
+        return tuple(sorted(context.state.servers.keys() - context.servers.unavailable - verified_names))
+
     def _record_contact(self, now: float, name: str) -> None:
         self._contact_times[name] = now
         self._failing_sites.pop(name, None)

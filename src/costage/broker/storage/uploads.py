@@ -1,22 +1,30 @@
 """Uploads: each moves from open to committed or aborted, once. That of a task's `--output` is staged in between."""
 
+import contextlib
 from collections import Counter
+from collections.abc import Iterator
 
 from msgspec.structs import replace
 
 from costage.broker.context import BrokerContext, Handlers
 from costage.broker.request_guard import RECEIPT_RETENTION
 from costage.broker.storage.durability import choose_output_layouts, get_output_allowance
-from costage.broker.storage.outputs import OutputNames
+from costage.broker.storage.outputs import OutputNames, get_fallback_path
 from costage.broker.storage.quotas import get_output_quota
 from costage.model.attempts import is_attempt_running
 from costage.model.checksums import parse_checksum
-from costage.model.errors import ConflictError, QuotaExceededError, UnavailableError, UploadExpiredError, UsageError
+from costage.model.errors import (
+    ConflictError,
+    CostageError,
+    QuotaExceededError,
+    UnavailableError,
+    UploadExpiredError,
+    UsageError,
+)
 from costage.model.identity import Identity
 from costage.model.paths import normalize_path
 from costage.model.placement import OUTPUT_SITE_COUNT, derive_request_key
 from costage.model.records import (
-    PROVISIONAL_GENERATION_BASE,
     Output,
     Replica,
     ReplicaLocation,
@@ -26,7 +34,6 @@ from costage.model.records import (
 )
 from costage.model.units import format_size
 from costage.protocol.upload_api import (
-    MAX_PROVISIONAL_UPLOAD_SIZE,
     AbortUpload,
     CommitUpload,
     ReserveUpload,
@@ -82,7 +89,7 @@ class UploadManager:
             self._context.save_wait_times[upload.job_id] = now
 
     def _load_upload(self, now: float, identity: Identity, spec: UploadSpec) -> Upload:
-        """Return the upload's record, or a new open one that is not yet applied."""
+        """Return the upload's record, or a new one that is not yet applied."""
         state = self._context.state
         path = normalize_path(spec.path)
         identity.require_write(path)
@@ -93,25 +100,45 @@ class UploadManager:
         content_id = derive_request_key(self._content_key, identity.user, spec.upload_id)
         upload = state.uploads.get(content_id)
         if upload is None:
-            output = self._context.namespace.get_output(path)
-            if output and output.content_id == content_id:
-                return Upload(
-                    content_id,
-                    output.file_id,
-                    path,
-                    output.owner,
-                    output.size,
-                    UploadState.COMMITTED,
-                    now,
-                    output=output,
-                )
             fields = content_id, state.next_file_id, path, identity.user, spec.size, UploadState.OPEN, now
-            return Upload(*fields, identity.job_id, attempt=identity.attempt, is_staged=spec.is_staged)
+            upload = Upload(*fields, identity.job_id, attempt=identity.attempt, is_staged=spec.is_staged)
+            output, removed = self._context.namespace.get_output(path), state.removed_contents.get(content_id)
+            if output and output.content_id == content_id:
+                return replace(upload, file_id=output.file_id, state=UploadState.COMMITTED, output=output)
+            if removed and removed.committed_at:
+                return replace(upload, state=UploadState.COMMITTED, updated_at=float(removed.committed_at))
+            return upload
         if (upload.path, upload.size) != (path, spec.size):
             raise ConflictError(f"{path}: upload {spec.upload_id} was opened for {upload.size} bytes at {upload.path}")
         if upload.state is UploadState.ABORTED:
             raise UploadExpiredError(f"{path}: upload {spec.upload_id} was aborted")
         return upload
+
+    def _require_record(self, now: float, upload: Upload, spec: UploadSpec) -> None:
+        """A recovery drops the records of open uploads, and keeps their pieces as a file with a fallback name.
+
+        That file owns the content id, so the client must save again under another one.
+        """
+        if upload.content_id in self._open_uploads:
+            return
+        context = self._context
+        spare = context.namespace.get_output(get_fallback_path(upload.owner, upload.content_id, upload.path))
+        if spare and spare.content_id == upload.content_id and not (spare.renamed_at or context.state.recoveries):
+            # If the version that it extends is gone, it may have the only copy of those bytes.
+            with contextlib.suppress(ConflictError):
+                self._names.check_version(upload.path, spec.expected_content_id)
+                self._names.discard_output(now, spare, "its writer saves it again")
+        raise UploadExpiredError(f"{upload.path}: upload {spec.upload_id} is no longer open")
+
+    @contextlib.contextmanager
+    def _abort_on_refusal(self, now: float, upload: Upload) -> Iterator[None]:
+        """Make a refusal final, and delete the pieces, whether or not the client lives to send `AbortUpload`."""
+        try:
+            yield
+        except CostageError as error:
+            if upload.content_id in self._open_uploads and not isinstance(error, UnavailableError):
+                self._abort_upload(now, upload)
+            raise
 
     def _check_replacement(self, identity: Identity, path: str, spec: UploadSpec) -> Output | None:
         """Raise unless the upload may get the name `path`; return the output that it would replace."""
@@ -146,7 +173,10 @@ class UploadManager:
         upload = self._load_upload(now, identity, request.spec)
         replicas: list[Replica] = []
         if upload.state is UploadState.OPEN:
-            replaced = self._check_replacement(identity, upload.path, request.spec)
+            if request.is_renewal:
+                self._require_record(now, upload, request.spec)
+            with self._abort_on_refusal(now, upload):
+                replaced = self._check_replacement(identity, upload.path, request.spec)
             if upload.content_id not in self._open_uploads:
                 self._check_quota(upload, replaced)
             replicas = self._place_replicas(replace(upload, updated_at=now), request)
@@ -193,45 +223,20 @@ class UploadManager:
                 f"for outputs at {OUTPUT_SITE_COUNT} sites (output_fraction = {context.config.output_fraction})"
             )
 
-    def _find_written_replica(self, now: float, upload: Upload, location: ReplicaLocation) -> Replica:
-        """Return the sealed form of the replica at `location`, if it is still valid."""
-        context = self._context
-        replica = context.state.files.get_replica(upload.file_id, location.site)
-        layout = context.state.layouts.get(location.layout_id)
-        if (
-            upload.content_id not in self._open_uploads
-            and upload.size <= MAX_PROVISIONAL_UPLOAD_SIZE
-            and now < location.generation - PROVISIONAL_GENERATION_BASE < PROVISIONAL_GENERATION_BASE
-            and layout is not None
-            and layout.site == location.site
-            and not self._is_site_draining(layout.site)
-            and choose_output_layouts(context, upload, [layout], 1)
-        ):
-            replica = Replica(
-                upload.file_id,
-                layout.site,
-                ReplicaState.FILLING,
-                location.generation,
-                layout.layout_id,
-                upload.size,
-                upload.content_id,
-                is_durable=True,
-            )
+    def _find_written_replica(self, upload: Upload, location: ReplicaLocation, request: CommitUpload) -> Replica:
+        """Return the sealed form of the replica at `location`, if it is whole on servers that are up."""
+        servers, replica = self._context.servers, self._context.state.files.get_replica(upload.file_id, location.site)
+        missing_names = servers.unavailable.union(request.lacking_servers)
         if (
             replica is None
             or replica.generation != location.generation
             or replica.state not in (ReplicaState.FILLING, ReplicaState.SEALED)
-            or not context.servers.is_usable_without(replica, context.servers.lost)
+            or not servers.is_usable_without(replica, missing_names)
         ):
-            # The abort makes the refusal final, so the client may save the output again under a new upload id.
-            self._abort_upload(now, upload)
             raise UploadExpiredError(f"{upload.path}: the replica at {location.site} is no longer valid")
+        if not servers.is_usable_without(replica, missing_names.union(request.silent_servers)):
+            raise UnavailableError(f"{upload.path}: the block servers at {location.site} have not confirmed its pieces")
         return replace(replica, state=ReplicaState.SEALED)
-
-    def _is_site_draining(self, site: str) -> bool:
-        """A drain cannot wait for provisional replicas, which have no record, so their servers may have stopped."""
-        servers = self._context.servers
-        return any(self._context.state.servers[name].site == site for name in servers.draining - servers.lost)
 
     def _commit_upload(self, now: float, identity: Identity, request: CommitUpload) -> Output:
         context = self._context
@@ -243,29 +248,24 @@ class UploadManager:
                     f"{upload.path}: the upload was committed with {upload.output.checksum}, not {checksum}"
                 )
             return upload.output
+        fields = upload.path, upload.file_id, upload.size, upload.content_id, checksum, upload.owner, now
+        output = Output(*fields, request.is_complete, identity.job_id, identity.attempt, request.spec.task_index)
+        if upload.state is UploadState.COMMITTED:
+            return replace(output, saved_at=upload.updated_at)  # A recovery found it replaced or removed since.
         sites = {location.site for location in request.replicas}
         if not len(sites) == len(request.replicas) == OUTPUT_SITE_COUNT:
             raise UsageError(
                 f"{upload.path}: a commit needs replicas at {OUTPUT_SITE_COUNT} sites, got {sorted(sites)}"
             )
-        replaced = self._check_replacement(identity, upload.path, request.spec)
-        if upload.content_id not in self._open_uploads:
-            self._check_quota(upload, replaced)
-        replicas = [self._find_written_replica(now, upload, location) for location in request.replicas]
-        output = Output(
-            upload.path,
-            upload.file_id,
-            upload.size,
-            upload.content_id,
-            checksum,
-            upload.owner,
-            now,
-            request.is_complete,
-            identity.job_id,
-            identity.attempt,
-            request.spec.task_index,
-            # The resulting label tells a recovery that the commit succeeded, also if the old version's pieces remain.
-            renamed_at=now if replaced and not upload.is_staged else 0.0,
+        self._require_record(now, upload, request.spec)
+        with self._abort_on_refusal(now, upload):
+            replaced = self._check_replacement(identity, upload.path, request.spec)
+            replicas = [self._find_written_replica(upload, location, request) for location in request.replicas]
+        output = replace(
+            output,
+            # The resulting label tells a recovery that the commit succeeded.
+            renamed_at=0.0 if upload.is_staged else now,
+            open_writers=None if request.is_complete else request.open_writers,
             has_several_writers=bool(
                 replaced and self._names.has_other_tasks_data(identity, request.spec.task_index, replaced)
             ),

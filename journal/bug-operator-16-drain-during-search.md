@@ -1,0 +1,14 @@
+# A drain ended while a search was open
+
+**Found by.** A model that tested the operator's tools.
+
+**How it showed.** `drain` said that stopping was safe during a restore's search, and erasing the servers lost 12 of 12
+outputs.
+
+**Cause.** The drain looked only at recorded replicas, and the search had yet to record them.
+
+**Fix.** An open recovery is a hazard of every drain.
+
+**Test.** `tests/unit/test_recovery_search.py`: `test_drain_waits_for_an_open_search`.
+
+**Cost.** A drain also waits for every other server that the search awaits.

@@ -1,0 +1,230 @@
+"""Restores with the real `BrokerCore`, `LabelWriter` and `PieceSearch`, on disks in memory."""
+
+import asyncio
+from collections import defaultdict
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from costage.broker.recovery import labels, search
+from costage.model.errors import PathExistsError, UnavailableError, UploadExpiredError
+from costage.model.placement import derive_request_key
+from costage.model.records import ReplicaState, UploadManifest
+from costage.model.state import ClusterState
+from costage.protocol.admin_api import SetDraining
+from costage.protocol.block import PieceKey
+from costage.protocol.block_admin import InventoryPage, PieceInfo
+from costage.protocol.upload_api import ReserveUpload
+from costage.protocol.user_api import RemoveOutput, RenameOutput
+from costage.store.recovery import begin_recovery
+from tests.unit.test_broker_storage import CHECKSUM, PATH, SERVICE, USER, Cluster
+
+
+class MockServerAdmin:
+    def __init__(self, cluster, server):
+        self._cluster, self._name = cluster, server.name
+
+    @property
+    def _disk(self):
+        if self._name in self._cluster.stopped:
+            raise UnavailableError(f"{self._name} does not answer")
+        return self._cluster.disks[self._name]
+
+    async def describe_pieces(self, keys):
+        disk = self._disk
+        return [replace(disk.pieces[key], label=disk.labels.get(key, b"")) for key in keys if key in disk.pieces]
+
+    async def list_inventory(self, after_key):
+        return InventoryPage("", await self.describe_pieces(sorted(self._disk.pieces)), None)
+
+    async def list_tombstones(self, after_key, min_generation=0):
+        return [] if after_key else sorted(key for key in self._disk.tombstones if key.generation >= min_generation)
+
+    async def record_tombstones(self, keys):
+        self._disk.tombstones.update(keys)
+
+    async def write_labels(self, values):
+        await asyncio.sleep(0.001)
+        self._disk.labels.update({label.key: label.value for label in values})
+
+
+class RestorableCluster(Cluster):
+    """It also stands in for the broker's `CoreRunner` and its connection pool. No agent deletes pieces."""
+
+    def __init__(self):
+        self.disks = defaultdict(lambda: SimpleNamespace(pieces={}, labels={}, tombstones=set()))
+        super().__init__()
+
+    @property
+    def follower(self):
+        namespace = self.core.context.namespace
+        return SimpleNamespace(state=self.state, namespace=namespace, catalog=namespace.catalog)
+
+    def get_time(self):
+        return self.now
+
+    def apply_changes(self, changes):
+        for change in changes:
+            self.core.context.apply(change)
+
+    async def wait_for_commit(self):
+        self.state.time = self.now
+
+    def write_upload(self, upload_id, *, overwrite=True, needs_label=True, path=PATH):
+        self.advance_time(1)
+        commit = self.reserve_upload(upload_id, path, 5000, overwrite)
+        manifest = UploadManifest(path, 5000, CHECKSUM, True, self.now, USER.user, upload_id, needs_label=needs_label)
+        content_id = derive_request_key(b"key", USER.user, upload_id)
+        for replica in commit.replicas:
+            key = PieceKey(content_id, replica.generation)
+            for name, numbers in self.state.layouts[replica.layout_id].map_pieces(content_id, 5000).items():
+                self.disks[name].pieces[key] = PieceInfo(key, sorted(numbers), 0, manifest.encode())
+        return commit
+
+    def acknowledge_request(self, request):
+        """Handle `request`, and leave on the disks only what they have at the moment of its reply."""
+
+        async def handle_request():
+            writer = labels.LabelWriter(self, self)
+            task = asyncio.create_task(writer.run_forever())
+            reply = self.call(request)
+            await writer.wait_for_labels(request)
+            stopped, self.stopped = self.stopped, set(self.state.servers)
+            task.cancel()
+            await asyncio.wait([task])
+            self.stopped = stopped
+            return reply
+
+        self.advance_time(1)
+        return asyncio.run(handle_request())
+
+    def save_output(self, upload_id, path=PATH):
+        return self.acknowledge_request(self.write_upload(upload_id, path=path))
+
+    def create_backup(self):
+        self.state.time, backup = self.now, ClusterState()
+        backup.replace_with(self.state)
+        return backup
+
+    def restore_backup(self, backup):
+        self.state = ClusterState()
+        self.state.replace_with(backup)
+        begin_recovery(self.state, 2, self.now)
+        self.restart_broker()
+        self.run_search()
+
+    def run_search(self):
+        piece_search = search.PieceSearch(self, b"key", self)
+        for _ in range(2):
+            asyncio.run(piece_search.run_pass())
+
+    def stop_servers(self, site):
+        self.stopped.update(server.name for server in self.config.servers if server.site == site)
+
+    def get_content_ids(self):
+        return {path: output.content_id for path, output in self.state.outputs.items()}
+
+
+@pytest.fixture
+def cluster(monkeypatch):
+    for module in (labels, search):
+        monkeypatch.setattr(module, "ServerAdmin", MockServerAdmin)
+    return RestorableCluster()
+
+
+def test_upload_that_was_never_committed_is_kept_aside_as_incomplete(cluster):
+    backup = cluster.create_backup()
+    cluster.write_upload("abandoned")
+    cluster.restore_backup(backup)
+    (output,) = cluster.state.outputs.values()
+    assert "/recovered-" in output.path and not output.is_complete
+
+
+@pytest.mark.parametrize("is_search_open", [False, True])
+@pytest.mark.parametrize("is_renewal", [False, True])
+def test_upload_across_a_restore_starts_again_under_another_content_id(cluster, is_renewal, is_search_open):
+    cluster.save_output("old")
+    backup, commit = cluster.create_backup(), cluster.write_upload("first try")
+    cluster.stopped.update(["west-0"] * is_search_open)
+    cluster.restore_backup(backup)
+    with pytest.raises(UploadExpiredError):
+        cluster.call(ReserveUpload(commit.spec, is_renewal=True) if is_renewal else commit)
+    output, content_ids = cluster.save_output("second try"), cluster.get_content_ids()
+    assert content_ids[PATH] == output.content_id
+    assert len(set(content_ids.values())) == len(content_ids) == 1 + is_search_open
+
+
+@pytest.mark.parametrize("change", [None, RenameOutput(PATH, f"{PATH}2", False), RemoveOutput(PATH)])
+def test_commit_whose_reply_was_lost_before_a_restore_takes_effect_once(cluster, change):
+    backup, commit = cluster.create_backup(), cluster.write_upload("first")
+    output = cluster.acknowledge_request(commit)
+    if change:
+        cluster.acknowledge_request(change)
+    expected = cluster.get_content_ids()
+    cluster.restore_backup(backup)
+    assert cluster.call(commit).content_id == output.content_id
+    assert cluster.get_content_ids() == expected
+
+
+def test_refused_commit_frees_its_space_and_is_not_recovered(cluster):
+    backup, loser = cluster.create_backup(), cluster.write_upload("loser", overwrite=False)
+    winner = cluster.save_output("winner")
+    with pytest.raises(PathExistsError):
+        cluster.call(loser)
+    assert set(cluster.get_states(0).values()) == {"DELETING"}
+    other = cluster.save_output("other", f"{PATH}2")
+    cluster.restore_backup(backup)
+    assert cluster.get_content_ids() == {PATH: winner.content_id, other.path: other.content_id}
+
+
+def test_refused_write_of_an_earlier_release_never_gets_the_name(cluster):
+    backup, winner = cluster.create_backup(), cluster.write_upload("winner", needs_label=False)
+    cluster.write_upload("loser", needs_label=False)
+    output = cluster.call(winner)
+    cluster.stopped.add("west-0")
+    cluster.restore_backup(backup)
+    assert cluster.get_content_ids()[PATH] == output.content_id
+    cluster.acknowledge_request(RemoveOutput(PATH))
+    cluster.run_search()
+    assert [path for path in cluster.state.outputs if "/recovered-" not in path] == []
+
+
+@pytest.mark.parametrize("is_in_backup", [False, True])
+def test_removal_applies_to_a_site_that_missed_it(cluster, is_in_backup):
+    backup = cluster.create_backup()
+    cluster.save_output("first")
+    backup = cluster.create_backup() if is_in_backup else backup
+    cluster.stop_servers("east")
+    cluster.acknowledge_request(RemoveOutput(PATH))
+    cluster.restore_backup(backup)
+    assert not cluster.state.outputs
+    cluster.stopped.clear()
+    cluster.run_search()
+    assert not cluster.state.outputs and not cluster.state.recoveries
+    assert {replica.state for replica in cluster.state.files.iterate_replicas()} <= {ReplicaState.DELETING}
+
+
+def test_removal_survives_the_replacement_of_every_disk(cluster):
+    cluster.save_output("first")
+    backup = cluster.create_backup()
+    cluster.acknowledge_request(RemoveOutput(PATH))
+    for name in cluster.state.servers:
+        cluster.disks.pop(name, None)
+        assert asyncio.run(labels.LabelWriter(cluster, cluster)._copy_markers())
+    cluster.restore_backup(backup)
+    assert not cluster.state.outputs
+
+
+def test_drain_waits_for_an_open_search(cluster):
+    cluster.stopped.add("west-0")
+    cluster.restore_backup(cluster.create_backup())
+    request = SetDraining(("east-0",), True)
+    cluster.call(request, SERVICE)
+    cluster.advance_time(6)
+    assert cluster.call(request, SERVICE) == [
+        "the broker is searching the block servers for outputs, and awaits west-0"
+    ]
+    cluster.stopped.clear()
+    cluster.run_search()
+    assert cluster.call(request, SERVICE) == []
