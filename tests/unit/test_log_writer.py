@@ -1,7 +1,13 @@
-"""The leader commits only what every follower can decode."""
+"""The leader commits only what every follower can decode, and keeps its lease while it computes."""
+
+import asyncio
+import contextlib
+import time
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from costage.broker.heartbeats import HeartbeatSender
 from costage.model.errors import IntegrityError
 from costage.model.records import RecallCompletion
 from costage.model.state import Delta
@@ -22,3 +28,15 @@ def test_boolean_width_of_an_earlier_release_loads_from_deltas_and_pages():
     pages = {"TaskGrant/000000000000": encode_value([grant | {"job_id": 2}])}
     grants = log.load_image(log.Image(log.Checkpoint(), pages, [entry])).state.task_grants
     assert [repr(grant.width) for grant in grants.values()] == ["1", "1"]
+
+
+async def test_heartbeats_continue_while_the_event_loop_computes_but_not_while_it_is_blocked():
+    writer = Mock(lease_deadline=0.0, renew_lease=AsyncMock(return_value=None))
+    task = asyncio.create_task(HeartbeatSender(writer, contextlib.nullcontext, lambda: 1, Mock()).run_forever())
+    await asyncio.sleep(0)
+    deadline = time.monotonic() + 20
+    while writer.renew_lease.await_count < 4:
+        assert time.monotonic() < deadline
+    time.sleep(6 * log.HEARTBEAT_INTERVAL)
+    task.cancel()
+    assert writer.renew_lease.await_count <= 6

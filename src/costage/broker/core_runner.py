@@ -3,24 +3,29 @@
 import asyncio
 import contextlib
 import logging
+import math
 import time
 import weakref
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from typing import Any
 
+import msgspec
+
 from costage.broker.audit import AuditLog, write_entries
 from costage.broker.core import BrokerCore
 from costage.broker.request_gate import RequestGate
-from costage.model.errors import CostageError, NotLeaderError, UnavailableError
+from costage.model.errors import CostageError, NotLeaderError, SupersededError, UnavailableError
 from costage.model.identity import Identity
 from costage.model.jobs import JobStatus
 from costage.model.segments import CatalogSegment, SegmentKind
 from costage.model.state import Change
+from costage.protocol.conditions import REVISION_LIFETIME
 from costage.protocol.job_api import GetJob
 from costage.protocol.mover_api import MoverReport
-from costage.protocol.rpc_base import BrokerRequest
+from costage.protocol.rpc_base import BrokerRequest, ChangeRequest
+from costage.protocol.service_api import REPORT_INTERVAL
 from costage.store.follower import StateFollower
-from costage.store.log_writer import LogWriter
+from costage.store.log_writer import MAX_DELTA_SIZE, LogWriter
 
 TICK_INTERVAL = 0.1
 BUSY_TICK_FRACTION = 0.15
@@ -32,6 +37,10 @@ SLICE_INTERVAL = 0.01
 IDLE_COMMIT_INTERVAL = 10.0
 """An empty delta this often advances the followers' `state.time`."""
 MAX_POLL_TIMEOUT = 60.0
+MAX_BATCH_SIZE = MAX_DELTA_SIZE // 8
+"""Further requests wait for the next delta, so that none exceeds what etcd accepts."""
+_MIN_COMMIT_TIME = 3.0
+"""etcd grants no lease below 2 s."""
 
 _logger = logging.getLogger(__name__)
 
@@ -56,7 +65,10 @@ class CoreRunner:
         self._writer = writer
         self._audit_log = AuditLog(core.context)
         self._gate = RequestGate()
-        self._next_busy_tick_time = 0.0
+        self._next_busy_tick_time = self._rest_end_time = 0.0
+        self._batch_size = 0
+        self._commit_deadline = math.inf
+        """When the first of the requests behind the next delta expires, on the monotonic clock."""
         self._has_changes = asyncio.Event()
         self._commit_event = asyncio.Event()
         # A burst of commits wakes only the long polls of the jobs that changed.
@@ -88,6 +100,7 @@ class CoreRunner:
     ) -> None:
         state, removed_range = self.follower.state, (min(removed_ids, default=0), max(removed_ids, default=-1) + 1)
         index, now = state.next_segment_index, self.get_time()
+        self._commit_deadline = min(self._commit_deadline, time.monotonic() + REVISION_LIFETIME)
         self.apply_changes(
             [CatalogSegment(segment_id, state.next_file_id, file_count, index, kind, now, removed_range)]
         )
@@ -105,6 +118,8 @@ class CoreRunner:
         while True:
             if not identity.is_service:
                 await self._gate.wait_for_turn()
+            while self._batch_size > MAX_BATCH_SIZE and not identity.is_service:
+                await self.wait_for_commit()
             self.require_leadership()
             if not identity.is_privileged and self.follower.state.is_searching_outputs:
                 raise UnavailableError("the broker is searching the block servers for outputs that its state lacks")
@@ -132,7 +147,11 @@ class CoreRunner:
         return None
 
     def _call_core(self, identity: Identity, request: BrokerRequest[Any]) -> Any:
-        change_count = len(self.core.context.changes)
+        change_count, started_at = len(self.core.context.changes), time.monotonic()
+        revision = request.condition.revision if isinstance(request, ChangeRequest) else None
+        remaining_time = revision.time + REVISION_LIFETIME - self.get_time() if revision else math.inf
+        if 0 <= remaining_time < _MIN_COMMIT_TIME:
+            raise SupersededError(f"the request quotes {revision}, which expires before it could commit")
         try:
             reply = self.core.receive_request(self.get_time(), identity, request)
             if len(self.core.context.changes) > change_count:
@@ -144,15 +163,24 @@ class CoreRunner:
                 self._failure, self._is_stopping = error, True
             raise
         finally:
+            self._rest_after_step(started_at)
+            if len(self.core.context.changes) > change_count:
+                self._commit_deadline = min(self._commit_deadline, started_at + remaining_time)
+                self._batch_size += len(msgspec.msgpack.encode(self.core.context.changes[change_count:]))
             if self.core.context.changes:
                 self._has_changes.set()
+
+    def _rest_after_step(self, started_at: float) -> None:
+        """After a long step every agent looks silent, so the next tick waits for the reports that have queued up."""
+        if (now := time.monotonic()) > started_at + 2 * REPORT_INTERVAL:
+            self._rest_end_time = self._rest_end_time or now + REPORT_INTERVAL
 
     def request_stop(self) -> None:
         """Refuse further requests; `run` returns once the changes so far are committed."""
         self._is_stopping = True
         self._has_changes.set()
 
-    async def run(self, commit_changes: Callable[[list[Change], float], Awaitable[None]]) -> None:
+    async def run(self, commit_changes: Callable[[list[Change], float, float], Awaitable[None]]) -> None:
         try:
             # The first round should see the reports and submissions that waited for this broker.
             await asyncio.sleep(SLICE_INTERVAL)
@@ -162,10 +190,11 @@ class CoreRunner:
                 self._has_changes.clear()
                 self._tick_core()
                 now = self.get_time()
+                deadline, self._commit_deadline, self._batch_size = self._commit_deadline, math.inf, 0
                 if (changes := self.core.take_changes()) or now - self.follower.state.time > IDLE_COMMIT_INTERVAL:
                     self._started_count += 1
                     audit_entries = self._audit_log.take_entries()
-                    await commit_changes(changes, now)
+                    await commit_changes(changes, now, deadline)
                     write_entries(audit_entries)
                     self._committed_count += 1
                     self._notify_waiters(change.job_id for change in changes if isinstance(change, JobStatus))
@@ -179,13 +208,15 @@ class CoreRunner:
 
     def _tick_core(self) -> None:
         started_at = time.monotonic()
-        if self._gate.is_busy and started_at < self._next_busy_tick_time:
+        if started_at < self._rest_end_time or (self._gate.is_busy and started_at < self._next_busy_tick_time):
             return
+        self._rest_end_time = 0.0
         try:
             self.require_leadership()
             run_timed_tick(self.core, self.get_time())
         except UnavailableError as error:
             _logger.debug("skipping a tick: %s", error)
+        self._rest_after_step(started_at)
         self._next_busy_tick_time = started_at + min((time.monotonic() - started_at) / BUSY_TICK_FRACTION, 1.0)
 
     def _notify_waiters(self, job_ids: Iterable[int]) -> None:

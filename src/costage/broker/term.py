@@ -2,7 +2,9 @@
 
 import asyncio
 import logging
+import math
 import time
+from functools import partial
 from pathlib import Path
 
 from costage.broker.archiver import run_archiver
@@ -10,14 +12,15 @@ from costage.broker.core import BrokerCore
 from costage.broker.core_runner import CoreRunner
 from costage.broker.election import Election
 from costage.broker.environments import EnvironmentCollector
+from costage.broker.heartbeats import HeartbeatSender
 from costage.broker.indexes import StateIndexes
 from costage.broker.recovery.search import run_recovery
 from costage.broker.tape.clock import LeaderClock, extend_recall_windows
 from costage.model.jobs import JobState, JobStatus
 from costage.model.state import Change
 from costage.protocol.capabilities import load_cluster_keys
+from costage.store.etcd import connect_etcd
 from costage.store.follower import StateFollower
-from costage.store.log import HEARTBEAT_INTERVAL
 from costage.store.log_writer import LogWriter
 
 _logger = logging.getLogger(__name__)
@@ -56,6 +59,7 @@ class Term:
         """Return when a standby has asked for the leadership and every change is committed."""
         async with self._tasks:
             background_tasks = [self._tasks.create_task(self._send_heartbeats())]
+            background_tasks.append(self._tasks.create_task(self._writer.maintain_commit_lease()))
             await self._recover_lost_deltas()
             self._clock_offset = max(time.time(), self._follower.state.time) - time.monotonic()
             await self._extend_recall_windows()
@@ -93,16 +97,17 @@ class Term:
             await self._writer.rewrite_state()
 
     async def _send_heartbeats(self) -> None:
-        while True:
-            expired_at = self._writer.lease_deadline
-            challenger = await self._writer.renew_lease(self._election.count_reachable_agents())
-            self.successor = self.successor or challenger
-            # Without a lease the broker refuses reports. A new core restarts the timeouts that ran meanwhile.
-            if self.runner and (self.successor or time.monotonic() > expired_at + HEARTBEAT_INTERVAL):
-                self.runner.request_stop()
-            self._lease_event.set()
-            self._lease_event.clear()
-            await asyncio.sleep(HEARTBEAT_INTERVAL if self._writer.has_lease() else 0)
+        connect = partial(connect_etcd, self._config, self._follower.process.site)
+        sender = HeartbeatSender(self._writer, connect, self._election.count_reachable_agents, self._handle_heartbeat)
+        await sender.run_forever()
+
+    def _handle_heartbeat(self, challenger: str | None, has_lapsed: bool) -> None:
+        self.successor = self.successor or challenger
+        # Without a lease the broker refuses reports. A new core restarts the timeouts that ran meanwhile.
+        if self.runner and (self.successor or has_lapsed):
+            self.runner.request_stop()
+        self._lease_event.set()
+        self._lease_event.clear()
 
     async def _run_core(self) -> None:
         follower, state = self._follower, self._follower.state
@@ -138,11 +143,11 @@ class Term:
             self.runner = None
             state.observers[:] = observers
 
-    async def _commit_changes(self, changes: list[Change], now: float) -> None:
+    async def _commit_changes(self, changes: list[Change], now: float, deadline: float = math.inf) -> None:
         is_idle = self._checkpoint_task is None or self._checkpoint_task.done()
         # At this moment the state has no uncommitted change other than `changes`.
         checkpoint = is_idle and self._follower.logged.is_checkpoint_due() and self._writer.prepare_checkpoint()
-        await self._writer.commit_changes(changes, now, self._indexes.context.take_environments())
+        await self._writer.commit_changes(changes, now, self._indexes.context.take_environments(), deadline)
         self._follower.handle_commit()
         if checkpoint:
             self._checkpoint_task = self._tasks.create_task(self._writer.write_checkpoint(*checkpoint))

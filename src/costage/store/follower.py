@@ -14,7 +14,7 @@ from aiohttp import web
 
 from costage.model.config import ClusterConfig, ProcessConfig
 from costage.model.durable import create_directory
-from costage.model.errors import CostageError, UnavailableError
+from costage.model.errors import CostageError, IntegrityError, ProtocolError, UnavailableError
 from costage.model.identity import Identity
 from costage.model.segments import SegmentKind
 from costage.protocol import store_api
@@ -36,11 +36,18 @@ STALENESS_TIMEOUT = 3.0
 _WATCH_IDLE_TIMEOUT = 3 * log.HEARTBEAT_INTERVAL
 _ETCD_TIMEOUT = 2.0
 _POLL_INTERVAL = 0.1
+_CORRUPTION_RETRY_INTERVAL = 1.0
 _HEAD_READ_INTERVAL = 0.005
 """Each read is an entry in etcd's log, so concurrent callers share one."""
 COLLECTION_THRESHOLD = 20_000
 
 _logger = logging.getLogger(__name__)
+
+
+async def _wait_after_corruption(error: CostageError) -> None:
+    """One etcd member may be damaged. Another one answers once that member has been stopped."""
+    _logger.error("cannot decode the control state from etcd: %s", error)
+    await asyncio.sleep(_CORRUPTION_RETRY_INTERVAL)
 
 
 class StateFollower:
@@ -221,6 +228,8 @@ class StateFollower:
                 return await self._catch_up()
             except (UnavailableError, CompactedError) as error:
                 _logger.warning("cannot load the control state from etcd: %s", error)
+            except IntegrityError as error:
+                await _wait_after_corruption(error)
             if not self._disk:
                 # A broker cannot lead without etcd, and its checkpoints must continue from the one in etcd.
                 continue
@@ -281,6 +290,8 @@ class StateFollower:
                     await self._watch_log()
             except (UnavailableError, CompactedError) as error:
                 _logger.info("following the log again: %s", error)
+            except (IntegrityError, ProtocolError) as error:
+                await _wait_after_corruption(error)
 
     async def _watch_log(self) -> None:
         watch = self.etcd.watch(log.LOG_PREFIX, self.status.revision + 1, _WATCH_IDLE_TIMEOUT)

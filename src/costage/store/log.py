@@ -25,6 +25,7 @@ CHECKPOINT_KEY = LOG_PREFIX + b"checkpoint"
 DELTA_PREFIX = LOG_PREFIX + b"delta/"
 PAGE_PREFIX = b"/costage/page/"
 CHALLENGER_KEY = b"/costage/challenger"
+COMMIT_LEASE_KEY = b"/costage/commit-lease"
 
 HEARTBEAT_INTERVAL = 0.4
 CHECKPOINT_DELTA_COUNT = 2000
@@ -99,6 +100,11 @@ def get_delta_key(sequence: int) -> bytes:
 
 def get_page_prefix(page_generation: int) -> bytes:
     return PAGE_PREFIX + b"%020d/" % page_generation
+
+
+def get_large_page_group(name: str) -> int:
+    """Return the key in `Checkpoint.page_segments` of a page that is too large for etcd. No file group is negative."""
+    return ~(xxhash.xxh3_64_intdigest(name.encode()) >> 1)
 
 
 def compute_position(delta: Delta, data: bytes) -> Position:
@@ -203,7 +209,7 @@ async def read_entries(etcd: EtcdClient, status: LogStatus, after_sequence: int)
 async def read_image(
     etcd: EtcdClient, status: LogStatus, fetch_segment: Callable[[str], Awaitable[bytes]] | None = None
 ) -> Image:
-    """Without `fetch_segment`, the image has every table but that of the files, of which it may lack pages."""
+    """Without `fetch_segment`, the image may lack pages of the file table, and those too large for etcd."""
     prefix = get_page_prefix(status.checkpoint.page_generation)
     entries = await etcd.scan(prefix, get_prefix_end(prefix), status.revision)
     pages = {entry.key.removeprefix(prefix).decode(): entry.value for entry in entries}

@@ -3,11 +3,13 @@
 import asyncio
 import contextlib
 import logging
+import math
 import os
 import time
 from collections.abc import Collection, Mapping, Sequence
 from typing import Protocol
 
+import msgspec
 from msgspec.structs import replace
 
 from costage.model.errors import IntegrityError, NotLeaderError, ProtocolError, UnavailableError
@@ -41,10 +43,15 @@ TAKEOVER_TIMEOUT = 2.5
 """How long a standby must see no heartbeat. It exceeds the lease by more than any difference of clock rates."""
 MAX_DELTA_SIZE = MAX_REQUEST_SIZE - 2**16
 """The largest compressed delta. The margin holds the keys and conditions of its transaction."""
+COMMIT_LEASE_DURATION = 20
+"""Of the etcd lease by which etcd refuses a late delta. Deltas share it while it ends before their deadlines."""
 
+_COMMIT_LEASE_INTERVAL = 4.0
 _MAX_PAGE_COUNT = 128 - MAX_FRAGMENT_COUNT  # etcd allows 128 operations in a transaction.
 _MAX_PAGE_BATCH_SIZE = 512 * 2**10
 _MAX_DELETED_GROUP_COUNT = 100
+_MAX_ETCD_PAGE_SIZE = MAX_DELTA_SIZE // 2
+_LARGE_PAGE_RETRY_INTERVAL = 30.0
 
 _logger = logging.getLogger(__name__)
 
@@ -53,6 +60,10 @@ class PageSegmentStore(Protocol):
     async def save_segment(self, segment: Segment) -> str: ...
     async def ensure_segment(self, segment_id: str) -> bytes: ...
     def retain_page_segments(self, segment_ids: Collection[str]) -> None: ...
+
+
+class _LeaseGrant(msgspec.Struct, frozen=True):
+    lease_id: str = msgspec.field(name="ID")
 
 
 class LogWriter:
@@ -85,6 +96,8 @@ class LogWriter:
         self._checkpoint = status.checkpoint
         self._checkpoint_revision = status.checkpoint_revision
         self.lease_deadline = 0.0
+        self._commit_lease = "", -math.inf
+        """Its id, and when it expires."""
 
     def has_lease(self) -> bool:
         return time.monotonic() < self.lease_deadline
@@ -122,13 +135,16 @@ class LogWriter:
         put_head = build_put(log.HEAD_KEY, encode_value(self.head))
         await self._put_once(log.LEADER_KEY, self._leader_value, self._election_conditions, [put_head])
 
-    async def renew_lease(self, agent_count: int) -> str | None:
-        """Send one heartbeat, and return the standby that asks for the leadership, if any."""
+    async def renew_lease(self, agent_count: int, etcd: EtcdClient | None = None) -> str | None:
+        """Send one heartbeat, and return the standby that asks for the leadership, if any.
+
+        Another thread must pass its own `etcd` client.
+        """
         sent_at, known_head = time.monotonic(), self.head
         reads = [build_get(log.HEAD_KEY), build_get(log.CHALLENGER_KEY)]
         operations = [build_put(log.HEARTBEAT_KEY, encode_value(agent_count)), *reads]
         try:
-            reply = await self._etcd.transact([self._fence], operations, timeout=LEASE_DURATION)
+            reply = await (etcd or self._etcd).transact([self._fence], operations, timeout=LEASE_DURATION)
         except UnavailableError as error:
             _logger.warning("heartbeat failed: %s", error)
             return None
@@ -150,10 +166,36 @@ class LogWriter:
         with contextlib.suppress(UnavailableError):
             await self._etcd.transact([self._fence], [put_leader], timeout=0.5)
 
-    async def commit_changes(self, changes: list[Change], now: float, entries: Mapping[bytes, bytes] = {}) -> None:
+    async def _grant_commit_lease(self, duration: int) -> tuple[str, float]:
+        while True:
+            try:
+                grant = await self._etcd.call("lease/grant", {"TTL": duration}, _LeaseGrant)
+                return grant.lease_id, time.monotonic() + duration
+            except UnavailableError as error:
+                _logger.warning("retrying the grant of an etcd lease: %s", error)
+
+    async def maintain_commit_lease(self) -> None:
+        """Spare each commit the round trip of a grant."""
+        while True:
+            self._commit_lease = await self._grant_commit_lease(COMMIT_LEASE_DURATION)
+            await asyncio.sleep(_COMMIT_LEASE_INTERVAL)
+
+    async def _build_deadline_put(self, deadline: float) -> Operation:
+        """Return an operation that fails its transaction after `deadline`, also one that a network has held back."""
+        (lease_id, expires_at), now = self._commit_lease, time.monotonic()
+        if now >= deadline:
+            raise TimeoutError
+        if not now + COMMIT_LEASE_DURATION / 2 < expires_at <= deadline:
+            lease_id, _ = await self._grant_commit_lease(max(int(deadline - now), 1))
+        return {"request_put": {"key": log.COMMIT_LEASE_KEY, "value": b"", "lease": lease_id}}
+
+    async def commit_changes(
+        self, changes: list[Change], now: float, entries: Mapping[bytes, bytes] = {}, deadline: float = math.inf
+    ) -> None:
         """Append the changes that were applied to the state since the previous commit, as one delta.
 
         `entries` are keys outside the log that the changes need. They take no further round trip if they fit.
+        At `deadline`, on the monotonic clock, the term ends, and a delta that has not committed never will.
         """
         delta = Delta(self.head.sequence + 1, self.epoch, now, changes)
         data = encode_value(log.LogEntry(self.head.digest, delta))
@@ -164,11 +206,17 @@ class LogWriter:
         position = log.compute_position(delta, data)
         conditions = [self._fence, compare_value(log.HEAD_KEY, encode_value(self.head))]
         writes = build_large_write(log.get_delta_key(position.sequence), data)
-        if len(entries) < _MAX_PAGE_COUNT and len(data) + sum(map(len, entries.values())) <= MAX_DELTA_SIZE:
-            writes += [build_put(key, value) for key, value in entries.items()]
-        else:
-            await self.write_entries(entries)
-        await self._put_once(log.HEAD_KEY, encode_value(position), conditions, writes)
+        try:
+            async with asyncio.timeout(deadline - time.monotonic() if deadline < math.inf else None):
+                if len(entries) < _MAX_PAGE_COUNT - 1 and len(data) + sum(map(len, entries.values())) <= MAX_DELTA_SIZE:
+                    writes += [build_put(key, value) for key, value in entries.items()]
+                else:
+                    await self.write_entries(entries)
+                if deadline < math.inf:
+                    writes.append(await self._build_deadline_put(deadline))
+                await self._put_once(log.HEAD_KEY, encode_value(position), conditions, writes)
+        except TimeoutError:
+            raise self._end_term(f"delta {delta.sequence} did not commit before its requests expired") from None
         self.head = position
         self._logged.advance_position(delta, data)
 
@@ -254,6 +302,16 @@ class LogWriter:
             _logger.warning("leaving file pages in etcd until the next checkpoint: %s", error)
         return replace(checkpoint, page_segments=segment_ids), deletions
 
+    async def _save_large_page(self, name: str, data: bytes) -> str:
+        if not self._segments:
+            raise ProtocolError(f"page {name} has {len(data)} bytes: the limit is {_MAX_ETCD_PAGE_SIZE}")
+        while True:
+            try:
+                return await self._segments.save_segment(Segment(pages={name: data}))
+            except UnavailableError as error:
+                _logger.warning("retrying to save page %s as a segment: %s", name, error)
+                await asyncio.sleep(_LARGE_PAGE_RETRY_INTERVAL)
+
     async def _write_pages(
         self, checkpoint: Checkpoint, snapshot: PageSnapshot, operations: Sequence[Operation]
     ) -> None:
@@ -263,14 +321,21 @@ class LogWriter:
         # The second condition stops a delayed duplicate from overwriting a page of a later checkpoint.
         conditions = [self._fence, compare_revision(log.CHECKPOINT_KEY, self._checkpoint_revision)]
         prefix = log.get_page_prefix(checkpoint.page_generation)
+        segment_ids = dict(checkpoint.page_segments)
         index: int | None = 0
         while index is not None:
             pages, index = await asyncio.to_thread(snapshot.encode_pages, index, _MAX_PAGE_COUNT, _MAX_PAGE_BATCH_SIZE)
-            writes = [
-                write for name, data in pages.items() for write in build_large_write(prefix + name.encode(), data)
-            ]
+            writes = []
+            for name, data in pages.items():
+                segment_ids.pop(log.get_large_page_group(name), None)
+                if len(data) <= _MAX_ETCD_PAGE_SIZE:
+                    writes += build_large_write(prefix + name.encode(), data)
+                else:
+                    segment_ids[log.get_large_page_group(name)] = await self._save_large_page(name, data)
+                    operations = [*operations, *build_large_write(prefix + name.encode(), b"")]
             if writes and not (await self._run_transaction(conditions, writes)).succeeded:
                 raise self._end_term("etcd refused its checkpoint")
+        checkpoint = replace(checkpoint, page_segments=segment_ids)
         self._checkpoint_revision = await self._put_once(
             log.CHECKPOINT_KEY, encode_value(checkpoint), conditions, operations
         )

@@ -31,10 +31,11 @@ from costage.store.job_outputs import JobOutputs
 
 MAX_DATASET_FILE_COUNT = 100_000
 MAX_SCANNED_ENTRY_COUNT = 300_000
-"""Bounds the time for which one dataset's resolution blocks the broker to about a second."""
+"""Bounds the time for which one dataset's resolution blocks the broker."""
 MAX_SEARCHED_FILE_COUNT = 100_000
 """Bounds the time for which one page of a listing with a `file_pattern` blocks an agent to about 50 ms."""
 _MAX_FILE_PATTERN_LENGTH = 256
+_MAX_BATCH_LENGTH = 4096
 
 _WILDCARD = re.compile(r"[*?\[]")
 _MAX_CHARACTER = "\U0010ffff"
@@ -68,7 +69,7 @@ def _scan_in_batches(scan: Callable[[str, str, int], list[Row]], start: str, end
         yield from rows
         if len(rows) < limit:
             return
-        start, limit = _get_successor(rows[-1].path), min(limit * 8, 4096)
+        start, limit = _get_successor(rows[-1].path), min(limit * 8, _MAX_BATCH_LENGTH)
 
 
 class Namespace:
@@ -103,7 +104,10 @@ class Namespace:
         if was_in_state != self._is_in_state(path):
             self._state_paths[index : index + was_in_state] = [] if was_in_state else [path]
             if self._output_sizes is not None:
-                self._count_sizes(self.catalog.find_outputs([path]), 1 if was_in_state else -1)
+                try:
+                    self._count_sizes(self.catalog.find_outputs([path]), 1 if was_in_state else -1)
+                except UnavailableError:  # An observer must not interrupt a delta.
+                    self._output_sizes = None
         if isinstance(old, Output):
             self._count_sizes([old], -1)
             # A rename may add the file's new name before it removes the old one.
@@ -149,8 +153,9 @@ class Namespace:
         """Return the total size of the saved outputs of `owner`."""
         self.require_segments(SegmentKind.OUTPUTS)
         if self._output_sizes is None:
+            replaced_outputs = self.catalog.find_outputs(self._state_paths)
             self._output_sizes = Counter(self.catalog.get_output_sizes())
-            self._count_sizes(self.catalog.find_outputs(self._state_paths), -1)
+            self._count_sizes(replaced_outputs, -1)
             self._count_sizes(self._state.outputs.values(), 1)
         return self._output_sizes[owner]
 
@@ -258,6 +263,7 @@ class Namespace:
             is_complete=child.is_complete,
             owner=child.owner,
             saved_at=child.saved_at,
+            open_writers=child.open_writers,
             partial_result=self._job_outputs.find_partial_result(child.path),
             content_id=child.content_id,
         )
@@ -317,7 +323,10 @@ class Namespace:
             has_match = False
             for file in self._match_pattern(pattern):
                 scanned_count += 1
-                if file and not (identity and is_output_path(file.path) and not identity.can_stat(file.path)):
+                if isinstance(file, str):
+                    if is_output_path(file) and not allow_incomplete and (not identity or identity.can_stat(file)):
+                        self._check_searched_directory(file, pattern, identity)
+                elif file and not (identity and is_output_path(file.path) and not identity.can_stat(file.path)):
                     if isinstance(file, Output) and not allow_incomplete:
                         if not file.is_complete:
                             raise build_incomplete_error(file.path)
@@ -338,6 +347,13 @@ class Namespace:
     def _require_finished_job(self, output: Output, pattern: str, identity: Identity | None) -> None:
         if partial_result := self._job_outputs.find_partial_result(output.path):
             root = pattern if is_within(output.path, pattern) else posixpath.dirname(_WILDCARD.split(pattern)[0])
+            partial_result.check_selection(root, identity.job_id if identity else None)
+
+    def _check_searched_directory(self, directory: str, pattern: str, identity: Identity | None) -> None:
+        """An unfinished job may yet save a match in its directory."""
+        partial_result = self._job_outputs.find_partial_result(f"{directory}/*")
+        if partial_result and partial_result.job_id:
+            root = posixpath.dirname(_WILDCARD.split(pattern)[0])
             partial_result.check_selection(root, identity.job_id if identity else None)
 
     def resolve_columns(
@@ -362,36 +378,74 @@ class Namespace:
             else:
                 raise PathNotFoundError(f"{specification!r} is neither a dataset name nor an absolute path")
 
-    def _match_pattern(self, pattern: str) -> Iterator[File | None]:
-        """Iterate over the matching files, with a None for each name that was searched in vain."""
+    def _match_pattern(self, pattern: str) -> Iterator[File | str | None]:
+        """Iterate over the matching files and the searched directories, with a None for each other searched name."""
         if file := self._find_file(pattern):
             return iter([file])
         if _WILDCARD.search(pattern) and not self.is_directory(pattern):
-            return self._match_components("", pattern.split("/")[1:])
+            return _GlobSearch(self._scan_range, pattern).iterate_matches()
         return self._scan_range(*_get_range(pattern))
 
-    def _match_components(self, directory: str, components: list[str]) -> Iterator[File | None]:
-        """`*` stays within one name, `**` spans any number of directories, and an existing directory is literal."""
-        pending = [(directory, components)]
+
+class _GlobSearch:
+    """`*` stays within one name, `**` spans any number of directories, and an existing directory is literal.
+
+    The search is depth-first and reads ahead, so that neighbouring directories share one query.
+    """
+
+    def __init__(self, scan_range: Callable[[str, str], Iterator[File]], pattern: str) -> None:
+        self._scan_range = scan_range
+        self._root = _WILDCARD.split(pattern)[0].rpartition("/")[0]
+        self._components = pattern.removeprefix(self._root).split("/")[1:]
+        self._prefixes = [_WILDCARD.split(component)[0] for component in self._components]
+        self._regexes = [re.compile(fnmatch.translate(component)) for component in self._components]
+        self._files: list[File] = []
+        """All files from `_start` up to `_end`."""
+        self._start = self._end = ""
+        self._used_indexes: set[int] = set()
+
+    def _find_first_file(self, start: str, end: str) -> File | None:
+        if not self._start <= start < self._end:
+            # The read-ahead grows only while the search uses most of it.
+            limit, root_end = min(2 * len(self._used_indexes) + 1, _MAX_BATCH_LENGTH), _get_range(self._root)[1]
+            files = list(itertools.islice(self._scan_range(start, root_end), limit))
+            # `**` returns to the start of a directory, so a continuation keeps the earlier files.
+            if start != self._end or len(self._files) > _MAX_BATCH_LENGTH:
+                self._start, self._files, self._used_indexes = start, [], set()
+            self._files += files
+            self._end = _get_successor(files[-1].path) if len(files) == limit else root_end
+        self._used_indexes.add(index := bisect.bisect_left(self._files, start, key=_get_path))
+        return self._files[index] if index < len(self._files) and self._files[index].path < end else None
+
+    def iterate_matches(self) -> Iterator[File | str | None]:
+        # Each entry has a directory, the index of the component for its names, and the path to continue from.
+        pending, last_index = [(self._root, 0, "")], len(self._components) - 1
         while pending:
-            directory, components = pending.pop()
-            yield None
-            if components in ([], ["**"]):
-                yield from self._scan_range(*_get_range(directory))
+            directory, index, start = pending.pop()
+            is_recursive = index <= last_index and self._components[index] == "**"
+            if not start:
+                yield directory
+                if index + is_recursive > last_index:
+                    start, end = _get_range(directory)
+                    while file := self._find_first_file(start, end):
+                        yield file
+                        start = _get_successor(file.path)
+                    continue
+                literal_path = f"{directory}/{self._components[index]}"
+                if index < last_index and self._find_first_file(*_get_range(literal_path)):
+                    pending.append((literal_path, index + 1, ""))
+                    continue
+                if is_recursive:
+                    pending.append((directory, index + 1, ""))
+            prefix, name_offset = f"{directory}/{self._prefixes[index]}", len(directory) + 1
+            if not (file := self._find_first_file(start or prefix, prefix + _MAX_CHARACTER)):
                 continue
-            component, *remainder = components
-            if remainder and self.is_directory(f"{directory}/{component}"):
-                pending.append((f"{directory}/{component}", remainder))
+            if (name_end := file.path.find("/", name_offset)) < 0:
+                pending.append((directory, index, _get_successor(file.path)))
+                yield file if index == last_index and self._regexes[index].match(file.path, name_offset) else None
                 continue
-            if component == "**":
-                pending.append((directory, remainder))
-                remainder = components
-            start = f"{directory}/{_WILDCARD.split(component)[0]}"
-            match_name = re.compile(fnmatch.translate(component)).match
-            for child in self._scan_children(directory, start, start + _MAX_CHARACTER):
-                if isinstance(child, str):
-                    if match_name(child, len(directory) + 1):
-                        pending.append((child, remainder))
-                    yield None
-                else:
-                    yield child if not remainder and match_name(child.path, len(directory) + 1) else None
+            pending.append((directory, index, _get_range(child := file.path[:name_end])[1]))
+            if self._regexes[index].match(child, name_offset):
+                pending.append((child, index + (not is_recursive), ""))
+            else:
+                yield None

@@ -12,20 +12,22 @@ from costage.model.state import Change
 
 _BATCH_SIZE = 8
 """The jobs that one tick examines. Each may need the resolution of a dataset."""
+_MAX_NAMED_COUNT = 20
 
 
 class JobDependencies:
     def __init__(self, context: BrokerContext, lifecycle: JobLifecycle, resolve_job: Callable[[Job], Job]) -> None:
         self._context, self._lifecycle, self._resolve_job = context, lifecycle, resolve_job
-        self._due_ids = set(lifecycle.blocked_ids)
+        self._due_ids = dict.fromkeys(sorted(lifecycle.blocked_ids))
+        self._ended_ids: set[int] = set()
+        """The jobs that have ended since the last tick."""
         context.state.observers.append(self._observe_change)
 
     def _observe_change(self, old: Change | None, new: Change | None) -> None:
-        jobs, blocked_ids = self._context.state.jobs, self._lifecycle.blocked_ids
-        if isinstance(new, JobStatus) and new.job_id in blocked_ids:
-            self._due_ids.add(new.job_id)
+        if isinstance(new, JobStatus) and new.job_id in self._lifecycle.blocked_ids:
+            self._due_ids[new.job_id] = None
         elif isinstance(new, JobStatus) and new.state.is_final:
-            self._due_ids.update(job_id for job_id in blocked_ids if new.job_id in jobs[job_id].after_ids)
+            self._ended_ids.add(new.job_id)
 
     def _get_incomplete_states(self, job: Job) -> dict[int, JobState]:
         """A job that a restore has lost counts as failed."""
@@ -34,15 +36,24 @@ class JobDependencies:
         return {job_id: state for job_id, state in states.items() if state is not JobState.COMPLETED}
 
     def find_wait_reason(self, job: Job) -> WaitReason | None:
-        names = ", ".join(f"job {job_id}" for job_id in self._get_incomplete_states(job))
+        job_ids = list(self._get_incomplete_states(job))
+        names = ", ".join(f"job {job_id}" for job_id in job_ids[:_MAX_NAMED_COUNT])
+        names += f" and {len(job_ids) - _MAX_NAMED_COUNT} more" * (len(job_ids) > _MAX_NAMED_COUNT)
         return WaitReason(WaitCause.DEPENDENCY, f"waits for the completion of {names}") if names else None
 
     def handle_tick(self, now: float) -> None:
-        self._due_ids &= self._lifecycle.blocked_ids
-        for job_id in sorted(self._due_ids - self._context.output_scan_cursors.keys())[:_BATCH_SIZE]:
-            with isolate_job(self._context, self._lifecycle, now, job_id):
-                self._examine_job(now, self._context.state.jobs[job_id])
-            self._due_ids.discard(job_id)
+        context, jobs, blocked_ids = self._context, self._context.state.jobs, self._lifecycle.blocked_ids
+        ended_ids, self._ended_ids = self._ended_ids, set()
+        for job_id in sorted(blocked_ids - self._due_ids.keys()) if ended_ids else ():
+            if not ended_ids.isdisjoint(jobs[job_id].after_ids):
+                self._due_ids[job_id] = None
+        self._due_ids = dict.fromkeys(filter(blocked_ids.__contains__, self._due_ids))
+        for job_id in [each for each in self._due_ids if each not in context.output_scan_cursors][:_BATCH_SIZE]:
+            with isolate_job(context, self._lifecycle, now, job_id):
+                self._examine_job(now, jobs[job_id])
+            del self._due_ids[job_id]
+            if context.is_tick_overdue():
+                return
 
     def _examine_job(self, now: float, job: Job) -> None:
         if job.file_ids:

@@ -50,6 +50,7 @@ from costage.store.namespace import MAX_SCANNED_ENTRY_COUNT
 MAX_QUEUED_JOB_COUNT = 20_000
 MAX_QUEUED_JOB_COUNT_PER_USER = 5_000
 MAX_LISTED_JOB_COUNT = 100_000
+MAX_LISTED_COMMAND_SIZE = 8 * 2**20
 LONG_QUEUE_JOB_COUNT = 200
 _BURST_RATE = 20
 """Submissions a second."""
@@ -215,7 +216,8 @@ class JobRequests:
         if request.is_by_start:
             matches = sorted(matches, key=lambda match: self._get_start_key(match[1]))[: request.limit]
         views = [self._build_view(*match) for match in matches[-request.limit :]]
-        return [view if identity.is_privileged or view.user == identity.user else _redact_view(view) for view in views]
+        views = [view if identity.is_privileged or view.user == identity.user else _redact_view(view) for view in views]
+        return _limit_commands(views)
 
     def _get_start_key(self, status: JobStatus) -> tuple[bool, float]:
         """A launched job comes first while its batch system has it pending, and otherwise last."""
@@ -356,6 +358,21 @@ class JobRequests:
             notices=status.notices,
             failed_worker_indexes=status.failed_worker_indexes,
         )
+
+
+def _limit_commands(views: list[JobView]) -> list[JobView]:
+    """If the commands together would make a listing too large to send, cut each long one and end it with "..."."""
+    sizes = itertools.accumulate(len(" ".join(view.command)) for view in views)
+    if all(size <= MAX_LISTED_COMMAND_SIZE for size in sizes):
+        return views
+    max_length = MAX_LISTED_COMMAND_SIZE // len(views)
+
+    def cut_command(command: tuple[str, ...]) -> tuple[str, ...]:
+        lengths = itertools.accumulate(len(argument) + 1 for argument in command)
+        index = next((index for index, length in enumerate(lengths) if length > max_length), None)
+        return command if index is None else (*command[:index], "...")
+
+    return [replace(view, command=cut_command(view.command)) for view in views]
 
 
 def _redact_view(view: JobView) -> JobView:

@@ -1,0 +1,19 @@
+# A removal took effect long after its caller had given up
+
+**Found by.** A model that tested the control core, and one that tested storage (storage 7).
+
+**Symptom.** With the brokers cut off from etcd, a removal timed out, the output was read 50 s later, and the heal
+deleted it.
+
+**Cause.** The 30 s bound was checked when the request was handled; its delta was then retried without limit.
+
+**Fix.** Each delta has the deadline of its oldest request. At that time the leader ends its term and discards its
+changes. A deadline in the sender does not stop a copy that waits in a socket, so the transaction also puts a key under
+an etcd lease that ends before the deadline; etcd then refuses it.
+
+**Test.** tests/cluster/test_commit_limits.py.
+
+**Cost.** One lease grant every 4 s. An etcd outage of over 16 s during a commit ends the term and reloads the state.
+
+**Notes.** etcd restarts its leases at an election. A copy that a network or a paused member holds back across an etcd
+election can therefore still commit up to 20 s after that election, if no broker has been elected meanwhile.

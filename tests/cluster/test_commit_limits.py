@@ -1,0 +1,70 @@
+"""A delta never commits after its deadline, and no size of a page stops the log."""
+
+import asyncio
+import os
+import time
+
+import pytest
+
+from costage.model.errors import NotLeaderError, UnavailableError
+from costage.model.records import Dataset
+from costage.store import log, log_writer
+from costage.store.etcd import MAX_REQUEST_SIZE, connect_etcd
+from costage.store.peers import connect_peers
+from costage.store.segment_store import SegmentStore
+from costage.testbed import Server, Site, Tape, Topology
+
+
+async def claim_leadership(config, etcd, segments=None):
+    status = await log.read_log_status(etcd, 30)
+    logged = log.load_image(await log.read_image(etcd, status))
+    writer = log_writer.LogWriter(etcd, logged, status, config.brokers[0].name, 0, segments)
+    await writer.claim_leadership()
+    return writer, logged
+
+
+async def deliver_transaction_late(config):
+    async with connect_etcd(config, "east") as etcd:
+        (writer, _), held_transactions = await claim_leadership(config, etcd), []
+
+        async def hold_transaction(*arguments):
+            held_transactions.append(arguments)
+            await asyncio.Future()
+
+        etcd.transact = hold_transaction
+        with pytest.raises(NotLeaderError, match="expired"):
+            await writer.commit_changes([Dataset("late", "demo", ())], time.time(), deadline=time.monotonic() + 3)
+        del etcd.transact
+        lease = {"ID": next(each["request_put"]["lease"] for each in held_transactions[0][1][-2:])}
+        while (await etcd.call("lease/timetolive", lease, dict)).get("TTL") != "-1" or lease in (
+            await etcd.call("lease/leases", {}, dict)
+        ).get("leases", ()):
+            await asyncio.sleep(0.2)
+        with pytest.raises(UnavailableError, match="lease not found"):
+            await etcd.transact(*held_transactions[0], timeout=2)
+        assert (await log.read_log_status(etcd, 30)).head == writer.head
+
+
+async def checkpoint_large_page(config, directory):
+    log_writer._MAX_ETCD_PAGE_SIZE = max_size = MAX_REQUEST_SIZE // 1000
+    async with connect_etcd(config, "east") as etcd, connect_peers(config) as peers:
+        segments = SegmentStore(directory, "east", peers)
+        writer, logged = await claim_leadership(config, etcd, segments)
+        for size in (1, 2 * max_size, 3 * max_size, 2):
+            logged.state.apply(dataset := Dataset("large", "demo", (os.urandom(size).hex(),)))
+            await writer.commit_changes([dataset], time.time())
+            await writer.write_checkpoint(*writer.prepare_checkpoint())
+            status = await log.read_log_status(etcd, 30)
+            assert all(len(page) <= max_size for page in (await log.read_image(etcd, status)).pages.values())
+            assert len(status.checkpoint.page_segments) == (size > max_size)
+            image = await log.read_image(etcd, status, segments.ensure_segment)
+            assert not image.entries and log.load_image(image).state.datasets == logged.state.datasets
+
+
+def test_late_delta_is_refused_and_large_page_leaves_etcd(start_testbed, tmp_path):
+    sites = tuple(Site(name, servers=(Server(),)) for name in ("archive", "east"))
+    testbed = start_testbed(Topology(sites=sites, tape=Tape(drives=1)))
+    for broker in (config := testbed.config).brokers:
+        testbed.faults.kill_process(broker.name)
+    testbed.run_function("east", lambda: asyncio.run(deliver_transaction_late(config)))
+    testbed.run_function("east", lambda: asyncio.run(checkpoint_large_page(config, tmp_path)))
