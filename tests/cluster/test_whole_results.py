@@ -94,6 +94,57 @@ def test_writer_that_is_killed_on_the_mount_fails_its_job(testbed, tmp_path):
     testbed.run_function("east", run_job)
 
 
+@pytest.mark.parametrize(
+    "command",
+    [
+        "echo a | costage put - /outputs/other/a",
+        "echo a | env -u COSTAGE_INCIDENT_FILE costage put - /outputs/other/a",
+        f"{sys.executable} -c \"import costage; costage.open('/outputs/other/a', 'wb')\"",
+        f"{sys.executable} -c \"import fsspec; fsspec.filesystem('costage').pipe_file('/outputs/other/a', b'a')\"",
+        f"{SEND_HTTP} PUT /outputs/other/a a",
+        f"{SEND_HTTP} PUT $COSTAGE_OUTPUT_DIRECTORY/a a; {SEND_HTTP} PUT $COSTAGE_OUTPUT_DIRECTORY/a/b b",
+    ],
+    ids=["put from a pipe", "no incident file", "Python", "fsspec", "HTTPS", "HTTPS below a file"],
+)
+def test_refused_save_fails_its_job_whatever_the_exit_status(testbed, tmp_path, command):
+    def run_job():
+        status = submit_command(f"{command} || true", tmp_path, workers=1).wait(TIMEOUT)
+        assert status.state == "failed" and "/outputs/" in status.reason
+
+    testbed.run_function("east", run_job)
+
+
+@pytest.mark.parametrize("command", ["costage put local $path", f"{SEND_HTTP} PUT $path a"], ids=["put", "HTTPS"])
+def test_save_above_the_quota_fails_its_job(testbed, tmp_path, command):
+    def run_job():
+        script = f"echo a > local; path=$COSTAGE_OUTPUT_DIRECTORY/a; {command} || true"
+        status = submit_command(script, tmp_path, workers=1).wait(TIMEOUT)
+        assert (status.state, status.reason_code) == ("failed", "output_failed")
+
+    run_admin_command(testbed, "quota", "demo", "--outputs", "1B")
+    try:
+        testbed.run_function("east", run_job)
+    finally:
+        run_admin_command(testbed, "quota", "demo", "--outputs", "default")
+
+
+def test_task_that_loses_its_mount_runs_again(testbed, tmp_path):
+    def run_job():
+        # Task 0 keeps the mount's process alive with an open file, while task 1 finds no input.
+        script = """exec 3< {file}; touch $shared/opened{index}
+            until [ -e $shared/opened0 ]; do sleep 0.1; done
+            [ {index} = 0 -o -e $shared/unmounted ] || (fusermount3 -uz $COSTAGE_MOUNT; touch $shared/unmounted)
+            [ {index} = 1 ] && cat {file} | wc -c > size && exit
+            wc -c <&3 > size
+            until [ -s $(dirname $COSTAGE_FILE_LIST)/0.results ]; do sleep 0.1; done
+        """
+        status = submit_command(script, tmp_path, files_per_task=1, output="size").wait(TIMEOUT)
+        assert status.state == "completed", status.reason
+        assert read_outputs(status.id) == [b"1000\n"] * 2
+
+    testbed.run_function("east", run_job)
+
+
 def test_output_that_is_aborted_or_saved_again_fails_no_job(testbed, tmp_path):
     def run_job():
         (tmp_path / "abort.py").write_text(OPEN_OUTPUT + "file.write(b'half'); file.abort()")
@@ -124,10 +175,15 @@ def test_output_that_is_aborted_or_saved_again_fails_no_job(testbed, tmp_path):
         f"{SEND_HTTP} PUT $path {{index}}",
         f"{SEND_HTTP} PUT $path-{{index}} {{index}}; {SEND_HTTP} MOVE $path-{{index}} $path",
         f"{SEND_HTTP} DELETE $path ''; echo {{index}} | costage put /dev/stdin $path || true",
+        "echo {index} 1<> $COSTAGE_MOUNT$path",
+        "[ {index} = 0 ] || truncate -s 1 $COSTAGE_MOUNT$path; echo {index} >> $COSTAGE_MOUNT$path",
+        f"{sys.executable} -c \"import costage; file = costage.open('$path', 'r+b' if {{index}} else 'wb'); "
+        'file.write(bytes([48 + {index}, 10])); file.close()"',
     ],
     ids=[
         *("mount", "open file", "put", "rename", "unlink", "unlink open file", "truncate", "rm"),
         *("HTTPS PUT", "HTTPS MOVE", "HTTPS DELETE"),
+        *("write without O_TRUNC", "partial truncation", "Python update"),
     ],
 )
 def test_task_that_overwrites_another_tasks_output_fails(testbed, tmp_path, command):

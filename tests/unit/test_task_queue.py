@@ -114,3 +114,14 @@ def test_job_ends_after_repeated_failed_starts_but_not_for_exits_before_a_restar
         assert pool.apply_grant(grant) == [rank]
         pool.handle_exit(rank)
     assert pool.is_exhausted and pool.apply_grant(grant) == []
+
+
+@pytest.mark.parametrize("is_claim_recorded", [False, True])
+def test_replacement_supervisor_is_told_to_end_after_the_last_task(is_claim_recorded):
+    pool, grant = SupervisorPool(ALL_TASKS, 2, holds_idle_slots=False), TaskGrant(1, 1, 2, ALL_TASKS)
+    assert pool.apply_grant(grant) == [0]
+    pool.handle_progress(0, build_progress(range(2 + is_claim_recorded)))
+    pool.handle_exit(0, encode_task_set(range(3)))
+    assert pool.apply_grant(grant) == [2]
+    pool.handle_progress(2, build_progress(range(3, TASK_COUNT)))
+    assert (pool.apply_grant(grant), pool.assignments.widths) == ([], {})

@@ -51,6 +51,11 @@ def test_saves_overlap_and_cover_each_match_once(save_with_upload, session):
     assert [sorted(call.args[0].content_ids) for call in session.call.call_args_list] == [list(range(len(NAMES)))]
 
 
+def test_task_is_published_only_through_its_own_site(save_with_upload, session):
+    save_with_upload(lambda path: None)
+    assert session.call.call_args.kwargs == {"site": session.site}
+
+
 @pytest.mark.parametrize("error_type", [QuotaExceededError, OSError, RuntimeError])
 def test_one_failed_save_fails_the_share(save_with_upload, session, error_type):
     def upload(path):

@@ -31,7 +31,8 @@ class AttemptGate:
             self._state.check_ban(identity)
         if identity.job_id is not None and not isinstance(request, BrokerRequest):
             return await self._handle_local_request(identity, request)
-        if isinstance(request, FinishTask) and is_attempt_running(self._state, identity):
+        if isinstance(request, FinishTask):
+            await self.check_attempt(identity)
             self._require_task_success(identity.job_id or 0, request.task_index)
         reply = await self._handler(identity, request)
         if isinstance(reply, JobView) and reply.state.is_final:

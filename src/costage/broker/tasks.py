@@ -96,6 +96,9 @@ def merge_task_results(job: Job, status: JobStatus, report: JobReport) -> JobSta
     if report.finished_tasks is not None and not job.spec.output_globs:
         # Such tasks share a directory, so the agent may find at the end that they overwrote each other's files.
         merged = replace(merged, finished_tasks=subtract_task_set(merged.finished_tasks, failed_tasks))
+    if status.state.is_final:
+        # The job's token ended with that state, so a task that exited afterwards may have been refused anything.
+        return merged
     notice = find_stop_notice(status.notices, job.spec.on_revoke)
     if notice and notice.reason_code == STARVATION_CODE and not failed_tasks:
         finished_tasks = b""  # A starved worker that no supervisor noticed may have skipped files, in any task.
@@ -103,6 +106,4 @@ def merge_task_results(job: Job, status: JobStatus, report: JobReport) -> JobSta
         finished_tasks = subtract_task_set(get_unfinished_tasks(job, merged), failed_tasks)
     finished_tasks = unite_task_sets(merged.finished_tasks, finished_tasks)
     failed_indexes = tuple(sorted(decode_task_set(subtract_task_set(failed_tasks, finished_tasks))))
-    merged = replace(merged, finished_tasks=finished_tasks, failed_worker_indexes=failed_indexes)
-    # A job that has already ended without success keeps an unfinished task for its retry.
-    return status if status.state.is_final and not get_unfinished_tasks(job, merged) else merged
+    return replace(merged, finished_tasks=finished_tasks, failed_worker_indexes=failed_indexes)

@@ -26,18 +26,29 @@ def list_original_indexes(job: Job) -> list[int]:
     return [index for index in range(_count_original_files(job)) if index not in excluded_indexes]
 
 
+def _split_original_files(job: Job, sizes: Sequence[int]) -> Iterable[Sequence[int]]:
+    """Return each task's indexes into the dataset before any exclusion."""
+    originals = range(_count_original_files(job))
+    if step := job.spec.files_per_task:
+        return (originals[start : start + step] for start in originals[::step])
+    size_table = {file.index: file.size for file in job.excluded_files}
+    size_table.update(zip(list_original_indexes(job), sizes, strict=False))
+    thread_counts = split_workers(job.worker_count, job.spec.process_count or job.worker_count)
+    return split_shares([size_table.get(original, 0) for original in originals], list(filter(None, thread_counts)))
+
+
 def split_tasks(job: Job, sizes: Sequence[int]) -> list[list[int]]:
     """Return each task's indexes into `Job.file_ids`, whose files have `sizes`. An exclusion moves no other file."""
     indexes = {original: index for index, original in enumerate(list_original_indexes(job)[: len(sizes)])}
-    originals = range(_count_original_files(job))
-    tasks: Iterable[Sequence[int]]
-    if step := job.spec.files_per_task:
-        tasks = (originals[start : start + step] for start in originals[::step])
-    else:
-        size_table = {file.index: file.size for file in job.excluded_files} | dict(zip(indexes, sizes, strict=False))
-        thread_counts = split_workers(job.worker_count, job.spec.process_count or job.worker_count)
-        tasks = split_shares([size_table.get(original, 0) for original in originals], list(filter(None, thread_counts)))
+    tasks = _split_original_files(job, sizes)
     return [[indexes[original] for original in task if original in indexes] for task in tasks]
+
+
+def update_excluded_tasks(job: Job, sizes: Sequence[int]) -> Job:
+    """Call this after any change of the job's files, which have `sizes`. Other sizes give other shares."""
+    excluded_indexes, tasks = {file.index for file in job.excluded_files}, _split_original_files(job, sizes)
+    indexes = (index for index, task in enumerate(tasks) if task and excluded_indexes.issuperset(task))
+    return replace(job, excluded_tasks=tuple(indexes))
 
 
 def _encode_mask(mask: int) -> bytes:

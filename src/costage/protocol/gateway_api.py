@@ -9,7 +9,9 @@ class GatewayFailure(msgspec.Struct, frozen=True):
     age: float
     """In seconds."""
     message: str
+    unsaved_path: str = ""
+    """An output for which the task's latest PUT has not succeeded."""
 
 
 class GetLastFailure(Request[GatewayFailure], frozen=True):
-    """The job's latest failed read, or else the start of the gateway, before which every read failed."""
+    """The latest failed read of the token's task, or else the start of the gateway, before which every read failed."""

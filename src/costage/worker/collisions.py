@@ -15,6 +15,7 @@ from pathlib import Path
 
 from costage.model.processes import list_descendants, list_process_directory, read_process_link
 from costage.worker.inotify import IN_CLOSE_WRITE, IN_CREATE, IN_ISDIR, IN_MOVED_TO, Inotify
+from costage.worker.mount import MOUNT_PREFIX
 
 MAX_DIRECTORY_COUNT = 256
 _SAMPLE_SIZE = 1 << 16
@@ -29,6 +30,7 @@ class _FileHistory:
     sample_hash: int = hash(b"")
     is_replaced: bool = False
     is_attributed: bool = False
+    is_reported: bool = False
     written_at: float = 0.0
 
 
@@ -58,7 +60,8 @@ class CollisionWatcher:
 
     def _watch_forever(self, descriptor: int) -> None:
         for parent, names, _ in itertools.islice(os.walk(self._root), MAX_DIRECTORY_COUNT):
-            names[:] = [name for name in names if not _is_ignored(name)]
+            # A refused listing on a job's mount would fail that job.
+            names[:] = [name for name in names if not (_is_ignored(name) or os.path.ismount(Path(parent, name)))]
             for name in names:
                 with self._lock, contextlib.suppress(OSError):
                     self._watch_directory(Path(parent, name))
@@ -100,7 +103,7 @@ class CollisionWatcher:
                 history.size, history.sample_hash = size, hash(sample)
 
     def list_replaced_files(self, worker_count: int, command_count: int) -> list[str]:
-        """Call it when a command has ended. `command_count` is the job's total."""
+        """Call it when a command has ended. `command_count` is the job's total. Each file is returned once."""
         self._handle_events()
         now, names = time.monotonic(), []
         with self._lock:
@@ -108,13 +111,15 @@ class CollisionWatcher:
                 history.is_attributed |= history.is_replaced and now - history.written_at < _EXIT_DELAY_MAX
                 # Libraries create a file and then reopen it. A checkpoint is written more often than that.
                 is_written_by_all = min(worker_count, 3) <= history.write_count <= 3 * command_count
-                if history.is_attributed and history.size and is_written_by_all and path.exists():
+                is_new = history.is_attributed and not history.is_reported
+                if is_new and history.size and is_written_by_all and path.exists():
+                    history.is_reported = True
                     names.append(os.fsencode(path.relative_to(self._root)).decode(errors="replace"))
         return names
 
 
 def _is_ignored(name: str) -> bool:
-    return name.startswith(".") or name == "__pycache__"
+    return name.startswith((".", MOUNT_PREFIX)) or name == "__pycache__"
 
 
 def _is_open_in_descendant(path: Path) -> bool:

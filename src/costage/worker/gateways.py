@@ -1,17 +1,18 @@
-"""Detects that a gateway failed while a command may have read through it. A dead gateway cannot report that itself."""
+"""Detects that a gateway failed while a command may have used it. A dead gateway cannot report that itself."""
 
 import contextlib
-import math
 import threading
 import time
 from collections.abc import Iterator
 from pathlib import Path
+from typing import NamedTuple
 
 from costage.client.counters import CounterDirectory
 from costage.model.config import ProcessConfig, load_config, split_address
 from costage.model.errors import CostageError
 from costage.protocol.gateway_api import GetLastFailure
 from costage.protocol.rpc_sync import RpcClient
+from costage.protocol.token_discovery import TASK_SEPARATOR
 from costage.worker.errors import ShareError
 from costage.worker.job_directory import JobDirectory, Launch
 
@@ -19,6 +20,13 @@ _POLL_INTERVAL = 1.0
 _OUTAGE_TIMEOUT = 10.0
 """An HTTP client is expected to wait out a shorter pause or partition."""
 _MAX_SCRIPT_SIZE = 1 << 20
+
+
+class _Failure(NamedTuple):
+    failed_at: float
+    """Monotonic."""
+    cause: str
+    unsaved_path: str = ""
 
 
 class GatewayMonitor:
@@ -32,12 +40,12 @@ class GatewayMonitor:
         self._client = RpcClient(config.security_directory)
         texts = [*launch.command, *launch.environment.values(), *_iterate_scripts(launch)]
         self._named_gateways = [each for each in config.gateways if any(_has_address(text, each) for text in texts)]
-        self._failures: dict[ProcessConfig, tuple[float, str]] = {}
-        """The monotonic time and the cause of each gateway's latest failure."""
+        self._failures: dict[ProcessConfig, _Failure] = {}
+        """Each gateway's latest failure that concerns every task."""
         threading.Thread(target=self._poll_gateways, name="costage-gateways", daemon=True).start()
 
     @contextlib.contextmanager
-    def check_task(self, counters: CounterDirectory, worker_index: int) -> Iterator[None]:
+    def check_task(self, counters: CounterDirectory, worker_index: int, task_index: int) -> Iterator[None]:
         """Raise ShareError after the block if a gateway that it may have used failed meanwhile."""
         started_at, read_size = time.monotonic(), _get_read_size(counters, worker_index)
         yield
@@ -46,9 +54,12 @@ class GatewayMonitor:
             # The task read nothing at all, so its site's gateway may have refused every connection.
             gateways = [gateway for gateway in self._gateways if gateway.site == self._site]
         for gateway in gateways:
-            for failed_at, cause in (self._fetch_last_failure(gateway), self._failures.get(gateway, (-math.inf, ""))):
+            failure = self._fetch_last_failure(gateway, f"{TASK_SEPARATOR}{task_index}")
+            for failed_at, cause, _ in (failure, self._failures.get(gateway, failure)):
                 if failed_at >= started_at:
-                    raise ShareError("read_error", f"HTTPS reads through {gateway.name} may have failed: {cause}")
+                    raise ShareError("read_error", f"HTTPS requests through {gateway.name} may have failed: {cause}")
+            if path := failure.unsaved_path:
+                raise ShareError("output_failed", f"{path} was not saved: its PUT through {gateway.name} failed")
 
     def _list_used_gateways(self) -> list[ProcessConfig]:
         names = self._directory.read_gateway_names()
@@ -63,18 +74,18 @@ class GatewayMonitor:
                     failure = self._fetch_last_failure(gateway)
                     self._failures[gateway] = max(failure, self._failures.get(gateway, failure))
 
-    def _fetch_last_failure(self, gateway: ProcessConfig) -> tuple[float, str]:
+    def _fetch_last_failure(self, gateway: ProcessConfig, token_suffix: str = "") -> _Failure:
         deadline = time.monotonic() + _OUTAGE_TIMEOUT
         while True:
             try:
-                token, sent_at = self._directory.token_path.read_text(), time.monotonic()
+                token, sent_at = self._directory.token_path.read_text() + token_suffix, time.monotonic()
                 failure = self._client.call(gateway.address, GetLastFailure(), token=token, timeout=_OUTAGE_TIMEOUT)
                 # The reply's delay makes the failure seem later than it was.
                 if (now := time.monotonic()) - sent_at < _POLL_INTERVAL or now > deadline:
-                    return now - failure.age, failure.message
+                    return _Failure(now - failure.age, failure.message, failure.unsaved_path)
             except CostageError as error:
                 if isinstance(error.__context__, ConnectionRefusedError) or time.monotonic() > deadline:
-                    return time.monotonic(), str(error)
+                    return _Failure(time.monotonic(), str(error))
                 time.sleep(_POLL_INTERVAL)
 
 

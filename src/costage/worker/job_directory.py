@@ -3,12 +3,15 @@
 The agent owns the directory. The submitter owns `run/`, the only place that supervisors and workers write to.
 """
 
+import re
 from pathlib import Path
 from typing import Literal
 
 import msgspec
 
 STREAMS = ("stdout", "stderr")
+LOSS_CODES = ("workers_lost", "terminated", "mount_failed")
+"""Failures of a task that its command did not cause."""
 _MAX_GATEWAYS_LENGTH = 1 << 16
 
 
@@ -91,6 +94,10 @@ class JobDirectory:
 
     def get_task_path(self, task_index: int, suffix: str) -> Path:
         return self.run_path / f"{task_index}.{suffix}"
+
+    def list_tasks(self, suffix: str) -> list[int]:
+        """Return the indexes of the tasks that have a file with `suffix`."""
+        return [int(path.stem) for path in self.run_path.glob(f"*.{suffix}") if re.fullmatch("[0-9]{1,6}", path.stem)]
 
     def get_progress_path(self, supervisor_rank: int) -> Path:
         return self.run_path / f"{supervisor_rank}.progress"

@@ -17,6 +17,7 @@ from costage.worker.errors import ShareError
 
 MAX_MOUNT_RATE = 50e6
 """The reserved rate that one mount process serves. For sparse readers it transfers up to ten times as much."""
+MOUNT_PREFIX = "costage-mount-"
 UNMOUNT_TIMEOUT = 5.0
 _POLL_INTERVAL = 0.005
 
@@ -26,7 +27,7 @@ class Mount:
 
     def __init__(self, environment: dict[str, str], log_path: Path, options: list[str]) -> None:
         # Not in the job directory: its recursive removal would enter a stale mount and remove the user's outputs.
-        self.directory = tempfile.mkdtemp(prefix="costage-mount-")
+        self.directory = tempfile.mkdtemp(prefix=MOUNT_PREFIX)
         self._log_path = log_path
         with log_path.open("wb") as log:
             arguments = [sys.executable, "-I", "-m", "costage", "mount", self.directory, *options]
@@ -59,6 +60,20 @@ class Mount:
         if (exit_status := self._process.poll()) is not None:
             cause = self._log_path.read_text(errors="replace").strip().rpartition("\n")[2]
             raise ShareError("mount_failed", f"the mount exited with status {exit_status}: {cause or 'no message'}")
+
+    def require_reply(self) -> None:
+        """Raise unless the mount answers now, which proves that it has served every earlier request.
+
+        Reads fail from the end of the FUSE connection, or from the unmount, and the process exits only later.
+        """
+        with contextlib.suppress(OSError):
+            os.statvfs(self.directory)  # The kernel never caches it.
+            if os.path.ismount(self.directory):
+                return
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            self._process.wait(UNMOUNT_TIMEOUT)
+        self.raise_if_exited()
+        raise ShareError("mount_failed", f"{self.directory} was unmounted")
 
     def close(self) -> None:
         self._process.terminate()

@@ -13,6 +13,7 @@ from pathlib import Path
 from costage.client.snapshots import CODE_SUFFIXES, DirectorySnapshot, SnapshotBuilder, load_snapshot
 from costage.model.errors import CostageError
 from costage.model.paths import SNAPSHOT_VARIABLE
+from costage.worker.directory_trees import remove_tree
 from costage.worker.errors import ShareError
 from costage.worker.job_directory import Launch
 from costage.worker.linked_files import LinkedFiles
@@ -180,15 +181,15 @@ class PrivateDirectories:
         """Call this once the task's outputs are saved."""
         if self._launch.supervisor_width:
             # One at a time, because threads that each make many short system calls contend for the GIL.
-            with contextlib.suppress(OSError), self._restore_lock:
+            with contextlib.suppress(OSError, RecursionError), self._restore_lock:
                 directory.restore_snapshot()
                 return self._unused_directories.append(directory)
-        shutil.rmtree(directory.path, ignore_errors=True)
+        remove_tree(directory.path)
 
     def close(self) -> None:
         with self._lock:
             while self._unused_directories:
-                shutil.rmtree(self._unused_directories.pop().path, ignore_errors=True)
+                remove_tree(self._unused_directories.pop().path)
 
     def _load_snapshot(self) -> DirectorySnapshot:
         launch = self._launch

@@ -1,5 +1,6 @@
 """The supervisor's side of its workers' reapers."""
 
+import contextlib
 import os
 import signal
 import socket
@@ -39,9 +40,12 @@ class WorkerProcess:
 
     def run_command(self, request: CommandRequest) -> int:
         """Return the exit status, or minus the signal number, once no process of the command is left."""
-        self._channel.write(msgspec.json.encode(request) + b"\n")
-        self._channel.flush()
-        if not (line := self._channel.readline()).endswith(b"\n"):
+        line = b""
+        with contextlib.suppress(ConnectionError):
+            self._channel.write(msgspec.json.encode(request) + b"\n")
+            self._channel.flush()
+            line = self._channel.readline()
+        if not line.endswith(b"\n"):
             raise ShareError("workers_lost", "the parent process of the command was killed")
         reply = msgspec.json.decode(line, type=CommandReply)
         self.peak_memory_size = reply.peak_memory_size

@@ -51,10 +51,11 @@ def publish_outputs(directory: Path, names: Sequence[str], job_output_directory:
         thread.join()
     if failures:
         raise ShareError("output_failed", failures[0])
-    request = FinishTask(task_index, tuple(content_ids))
+    session, request = Session(), FinishTask(task_index, tuple(content_ids))
     while True:
         try:
-            return Session().call(request)
+            # Only this site's agent knows of the failures that were reported to it.
+            return session.call(request, site=session.site)
         except UnavailableError:
             continue
         except CostageError as error:

@@ -28,7 +28,7 @@ from costage.worker.collisions import CollisionWatcher
 from costage.worker.command import expand_commands
 from costage.worker.errors import ShareError
 from costage.worker.first_reads import load_first_blocks
-from costage.worker.job_directory import STREAMS, JobDirectory, Launch, Share, ShareResult
+from costage.worker.job_directory import LOSS_CODES, STREAMS, JobDirectory, Launch, Share, ShareResult
 from costage.worker.meter import SupervisorMeter
 from costage.worker.mount import MAX_MOUNT_RATE, UNMOUNT_TIMEOUT, Mount
 from costage.worker.outputs import find_outputs, has_linked_output
@@ -110,7 +110,7 @@ class WorkerSupervisor:
             except ShareError as error:
                 print(error, file=sys.stderr)
                 for share in () if self._queue else self._shares:
-                    self._append_result(ShareResult(share.index, error.reason_code, str(error)))
+                    self._append_failure(share, error.reason_code, str(error))
             signal.setitimer(signal.ITIMER_REAL, 0)
             os.fsync(results.fileno())
 
@@ -217,7 +217,7 @@ class WorkerSupervisor:
             self._meter.resume_share(worker.index)
             is_linked = False
             with self._record_failure(task):
-                with self._check_gateways(worker.index):
+                with self._check_gateways(worker.index, task.index):
                     private_directory = self._run_task(worker.index, task, next_task)
                 if private_directory and self._queue:
                     globs = self._launch.output_globs
@@ -231,9 +231,11 @@ class WorkerSupervisor:
         for thread in saves:
             thread.join()
 
-    def _check_gateways(self, worker_index: int) -> contextlib.AbstractContextManager[None]:
+    def _check_gateways(self, worker_index: int, task_index: int) -> contextlib.AbstractContextManager[None]:
         monitor = self._gateway_monitor
-        return monitor.check_task(self._meter.directory, worker_index) if monitor else contextlib.nullcontext()
+        return (
+            monitor.check_task(self._meter.directory, worker_index, task_index) if monitor else contextlib.nullcontext()
+        )
 
     @contextlib.contextmanager
     def _record_failure(self, task: Share) -> Iterator[None]:
@@ -241,11 +243,18 @@ class WorkerSupervisor:
             yield
         except ShareError as error:
             # A worker that got SIGTERM before its supervisor would fail every task that it took.
-            self._has_failed |= error.reason_code in ("workers_lost", "terminated")
-            self._append_result(ShareResult(task.index, error.reason_code, str(error)))
+            self._has_failed |= error.reason_code in LOSS_CODES
+            self._append_failure(task, error.reason_code, str(error))
         except OSError as error:
             self._has_failed = True
-            self._append_result(ShareResult(task.index, "supervisor_failed", str(error)))
+            self._append_failure(task, "supervisor_failed", str(error))
+        except Exception as error:
+            # Such as RecursionError in a deep directory tree. The worker's thread must survive to take further tasks.
+            self._append_failure(task, "supervisor_failed", repr(error))
+
+    def _append_failure(self, task: Share, reason_code: str, reason: str) -> None:
+        # A file name that is not UTF-8 has surrogates, which JSON cannot hold.
+        self._append_result(ShareResult(task.index, reason_code, reason.encode(errors="backslashreplace").decode()))
 
     def _finish_task(self, task: Share, directory: PrivateDirectory | None) -> None:
         launch = self._launch
@@ -345,6 +354,9 @@ class WorkerSupervisor:
             except ShareError:
                 self._check_outcome(0, incident_path)  # An incident is the cause of a SIGTERM.
                 raise
+            if self._mounts:
+                self._check_outcome(0, incident_path)  # The mount of a stopped job may never answer.
+                self._mounts[worker_index].require_reply()
             self._check_outcome(exit_status, incident_path)
 
     def _check_outcome(self, exit_status: int, incident_path: Path) -> None:

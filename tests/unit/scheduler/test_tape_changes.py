@@ -12,7 +12,8 @@ from costage.model.identity import Identity
 from costage.model.records import FileFailure
 from costage.model.segments import ArchiveFile, CatalogSegment
 from costage.model.state import ClusterState
-from costage.protocol.job_api import RetryJob
+from costage.model.tasks import list_unfinished_tasks, split_tasks
+from costage.protocol.job_api import CancelJob, RetryJob
 from costage.protocol.mover_api import MoverReport, RecallResult
 from costage.protocol.stage_api import StageFiles
 from costage.protocol.tape_api import ListRecalls, RetryRecalls
@@ -73,6 +74,20 @@ def test_job_fails_when_an_input_is_replaced_and_its_retry_reads_the_new_file(cr
     model.call(RetryJob(str(job_id)), Identity("demo"))
     model.wait_for_state(job_id, "completed")
     assert [replica.size for replica in model.state.files.list_replicas(model.state.jobs[job_id].file_ids[3])] == [7]
+
+
+@pytest.mark.parametrize("size", [7, 90_000_000])
+@pytest.mark.parametrize("excluded_index", range(3))
+def test_retry_after_an_exclusion_and_a_replacement_runs_every_other_file(create_model, excluded_index, size):
+    model, user = create_model({"a": 4}), Identity("demo")
+    model.submit("/data/a", worker_count=4)
+    model.call(CancelJob("1"), user)
+    model.call(RetryJob("1", exclude=(f"/data/a/{excluded_index:04}",)), user)
+    commit_segment(model, build_segment(get_catalog(model), [ArchiveFile(PATH, size, "adler32:00000002", "a", 99)])[0])
+    model.call(RetryJob("1"), user)
+    job = model.state.jobs[1]
+    tasks = split_tasks(job, model.core.context.namespace.get_columns(job.file_ids).rows["size"].tolist())
+    assert sorted(tasks[index] for index in list_unfinished_tasks(job, model.state.job_statuses[1])) == [[0], [1], [2]]
 
 
 @pytest.mark.parametrize("path", [PATH, "/data/a"])

@@ -12,7 +12,7 @@ from costage.model.errors import (
     ReservationRevokedError,
 )
 from costage.model.identity import Identity
-from costage.model.jobs import JobState, RevokePolicy
+from costage.model.jobs import JobKind, JobState, Notice, NoticeKind, RevokePolicy
 from costage.model.records import ReplicaState, UserPolicy
 from costage.model.tasks import encode_task_set
 from costage.protocol.admin_api import SetUserPolicy
@@ -163,3 +163,21 @@ def test_agent_can_fail_a_reported_task_that_has_published_nothing(create_model)
     attempt.report_state(JobState.RUNNING, finished_tasks=encode_task_set([0]))
     attempt.retry_tasks(0, 1, finished_tasks=b"")
     assert model.get_job(1).completed_task_count == 0
+
+
+@pytest.mark.parametrize("files_per_task", [None, 1])
+def test_task_that_is_reported_after_a_cancellation_runs_again(create_model, files_per_task):
+    model = create_model({"a": 3})
+    model.submit("/data/a", worker_count=3, runtime=1000, files_per_task=files_per_task)
+    attempt = Attempt(model)
+    attempt.report_state(JobState.RUNNING, finished_tasks=encode_task_set([0]))
+    model.call(CancelJob("1"), USER)
+    attempt.retry_tasks(2, finished_tasks=encode_task_set([0, 1]))
+    assert model.get_job(1).completed_task_count == 1
+
+
+def test_revoked_reservation_is_never_queued_again(create_model):
+    model = create_model({"a": 2})
+    model.submit("/data/a", kind=JobKind.RESERVE, time_limit=1000, on_revoke=RevokePolicy.REQUEUE)
+    Attempt(model).report_state(JobState.RUNNING, notices=(Notice(NoticeKind.REVOKED, "starved", "no data"),))
+    assert model.get_job(1).state == "revoked"

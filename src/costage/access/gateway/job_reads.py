@@ -1,4 +1,4 @@
-"""Makes a failed read decide the state of its job, whose program may skip the file and exit with 0."""
+"""Makes a failed read or save decide the state of its job, whose program may skip the file and exit with 0."""
 
 import asyncio
 import contextlib
@@ -12,7 +12,7 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from costage.access.gateway.context import CLIENT, IDENTITY, run_query
+from costage.access.gateway.context import CLIENT, IDENTITY, get_path, run_query
 from costage.client import queries
 from costage.client.reservation_monitor import get_monitor
 from costage.client.session import decode_reservation_claim
@@ -30,12 +30,23 @@ _MAX_ATTEMPT_COUNT = 100_000
 
 
 class _Attempt(msgspec.Struct):
-    failed_at: float
-    message: str
+    failures: dict[int | None, tuple[float, str]]
+    """By task index, the monotonic time and the cause of the latest failed read. None stands for every task."""
+    unsaved_paths: dict[str, set[int | None]] = msgspec.field(default_factory=dict)
+    """By path, the tasks whose latest PUT of it has not succeeded."""
     reported_token: str = ""
     """After a restore of the control state, another job can have the same id."""
     request_indexes: set[int] = msgspec.field(default_factory=set)
     """Of the reads in progress."""
+
+    def get_last_failure(self, now: float, task_index: int | None) -> GatewayFailure:
+        failed_at, message = max(self.failures[index] for index in (None, task_index) if index in self.failures)
+        paths = (path for path, indexes in self.unsaved_paths.items() if indexes & {None, task_index})
+        return GatewayFailure(now - failed_at, message, next(paths, ""))
+
+    def unmark_path(self, path: str, task_index: int | None) -> None:
+        if other_indexes := self.unsaved_paths.pop(path, set()) - {task_index}:
+            self.unsaved_paths[path] = other_indexes
 
 
 async def call_agent(request: web.Request, message: rpc_base.Request[Any]) -> None:
@@ -63,7 +74,7 @@ class JobReads:
     def _get_attempt(self, request: web.Request) -> _Attempt:
         with self._lock:
             key = request[IDENTITY].job_id, request[IDENTITY].attempt
-            self._attempts[key] = self._attempts.pop(key, _Attempt(self._started_at, "it was restarted"))
+            self._attempts[key] = self._attempts.pop(key, _Attempt({None: (self._started_at, "it was restarted")}))
             if len(self._attempts) > _MAX_ATTEMPT_COUNT:
                 del self._attempts[next(iter(self._attempts))]
             return self._attempts[key]
@@ -88,15 +99,16 @@ class JobReads:
             return await handler(request)
         attempt, session, received_at = self._get_attempt(request), request[CLIENT].session, time.monotonic()
         if (request.method, request.path) == ("POST", rpc_base.PATH_PREFIX + GetLastFailure.__name__):
-            body = msgspec.msgpack.encode(GatewayFailure(received_at - attempt.failed_at, attempt.message))
+            with self._lock:
+                body = msgspec.msgpack.encode(attempt.get_last_failure(received_at, session.get_task_index()))
             return web.Response(body=body, content_type=rpc_base.CONTENT_TYPE)
+        if request.method in ("PUT", "DELETE"):
+            return await self._track_change(request, handler, attempt)
         if request.method not in _READ_METHODS:
             return await handler(request)
         try:
             with self._assign_worker(attempt, session.token):
-                if attempt.reported_token != session.token:
-                    await call_agent(request, ReportGatewayUse(self._gateway_name))
-                    attempt.reported_token = session.token
+                await self._report_use(request, attempt)
                 return await handler(request)
         except _NON_FAILURES:
             raise
@@ -110,7 +122,36 @@ class JobReads:
                 await self._record_failure(request, error)
             raise
 
+    async def _report_use(self, request: web.Request, attempt: _Attempt) -> None:
+        if attempt.reported_token != (token := request[CLIENT].session.token):
+            await call_agent(request, ReportGatewayUse(self._gateway_name))
+            attempt.reported_token = token
+
+    async def _track_change(self, request: web.Request, handler: Handler, attempt: _Attempt) -> web.StreamResponse:
+        """An output is unsaved from the start of its PUT until the task saves or removes it, or a condition fails."""
+        path, task_index, is_resolved = get_path(request), request[CLIENT].session.get_task_index(), False
+        if request.method == "PUT":
+            with self._lock:
+                attempt.unsaved_paths.setdefault(path, set()).add(task_index)
+            await self._report_use(request, attempt)
+        try:
+            response, is_resolved = await handler(request), True
+            return response
+        except (web.HTTPPreconditionFailed, errors.VersionConflictError, errors.PathNotFoundError):
+            is_resolved = True
+            raise
+        finally:
+            if is_resolved:
+                with self._lock:
+                    attempt.unmark_path(path, task_index)
+
     async def _record_failure(self, request: web.Request, error: Exception) -> None:
-        attempt = self._get_attempt(request)
-        attempt.message, attempt.failed_at = str(error), time.monotonic()
-        await asyncio.to_thread(get_monitor(request[CLIENT].session).record_read_failure, request.path, error)
+        session = request[CLIENT].session
+        task_index = session.get_task_index()
+        self._get_attempt(request).failures[task_index] = time.monotonic(), str(error)
+
+        def record_read_failure() -> None:
+            current_worker.set(None if task_index is None else WorkerId(task_index, 1, 0))
+            get_monitor(session).record_read_failure(request.path, error)
+
+        await asyncio.to_thread(record_read_failure)

@@ -3,7 +3,6 @@
 import contextlib
 import os
 import re
-import shutil
 import stat
 import time
 from collections import Counter
@@ -17,6 +16,7 @@ from costage.model.config import encode_snapshot
 from costage.model.durable import create_directory, write_file
 from costage.model.errors import UsageError
 from costage.protocol.user_api import Locations
+from costage.worker.directory_trees import measure_directory_size, remove_tree
 from costage.worker.job_directory import Assignments, JobDirectory, Launch, ShareResult
 from costage.worker.report import Progress, SupervisorReport, decode_report
 
@@ -100,11 +100,18 @@ def read_worker_file(path: Path, offset: int, size_max: int) -> bytes:
         os.close(descriptor)
 
 
+def _iterate_lines(path: Path) -> Iterator[bytes]:
+    offset = 0
+    while lines := read_worker_file(path, offset, _RESULTS_SIZE_MAX).rpartition(b"\n")[0]:
+        offset += len(lines) + 1
+        yield from lines.splitlines()
+
+
 def read_outcome(directory: JobDirectory) -> tuple[list[ShareResult], str]:
     """Return the results of the shares, and the last line that a supervisor printed."""
     results = []
     for path in directory.list_results_paths():
-        for line in read_worker_file(path, 0, _RESULTS_SIZE_MAX).splitlines():
+        for line in _iterate_lines(path):
             # A share whose line was cut short has no result, and so fails.
             with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError, RecursionError):
                 results.append(msgspec.json.decode(line, type=ShareResult))
@@ -166,15 +173,4 @@ def remove_expired_directories(paths: Iterable[Path]) -> None:
         remove_secrets(JobDirectory(path))
         total_size += measure_directory_size(path)
         if now - modified_at > RETENTION_TIME or total_size > RETENTION_SIZE:
-            shutil.rmtree(path, ignore_errors=True)
-
-
-def measure_directory_size(path: Path) -> int:
-    return sum(_iterate_file_sizes(path))
-
-
-def _iterate_file_sizes(root: Path) -> Iterator[int]:
-    for parent, _, names in os.walk(root):
-        for name in names:
-            with contextlib.suppress(OSError):
-                yield os.lstat(f"{parent}/{name}").st_blocks * 512
+            remove_tree(path)

@@ -45,16 +45,16 @@ def _read_boot_id() -> str:
 
 
 def _find_session(directory: JobDirectory) -> int | None:
-    """Return the id of the job's session, which is the supervisor's process id, unless that id has been reused."""
+    """Return the id of the job's session, while the supervisor that leads it exists. Later, the id may be reused."""
     try:
         handle = directory.handle_path.read_text().strip()
     except FileNotFoundError:
         return None
-    process_id, _, boot_id = handle.split()
-    return int(process_id) if boot_id == _read_boot_id() and _build_handle(int(process_id)) in (None, handle) else None
+    process_id = int(handle.split()[0])
+    return process_id if _build_handle(process_id) == handle else None
 
 
-def _iterate_job_processes(directory: JobDirectory, session_id: int) -> Iterator[int]:
+def _iterate_job_processes(directory: JobDirectory, session_id: int | None) -> Iterator[int]:
     # The variable identifies a process that has left the session, and whose reaper and supervisor were both killed.
     variable = os.fsencode(f"COSTAGE_LOCATION_FILE={directory.locations_path}")
     for process_id in map(int, filter(str.isdigit, os.listdir("/proc"))):
@@ -63,7 +63,7 @@ def _iterate_job_processes(directory: JobDirectory, session_id: int) -> Iterator
                 yield from (process_id, *list_descendants(process_id))
 
 
-def _kill_job_processes(directory: JobDirectory, session_id: int) -> int:
+def _kill_job_processes(directory: JobDirectory, session_id: int | None) -> int:
     """Return the number of processes that got SIGKILL and have not exited yet."""
     process_ids = kill_processes(lambda: _iterate_job_processes(directory, session_id))
     return sum(bool(re.search(rb"State:\t[^Z]", read_process_file(process_id, "status"))) for process_id in process_ids)
@@ -111,8 +111,8 @@ class LocalBackend:
     async def wait_for_exit(self, directory: JobDirectory) -> Interruption | None:
         if session_id := _find_session(directory):
             await _wait_for_process(session_id)
-            while await asyncio.to_thread(_kill_job_processes, directory, session_id):
-                await asyncio.sleep(_EXIT_POLL_INTERVAL)
+        while await asyncio.to_thread(_kill_job_processes, directory, session_id):
+            await asyncio.sleep(_EXIT_POLL_INTERVAL)
         if child := self._children.pop(directory.path, None):
             child.poll()
         return None

@@ -56,6 +56,7 @@ class SupervisorPool:
         self._next_generation = max(ranks, default=-1) // worker_count + 1
         self._earlier_ranks = frozenset(ranks)
         self._ended = Progress()
+        self._claimed_tasks = b""
         self._failed_start_count = 0
         self._granted_widths = {-1: worker_count} if ranks else {}
         """By version, the widths that a supervisor may still be using."""
@@ -64,7 +65,9 @@ class SupervisorPool:
         if rank in self.supervisors:
             self.supervisors[rank] = progress
 
-    def handle_exit(self, rank: int) -> None:
+    def handle_exit(self, rank: int, claimed_tasks: bytes = b"") -> None:
+        """No supervisor can take `claimed_tasks` any more. A killed one may not have recorded its last claim."""
+        self._claimed_tasks = unite_task_sets(self._claimed_tasks, claimed_tasks)
         progress, ended = self.supervisors.pop(rank) or Progress(), self._ended
         started_tasks = unite_task_sets(ended.started_tasks, progress.started_tasks)
         self._ended = Progress(
@@ -91,15 +94,16 @@ class SupervisorPool:
         return sum_progress([self._ended, *filter(None, self.supervisors.values())])
 
     def _count_waiting_tasks(self, ready_tasks: bytes) -> int:
-        unstarted_tasks = subtract_task_set(self._tasks, self._sum_progress().started_tasks)
+        started_tasks = unite_task_sets(self._claimed_tasks, self._sum_progress().started_tasks)
+        unstarted_tasks = subtract_task_set(self._tasks, started_tasks)
         return count_task_set(unstarted_tasks) - count_task_set(subtract_task_set(unstarted_tasks, ready_tasks))
 
     def apply_grant(self, grant: TaskGrant, *, may_start: bool = True) -> list[int]:
         """Update `assignments`, and return the ranks of the supervisors to start once those are written."""
         width = 0 if self.is_exhausted else min(grant.width, self._worker_count)
         waiting_count = self._count_waiting_tasks(grant.ready_tasks)
-        # A supervisor that was told to end is not used again.
-        ranks = [rank for rank in self.supervisors if rank in self.assignments.widths]
+        # A supervisor that was told to end is not used again. It cannot tell by itself that others ran the last tasks.
+        ranks = [] if self.is_exhausted else [rank for rank in self.supervisors if rank in self.assignments.widths]
         if self._holds_idle_slots:
             idle_ranks = {rank for rank in ranks if not _count_running_tasks(self.supervisors[rank])}
             ranks = sorted(ranks, key=lambda rank: (rank in idle_ranks, self.supervisors[rank] is None))[:width]

@@ -5,8 +5,8 @@ from collections.abc import Mapping
 from pathlib import Path
 from typing import NamedTuple
 
-from costage.agent.compute.directories import measure_directory_size
 from costage.model.units import format_size
+from costage.worker.directory_trees import measure_directory_size, remove_tree
 from costage.worker.job_directory import JobDirectory
 
 CHECK_INTERVAL = 1.0
@@ -34,7 +34,7 @@ def reclaim_scratch_space(root: Path, running: Mapping[int, JobDirectory]) -> Sc
     for path in root.glob("*/run/*.work"):
         is_running = any(path.parent == directory.run_path for directory in list(running.values()))
         if not is_running and free_size < reserve_size and measure_directory_size(path.parent) > min_size:
-            shutil.rmtree(path, ignore_errors=True)
+            remove_tree(path)
             free_size = shutil.disk_usage(root).free
     if free_size >= reserve_size:
         return None

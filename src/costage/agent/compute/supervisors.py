@@ -189,7 +189,7 @@ class TaskSupervisors(_ReportingSupervisors):
                 await self.terminate_workers()
         await self._read_progress([rank])
         await self._read_reports()
-        self._pool.handle_exit(rank)
+        self._pool.handle_exit(rank, encode_task_set(await asyncio.to_thread(directory.list_tasks, "files")))
         self._has_exit.set()
 
     async def read_notices(self) -> list[Notice]:

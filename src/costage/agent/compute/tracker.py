@@ -25,15 +25,13 @@ from costage.model.jobs import (
 from costage.model.state import Change, ClusterState
 from costage.model.tasks import count_tasks, decode_task_set, encode_task_set, list_unfinished_tasks, subtract_task_set
 from costage.protocol.service_api import JobReport
-from costage.worker.job_directory import ShareResult
+from costage.worker.job_directory import LOSS_CODES, ShareResult
 
 MAX_NOTICE_COUNT = 32
 MAX_WARNING_COUNT = 8
 MAX_REASON_LENGTH = 2000
 # All workers of a job measure about the same shortfall, which is worth one notice.
 _MIN_RATE_REDUCTION = 0.05
-_LOSS_CODES = ("workers_lost", "terminated", "mount_failed")
-"""Failures of a task that its command did not cause."""
 
 
 class Attempt(msgspec.Struct, frozen=True):
@@ -321,7 +319,7 @@ def _find_starvation(attempt: Attempt) -> Notice | None:
 def _list_failures(attempt: Attempt, results: Iterable[ShareResult], error: str) -> list[ShareResult]:
     by_index = {result.index: result for result in results}
     for index, message in attempt.read_failures.items():
-        if index not in by_index or by_index[index].reason_code != "revoked":
+        if index not in by_index or by_index[index].reason_code not in ("revoked", "output_failed"):
             by_index[index] = ShareResult(index, "read_error", message)
     reason = f"its supervisor ended without a result: {error or 'it was killed, or its machine failed'}"
     shares = (by_index.get(index) or ShareResult(index, "workers_lost", reason) for index in attempt.share_indexes)
@@ -332,9 +330,9 @@ def _decide_task_outcome(
     attempt: Attempt, failures: list[ShareResult], interruption: Interruption | None, started_indexes: set[int]
 ) -> JobReport:
     """`failures` also has the tasks that never started."""
-    failures = sorted(failures, key=lambda each: (each.reason_code in _LOSS_CODES, each.index not in started_indexes))
+    failures = sorted(failures, key=lambda each: (each.reason_code in LOSS_CODES, each.index not in started_indexes))
     outcome = _decide_outcome(attempt, failures, interruption)
-    if outcome.state is JobState.FAILED and not interruption and outcome.reason_code in _LOSS_CODES:
+    if outcome.state is JobState.FAILED and not interruption and outcome.reason_code in LOSS_CODES:
         outcome = replace(outcome, reason_code=TASKS_LOST_CODE)
     return replace(
         outcome, failed_worker_indexes=tuple(sorted(started_indexes.intersection(outcome.failed_worker_indexes)))

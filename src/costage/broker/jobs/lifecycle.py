@@ -175,6 +175,8 @@ class JobLifecycle:
                 or (state is JobState.REVOKED and job.spec.on_revoke is RevokePolicy.REQUEUE)
             )
             and reason.code != OVERRUN_CODE
+            # The holder of a reservation has only this attempt's token, and nothing runs its workers again.
+            and not (job.spec.kind is JobKind.RESERVE and booking.started_at is not None)
             and not status.state.is_final
             and status.attempt + 1 < MAX_ATTEMPT_COUNT
             and not self._has_finished_all_tasks(job.job_id)

@@ -7,7 +7,14 @@ from costage.broker.jobs.specs import count_worker_slots, validate_spec
 from costage.model.errors import ConflictError, PathNotFoundError, UsageError
 from costage.model.identity import Identity
 from costage.model.jobs import ANY_SITE, ExcludedFile, Job, JobKind, JobStatus
-from costage.model.tasks import count_tasks, encode_task_set, list_original_indexes, list_unfinished_tasks, split_tasks
+from costage.model.tasks import (
+    count_tasks,
+    encode_task_set,
+    list_original_indexes,
+    list_unfinished_tasks,
+    split_tasks,
+    update_excluded_tasks,
+)
 from costage.protocol.job_api import ResourceChanges
 from costage.store.namespace import Namespace
 
@@ -55,7 +62,6 @@ def exclude_files(
             raise ConflictError(
                 f"cannot exclude {paths[job.file_ids[index]]}: it is in the result of the finished task {task_index}"
             )
-    empty_tasks = {task_index for task_index, task in enumerate(tasks) if task and indexes.issuperset(task)}
     original_indexes = [*list_original_indexes(job), *[None] * job.secondary_count]
     excluded = [ExcludedFile(original_indexes[index], job.file_ids[index], sizes[index]) for index in sorted(indexes)]
     job = replace(
@@ -64,6 +70,6 @@ def exclude_files(
         total_size=job.total_size - sum(file.size for file in excluded),
         secondary_count=job.secondary_count - sum(index >= job.primary_count for index in indexes),
         excluded_files=(*job.excluded_files, *excluded),
-        excluded_tasks=(*job.excluded_tasks, *sorted(empty_tasks)),
     )
-    return job, replace(status, finished_tasks=encode_task_set(finished_tasks | empty_tasks))
+    job = update_excluded_tasks(job, [size for index, size in enumerate(sizes) if index not in indexes])
+    return job, replace(status, finished_tasks=encode_task_set(finished_tasks.union(job.excluded_tasks)))

@@ -9,7 +9,7 @@ from costage.broker.tape.queue import TapeQueue
 from costage.model.jobs import Job, JobStatus
 from costage.model.records import FileFailure, Recall, StaleCatalog
 from costage.model.segments import SegmentKind
-from costage.model.tasks import encode_task_set
+from costage.model.tasks import encode_task_set, update_excluded_tasks
 from costage.protocol.service_api import AgentReport
 from costage.store.namespace import Namespace
 
@@ -79,7 +79,8 @@ def update_replaced_inputs(namespace: Namespace, job: Job, status: JobStatus) ->
     if not (new_ids := namespace.catalog.find_replacement_ids(job.file_ids)):
         return job, status
     file_ids = tuple(new_ids.get(file_id, file_id) for file_id in job.file_ids)
-    job = replace(job, file_ids=file_ids, total_size=int(namespace.get_columns(file_ids).rows["size"].sum()))
+    sizes = namespace.get_columns(file_ids).rows["size"].tolist()
+    job = update_excluded_tasks(replace(job, file_ids=file_ids, total_size=sum(sizes)), sizes)
     return job, replace(
         status, finished_tasks=encode_task_set(job.excluded_tasks), worker_indexes=None, failed_worker_indexes=()
     )
