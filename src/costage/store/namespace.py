@@ -320,12 +320,12 @@ class Namespace:
         for pattern in patterns:
             if identity and is_output_path(pattern):
                 identity.require_stat(posixpath.dirname(_WILDCARD.split(pattern + "/")[0]))
-            has_match = False
+            has_match, searched_directories = False, []
             for file in self._match_pattern(pattern):
                 scanned_count += 1
                 if isinstance(file, str):
                     if is_output_path(file) and not allow_incomplete and (not identity or identity.can_stat(file)):
-                        self._check_searched_directory(file, pattern, identity)
+                        searched_directories.append(file)
                 elif file and not (identity and is_output_path(file.path) and not identity.can_stat(file.path)):
                     if isinstance(file, Output) and not allow_incomplete:
                         if not file.is_complete:
@@ -337,6 +337,8 @@ class Namespace:
                     raise QuotaExceededError(f"{pattern}: a dataset may have at most {MAX_DATASET_FILE_COUNT} files")
                 if scanned_count > MAX_SCANNED_ENTRY_COUNT:
                     raise QuotaExceededError(f"{pattern}: a dataset may search at most {MAX_SCANNED_ENTRY_COUNT} names")
+            for directory in searched_directories:
+                self._check_searched_directory(directory, pattern, identity)
             if not has_match:
                 cause = "no file matches the pattern" if _WILDCARD.search(pattern) else "no such file or directory"
                 raise PathNotFoundError(f"{pattern}: {cause}")
