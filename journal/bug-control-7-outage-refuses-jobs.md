@@ -12,3 +12,5 @@
 
 **Notes.** The first attempt waited for every lost server of the configuration. Ten simulation tests then failed with
 unfinished jobs, because they destroy servers for good.
+
+Only the site that the job names counts: waiting for any silent site left a job unfinished in simulation seed 51.

@@ -141,7 +141,7 @@ class FeasibilityCheck:
         is_waiting = (status := context.state.job_statuses.get(job.job_id)) and not status.state.is_final
         for server in context.state.servers.values():
             if server.state in (ServerState.LOST, ServerState.FAILED):
-                is_awaited = is_waiting and server.site in self._silence_times
+                is_awaited = is_waiting and server.site == job.site and job.site in self._silence_times
             else:
                 is_awaited = server.name not in placed_names
             if is_awaited and not server.is_draining:
