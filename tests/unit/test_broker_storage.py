@@ -469,3 +469,13 @@ def test_unreachable_replica_does_not_release_a_draining_one(cluster):
     cluster.call(AgentReport("west", 0, sealed=(ReplicaKey(output.file_id, generation),)), SERVICE)
     cluster.advance_time(6)
     assert cluster.call(request, SERVICE) == OUTPUT_HAZARDS
+
+
+def test_concurrent_versions_of_one_path_use_the_quota_once(cluster):
+    cluster.call(SetUserPolicy(UserPolicy("ada", output_quota=30 * BLOCK_SIZE)), SERVICE)
+    commits = [cluster.reserve_upload(f"writer {index}", overwrite=True) for index in range(3)]
+    for commit in commits[:2]:
+        cluster.call(commit)
+    cluster.call(RenameOutput(PATH, f"{PATH}2", False))
+    with pytest.raises(QuotaExceededError):
+        cluster.call(commits[2])

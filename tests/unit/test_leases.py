@@ -90,3 +90,10 @@ def test_broker_does_not_expect_the_space_of_a_leased_replica(monkeypatch):
     demand = ledger.compute_demand(LAYOUT, REPLICAS[:1])
     expected = {name: 10**8 - size for name, size in demand.items()}
     assert ledger.get_free_sizes(LAYOUT, after_deletions=True, for_output=True) == expected
+
+
+async def test_agent_without_etcd_still_reports_its_leases(monkeypatch):
+    await (agent := Agent(monkeypatch)).renew_leases([0])
+    agent.keeper._follower.is_etcd_reachable = False
+    agent.keeper._follower.wait_until.side_effect = TimeoutError
+    assert await agent.list_deleted_ids(2 * RENEWAL_TIMEOUT) == [1, 2]

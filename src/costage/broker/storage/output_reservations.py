@@ -44,6 +44,10 @@ class OutputReservations:
     def get_unused_size(self, job: Job) -> int:
         return max((job.spec.output_size or 0) - self._used_sizes[job.job_id], 0)
 
+    def covers_outputs(self, job: Job) -> bool:
+        """Return whether the job's outputs and open uploads are within its reservation."""
+        return 0 < self._used_sizes[job.job_id] <= (job.spec.output_size or 0)
+
     def get_reserved_size(self, user: str, excluded_job_id: int | None = None) -> int:
         return self._user_sizes[user] - self._reservations.get(excluded_job_id, ("", 0))[1]
 

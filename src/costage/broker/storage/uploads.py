@@ -156,7 +156,7 @@ class UploadManager:
         if quota is None or (job and 0 < upload.size <= self._context.output_reservations.get_unused_size(job)):
             return
         used_size = self._context.namespace.get_output_size(upload.owner) - (replaced.size if replaced else 0)
-        used_size += sum(other.size for other in self._open_uploads.values() if other.owner == upload.owner)
+        used_size += 0 if upload.content_id in self._open_uploads else self._sum_competing_uploads(upload)
         used_size += self._staged_sizes[upload.owner]
         reserved_size = self._context.output_reservations.get_reserved_size(upload.owner, upload.job_id)
         if used_size + reserved_size + upload.size > quota:
@@ -167,6 +167,14 @@ class UploadManager:
                 f"{format_size(used_size)} of {format_size(quota)}"
                 + (f", and whose other jobs reserve {format_size(reserved_size)}" if reserved_size else "")
             )
+
+    def _sum_competing_uploads(self, upload: Upload) -> int:
+        """Only one of the open uploads of a path can keep that name, so each other path counts once."""
+        sizes: Counter[str] = Counter()
+        for other in self._open_uploads.values():
+            if other.owner == upload.owner and other.path != upload.path:
+                sizes[other.path] = max(sizes[other.path], other.size)
+        return sizes.total()
 
     def _reserve_upload(self, now: float, identity: Identity, request: ReserveUpload) -> UploadReservation:
         context = self._context
@@ -260,6 +268,10 @@ class UploadManager:
         self._require_record(now, upload, request.spec)
         with self._abort_on_refusal(now, upload):
             replaced = self._check_replacement(identity, upload.path, request.spec)
+            job = context.state.jobs.get(upload.job_id or 0)
+            if not (job and context.output_reservations.covers_outputs(job)):
+                # The version that the reservation expected to replace may have been renamed.
+                self._check_quota(upload, replaced)
             replicas = [self._find_written_replica(upload, location, request) for location in request.replicas]
         output = replace(
             output,
