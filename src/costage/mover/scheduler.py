@@ -12,7 +12,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from costage.model.config import ClusterConfig, MoverConfig
-from costage.model.records import ClusterMap, FileInfo, RecallCause
+from costage.model.records import ClusterMap, RecallCause
 from costage.model.units import format_size
 from costage.mover import messages
 from costage.mover.messages import Command, LedgerEntry
@@ -98,8 +98,6 @@ class DriveScheduler:
         self._was_read_deferred = False
         self._prefetch_time = -math.inf
         self._prefetched_paths: set[str] = set()
-        self._withdrawn_files: dict[int, FileInfo] = {}
-        """The files that the next `PrefetchFiles` cancels in the tape system."""
 
     @property
     def has_orders(self) -> bool:
@@ -154,13 +152,8 @@ class DriveScheduler:
         self._sweep.clear()
         returned_ids, confirmed_results = set(report.returned_file_ids), set(report.results)
         self._returned = {key: order for key, order in self._returned.items() if order.file.file_id not in returned_ids}
-        withdrawn = {key: order for key, order in self._orders.items() if order.is_withdrawn and key not in self._spool}
-        self._returned |= withdrawn
-        if self._queue_depth:
-            self._withdrawn_files = {
-                key: file for key, file in self._withdrawn_files.items() if key not in self._orders
-            }
-            self._withdrawn_files |= {key: order.file for key, order in withdrawn.items()}
+        if not self._queue_depth:
+            self._return_withdrawn_orders(self._orders)
         commands: list[Command] = []
         for content_id, result in list(self._results.items()):
             if result in confirmed_results:
@@ -177,6 +170,11 @@ class DriveScheduler:
             if not is_needed and now >= entry.read_at + self._config.recall_window:
                 commands.append(self._delete_spool_file(entry))
         return commands + self.handle_tick(now)
+
+    def _return_withdrawn_orders(self, content_ids: Iterable[int]) -> None:
+        for content_id in content_ids:
+            if (order := self._orders.get(content_id)) and order.is_withdrawn and content_id not in self._spool:
+                self._returned[content_id] = order
 
     def handle_event(self, now: float, event: messages.Event) -> list[Command]:
         commands: list[Command] = []
@@ -205,6 +203,10 @@ class DriveScheduler:
                 self._drive_error, self._is_drive_stalled = message, True
             case messages.FilesPrefetched(ready_paths):
                 self._prefetched_paths, self._prefetch_time = ready_paths, now + PREFETCH_INTERVAL
+                # The library has read the withdrawn files that are ready, so they are recalled like any other.
+                assert isinstance(command, messages.PrefetchFiles)
+                cancelled_files = (file for file in command.withdrawn_files if file.path not in ready_paths)
+                self._return_withdrawn_orders(file.content_id for file in cancelled_files)
             case messages.ReadDeferred(file, message, spooled_size):
                 self._read_retry_times[file.content_id] = now + max(self._retry_delay, PREFETCH_INTERVAL)
                 self._deferral_messages[file.content_id] = message
@@ -305,9 +307,14 @@ class DriveScheduler:
         has_lease = now < self._lease_end_time
         is_prefetching = self._queue_depth > 0 and not self._drive_error
         if is_prefetching and now >= self._prefetch_time:
+            withdrawn = {
+                order.file.content_id: order.file
+                for order in self._list_unread()
+                if order.is_withdrawn and order.file.content_id not in self._spool
+            }
             orders = filter(self._needs_tape, self._list_readable(now))
-            withdrawn_files, self._withdrawn_files = tuple(self._withdrawn_files.values()), {}
-            return [messages.PrefetchFiles([order.file for order in orders], withdrawn_files)]
+            files = [order.file for order in orders if order.file.content_id not in withdrawn]
+            return [messages.PrefetchFiles(files, tuple(withdrawn.values()))]
         if has_lease and (order := self._continue_sweep() or self._choose_order(now, self._list_readable(now))):
             is_mounted = self._holds_cartridge and _get_cartridge(order) == self._cartridge
             needs_mount = self._needs_tape(order) and not is_mounted

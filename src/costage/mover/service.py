@@ -66,6 +66,7 @@ class Mover:
         self._send_report = send_report
         self._send_rates = send_rates
         drive = open_drive(config.tape, mover.drive)
+        drive.recall_window = config.recall_window
         self.spool = RecallSpool(Path(mover.data_directory, "spool"), mover.spool_capacity)
         self._ledger = Ledger(Path(mover.data_directory, "ledger.sqlite"))
         entries, spool_sizes = self._ledger.list_entries(), self.spool.list_sizes()

@@ -85,7 +85,7 @@ class CommandDrive(TapeDrive):
 
     def prefetch_files(self, files: Sequence[TapeFile]) -> set[str]:
         with self._record_failure():
-            return self._queue.update_requests(files)
+            return self._queue.update_requests(files, self.recall_window)
 
     def cancel_files(self, files: Sequence[TapeFile]) -> None:
         self._queue.cancel_files(files)
@@ -98,7 +98,10 @@ class CommandDrive(TapeDrive):
         entry = self._queue.get_staged_entry(file)
         try:
             # The read of an evicted file would block all others until its own mount.
-            if not self._service.poll_request(entry.request_id, [self._translate_path(file.path)]):
+            entry.is_stale = True  # If the poll fails, the request may be broken.
+            is_online = self._service.poll_request(entry.request_id, [self._translate_path(file.path)])
+            entry.is_stale = False
+            if not is_online:
                 raise FileUnavailableError("the tape system evicted the file from its buffer before it was read")
             self._run_command(file, offset, write)
         except TapeReadError:

@@ -59,6 +59,8 @@ class TapeDrive(ABC):
     """If positive, the tape system schedules its own reads, and `prefetch_files` gets about this many files."""
     retry_delay = 0.0
     """The seconds from a failed or deferred read to the next attempt at that file."""
+    recall_window = 0.0
+    """The cluster's, which the mover sets."""
 
     def __init__(self, config: TapeConfig, name: str) -> None:
         self.config = config
@@ -78,7 +80,10 @@ class TapeDrive(ABC):
         return {file.path for file in files}
 
     def cancel_files(self, files: Sequence[TapeFile]) -> None:  # noqa: B027
-        """Stop staging `files`, which nobody needs any more. A call of `prefetch_files` follows."""
+        """Stop staging `files`, which nobody needs any more. A call of `prefetch_files` follows.
+
+        That call also returns the paths of those that the library has read, so that the mover saves their bytes.
+        """
 
     def stream_to_position(self, position: int) -> None:  # noqa: B027
         """Pass the few files before `position` at reading speed, and transfer none. Give up after `seek_time`."""

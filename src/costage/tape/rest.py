@@ -33,7 +33,7 @@ class RestDrive(TapeDrive):
         self._client.check_service()
 
     def prefetch_files(self, files: Sequence[TapeFile]) -> set[str]:
-        return self._queue.update_requests(files)
+        return self._queue.update_requests(files, self.recall_window)
 
     def cancel_files(self, files: Sequence[TapeFile]) -> None:
         self._queue.cancel_files(files)

@@ -1,0 +1,15 @@
+# Cancelling and resubmitting a job repeated tape reads
+
+**Found by** a model that tested tape services.
+
+**Symptom.** On the `rest` backend, 20 files took 38 tape reads, none logged with a cause.
+
+**Cause.** The mover returned every withdrawn order without a spool file, and released its file although it was online.
+
+**Fix.** A withdrawn file is polled once more. If it is online it is downloaded; otherwise it is cancelled and its order
+returned. An online file without an order stays pinned for the recall window, unless its buffer space is needed.
+
+**Test.** The first two tests of `tests/unit/test_stage_queue.py`. The reproduction holds.
+
+**Cost.** Files that nobody needs may be downloaded and cached. One that comes online between the poll and the
+cancellation is still released, because the API has no conditional cancellation.
