@@ -41,6 +41,10 @@ def parse_dump(text, **options):
         '{"path": "/data/a", "size": 3, "checksum": "ADLER32:024D0127", "cartridge": "V01", "position": "7"}\n\n',
         json.dumps([CTA_OBJECT, CTA_OBJECT | {"tf": {"vid": "V02", "copyNb": 2, "fSeq": "1"}}], indent=1),
         json.dumps(CTA_OBJECT),
+        '# by tape, position, path\npath,size,adler32,vid,fseq\n# run 7, "first\n/data/a,3,024d0127,V01,7\n# part"\n',
+        "Files by tape, position, path\n#path,size,adler32,vid,fseq\n#/b,3,1,V01,8\n/data/a,3,024d0127,V01,7\n",
+        'run,path,size,adler32,vid,fseq\n"# a, b",,,,,\n# 6,/b,3,1,V01,8\n"#7",/data/a,3,024d0127,V01,7\n',
+        'path,size,adler32,vid,fseq,note\n/data/a,3,024d0127,V01,7,"first, and\n# second line"\n',
     ],
 )
 def test_every_spelling_gives_the_same_file(text):
@@ -51,6 +55,7 @@ def test_every_spelling_gives_the_same_file(text):
 @pytest.mark.parametrize(
     ("text", "options", "path", "checksum"),
     [
+        ("path,size,adler32,vid,fseq\n/a,3,024d0127\n", {}, "/a", "adler32:024d0127"),
         ("mc23:a.root,0A1B-2C,024d0127,3,None\n", {"prefix": "/data"}, "/data/mc23/a.root", "adler32:024d0127"),
         ("T\tmc\ta\t024d0127\t3\t2026-01-01 10:00:00\tmc/1f/a\t2026-01-01\tA\n", {}, "/mc/1f/a", "adler32:024d0127"),
         ("T\tmc\ta\t024d0127\t3\t2026-01-01\tNone\t2026-01-01\n", {}, "/mc/a", "adler32:024d0127"),
@@ -88,6 +93,15 @@ def test_formats_and_options(text, options, path, checksum):
         ("path,size,checksum\n", "lists no file"),
         ("", "empty"),
         ("/a,3,1\n", "expected a header"),
+        ("path,size,checksum,vid,fseq\n/a,3,024d\n/b,3,1,T,1\n", "line 2: the checksum may be truncated.* 3 of 5"),
+        ("path,checksum,size,note\n/a,1,12\n", "line 2: the size may be truncated"),
+        ("vid,path,size,checksum\nT,/a,3,1\n#N/A,/b,3,1\n", "line 3: .* may be a comment or a row"),
+        ("path,size,checksum\n/a,3,1\n#REF!,3,1\n", "line 3: .* may be a comment or a row"),
+        ("path,size,checksum,vid\n/a,3,1,#N/A\n", "line 2: invalid cartridge '#N/A'"),
+        ('path\tsize\tadler32\tnote\n/a\t3\t1\t"\n/b\t3\t1\t"\n', "line 2: a quoted value ends only in line 3"),
+        ('note,path,size,adler32\n",/a,3,1\n",/b,3,1\n', "line 2: a quoted value ends only in line 3"),
+        ("/a,3,1\npath,size,checksum\n/b,3,1\n", "line 1: found a row above the header"),
+        ("path,size,checksum,adler32\n/a,3,1,2\n", "line 2: the checksum '1' contradicts the adler32 '2'"),
     ],
 )
 def test_bad_input_names_its_line_and_cause(text, message):
@@ -112,3 +126,12 @@ def test_dump_that_is_cut_anywhere_gives_no_wrong_file(text):
     for length in range(len(text)):
         with contextlib.suppress(UsageError):
             assert set(parse_dump(text[:length])) <= expected_files, text[:length]
+
+
+@pytest.mark.parametrize("text", ["diskId,path\n7,/a.root\n8,/b.root\n", "path,diskId\n/a.root,71\n/b.root,8\n"])
+def test_namespace_that_is_cut_anywhere_gives_no_wrong_path(text):
+    whole_paths = DiskPaths(split_lines(text))
+    for length in range(len(text)):
+        with contextlib.suppress(UsageError):
+            paths = DiskPaths(split_lines(text[:length]))
+            assert all(paths.get_path(key) in (None, whole_paths.get_path(key)) for key in ("7", "71", "8"))

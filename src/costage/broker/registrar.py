@@ -11,6 +11,7 @@ from costage.broker.core_runner import CoreRunner
 from costage.model.errors import ConflictError, UsageError
 from costage.model.identity import Identity
 from costage.model.paths import normalize_path
+from costage.model.records import FileInfo
 from costage.model.segments import ArchiveFile, Segment, SegmentKind, validate_archive_file
 from costage.protocol.store_api import (
     MAX_SEGMENT_FILE_COUNT,
@@ -31,6 +32,14 @@ def _list_ancestors(paths: Sequence[str]) -> set[str]:
     return ancestors
 
 
+def _complete_tape_position(file: ArchiveFile, existing: FileInfo) -> ArchiveFile:
+    """Keep the registered cartridge and position where `file` has none. A position belongs to its cartridge."""
+    if file.cartridge not in (None, existing.cartridge):
+        return file
+    position = file.position if file.position or file.has_zero_position else existing.position
+    return replace(file, cartridge=existing.cartridge, position=position)
+
+
 def build_segment(catalog: Catalog, files: Sequence[ArchiveFile]) -> tuple[Segment, StagingResult]:
     """Return a segment with the files that are new or changed, and the messages about them."""
     paths = [file.path for file in files]
@@ -49,16 +58,16 @@ def build_segment(catalog: Catalog, files: Sequence[ArchiveFile]) -> tuple[Segme
         elif (existing := existing_files.get(file.path)) is None:
             new_files.append(file)
         elif (existing.size, existing.checksum) != (file.size, file.checksum):
-            # A row without a cartridge, as in the correction of a checksum, says nothing about the position.
-            source = existing if file.cartridge is None else file
-            new_files.append(replace(file, cartridge=source.cartridge, position=source.position))
+            new_files.append(_complete_tape_position(file, existing))
             removed_ids.append(existing.file_id)
             result.replacements.append(
                 f"{file.path}: {file.size} bytes and {file.checksum},"
                 f" instead of {existing.size} bytes and {existing.checksum}"
             )
-        elif file.cartridge is not None and (file.cartridge, file.position) != existing.tape_position:
-            updated_files.append(file)
+        else:
+            moved_file = _complete_tape_position(file, existing)
+            if (moved_file.cartridge, moved_file.position) != existing.tape_position:
+                updated_files.append(moved_file)
     content_ids = tuple(number >> 1 for number in memoryview(secrets.token_bytes(8 * len(new_files))).cast("Q"))
     return Segment(tuple(new_files), content_ids, tuple(updated_files), removed_file_ids=tuple(removed_ids)), result
 

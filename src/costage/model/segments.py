@@ -26,6 +26,8 @@ class ArchiveFile(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """`algorithm:lowercase hex`"""
     cartridge: str | None = None
     position: int = 0
+    has_zero_position: bool = False
+    """`position` is 0 because the operator gave that value, not because it is unknown."""
 
 
 def validate_archive_file(file: ArchiveFile) -> None:

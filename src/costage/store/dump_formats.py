@@ -28,8 +28,8 @@ _ALIASES = {
     "disk_id": ("diskid", "pnfsid", "fid", "id"),
 }
 CHECKSUM_FIELDS = ("checksum", "adler32", "md5", "sha256")
-UNTERMINATED_FIELDS = "unterminated_fields"
-"""The key under which a last row without a line end names the fields that a truncation may have cut."""
+CUT_FIELDS, CUT_CAUSE = "cut_fields", "cut_cause"
+"""The keys under which a row names the fields that a truncation may have cut, and the sign of that truncation."""
 _RUCIO_FILE_ROW = re.compile(r'"?[\w.-]+:[^,]+,[^,]*,[^,]*,[^,]*,[^,]*')
 
 
@@ -46,35 +46,96 @@ def _map_columns(names: tuple[str, ...]) -> dict[str, int]:
     return columns
 
 
-def _split_lines(lines: Iterable[str], delimiter: str, first_number: int = 1) -> Iterator[tuple[int, list[str]]]:
-    """Yield the cells of each row that is neither empty nor a comment."""
-    reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True, strict=True)
+def _is_comment(line: str) -> bool:
+    return line.lstrip().startswith("#")
+
+
+def _split_line(line: str, delimiter: str) -> list[str]:
+    return next(csv.reader([line[:10_000]], delimiter=delimiter, skipinitialspace=True), [])
+
+
+def _split_lines(
+    lines: Iterable[str], delimiter: str, min_width: int, first_number: int = 1
+) -> Iterator[tuple[int, list[str]]]:
+    """Yield the cells of each row that is neither empty nor a comment. A row has at least `min_width` cells."""
+    number = row_number = first_number - 1
+    is_row_start = True
+
+    def skip_comments() -> Iterator[str]:
+        """This precedes the CSV parser, in which a comment's quotation mark would join the next lines to it."""
+        nonlocal number, row_number, is_row_start
+        for number, line in enumerate(lines, first_number):
+            if is_row_start and _is_comment(line):
+                # A first value such as a spreadsheet's #N/A also starts with the comment sign.
+                if not re.match("#+ |#/", line.lstrip()) and _has_row_values(_split_line(line, delimiter), min_width):
+                    raise UsageError(
+                        f"line {number}: {line.strip()[:40]!r} may be a comment or a row:"
+                        " put a space after the #, or correct or quote the value"
+                    )
+                continue
+            row_number, is_row_start = number if is_row_start else row_number, False
+            yield line
+
     try:
-        for cells in reader:
-            if any(map(str.strip, cells)) and not cells[0].startswith("#"):
-                yield first_number + reader.line_num - 1, cells
+        for cells in csv.reader(skip_comments(), delimiter=delimiter, skipinitialspace=True, strict=True):
+            if number > row_number and any("\n" in cell and cell.count(delimiter) >= min_width - 1 for cell in cells):
+                raise UsageError(
+                    f"line {row_number}: a quoted value ends only in line {number}, and may contain other rows:"
+                    " remove the quotation marks or the line break"
+                )
+            is_row_start = True
+            # A spreadsheet quotes a comment that contains the delimiter.
+            if any(map(str.strip, cells[1:] if cells and _is_comment(cells[0]) else cells)):
+                yield number, cells
     except csv.Error as error:
-        raise UsageError(f"line {first_number + reader.line_num - 1}: {error}") from None
+        raise UsageError(f"line {row_number}: {error}") from None
 
 
-def _read_table(lines: Iterable[str], header: list[str], delimiter: str, first_number: int) -> NumberedRows:
+def _has_row_values(cells: list[str], min_width: int) -> bool:
+    """Every row has a number or a path, unlike a header or a sentence."""
+    return len(cells) >= min_width and any(re.fullmatch(r"[0-9.]+|/.+", cell.strip()) for cell in cells)
+
+
+def _read_table(lines: Iterator[str], header_index: int, header: list[str], delimiter: str) -> NumberedRows:
     columns = _map_columns(tuple(header))
     width = max(index for index, name in enumerate(header) if name.strip()) + 1
     required_width = max(index for field, index in columns.items() if field not in ("cartridge", "position")) + 1
+    for number, line in enumerate(list(itertools.islice(lines, header_index + 1))[:-1], start=1):
+        cells = _split_line(line, delimiter)
+        if not _is_comment(line) and _has_row_values(cells, required_width) and "/" in cells[columns["path"]]:
+            yield number, UsageError(f"found a row above the header, which is in line {header_index + 1}")
     latest_line = ""
-    for number, cells in _split_lines((latest_line := line for line in lines), delimiter, first_number):
+    rows = _split_lines((latest_line := line for line in lines), delimiter, required_width, header_index + 2)
+    for number, cells in rows:
         if len(cells) < required_width or any(map(str.strip, cells[width:])):
             yield number, UsageError(f"found {len(cells)} columns separated by {delimiter!r}: expected {width}")
         elif cells != header:
             row = {field: cells[index].strip() for field, index in columns.items() if index < len(cells)}
             if not latest_line.endswith(("\n", "\r")):
                 whole_count = len(cells) - (not latest_line.endswith('"'))
-                row[UNTERMINATED_FIELDS] = ", ".join(field for field, index in columns.items() if index >= whole_count)
+                row[CUT_FIELDS] = ", ".join(field for field, index in columns.items() if index >= whole_count)
+                row[CUT_CAUSE] = "the last line has no line end (add one if the dump is whole)"
+            elif len(cells) < width and cells[-1].strip():
+                row[CUT_FIELDS] = ", ".join(field for field, index in columns.items() if index == len(cells) - 1)
+                row[CUT_CAUSE] = f"the row has {len(cells)} of {width} columns (add the empty ones if it is whole)"
             yield number, row
 
 
+def _find_header(lines: list[str]) -> tuple[int, list[str], str] | None:
+    """Return the header's index, cells and delimiter. A title or a comment may also name some of the fields."""
+    candidates = []
+    for (index, line), delimiter in itertools.product(enumerate(lines), _DELIMITERS):
+        columns = _map_columns(tuple(header := _split_line(line, delimiter)))
+        if len(columns) > 1 and "path" in columns and "/" not in header[columns["path"]]:
+            has_content = "size" in columns and not columns.keys().isdisjoint(CHECKSUM_FIELDS)
+            if has_content or "disk_id" in columns or not _is_comment(line):
+                rank = (not (has_content or "disk_id" in columns), _is_comment(line), not has_content)
+                candidates.append((rank, (index, header, delimiter)))
+    return min(candidates, key=lambda candidate: candidate[0])[1] if candidates else None
+
+
 def _read_rucio_files(lines: Iterable[str]) -> NumberedRows:
-    for number, cells in _split_lines(lines, ","):
+    for number, cells in _split_lines(lines, ",", 5):
         if len(cells) == 5 and ":" in cells[0]:
             yield number, {"path": "/" + cells[0].replace(":", "/", 1), "adler32": cells[2], "size": cells[3].strip()}
         else:
@@ -82,7 +143,7 @@ def _read_rucio_files(lines: Iterable[str]) -> NumberedRows:
 
 
 def _read_rucio_replicas(lines: Iterable[str]) -> NumberedRows:
-    for number, cells in _split_lines(lines, "\t"):
+    for number, cells in _split_lines(lines, "\t", 8):
         if len(cells) < 8:
             yield number, UsageError(f"found {len(cells)} columns: a Rucio replica dump has at least 8")
             continue
@@ -136,16 +197,13 @@ def read_rows(lines: Iterator[str]) -> tuple[str, NumberedRows]:
     """Recognize the format by its first lines. Return what the rows' numbers count, and the rows."""
     first_lines = list(itertools.islice(lines, _MAX_TITLE_LINE_COUNT))
     all_lines = itertools.chain(first_lines, lines)
-    first_line = next((line.strip() for line in first_lines if line.strip() and not line.startswith("#")), "")
+    first_line = next((line.strip() for line in first_lines if line.strip() and not _is_comment(line)), "")
     if first_line.startswith("["):
         return "element", _read_json_array(all_lines)
     if first_line.startswith("{"):
         return "line", _read_json_lines(all_lines)
-    for (index, line), delimiter in itertools.product(enumerate(first_lines), _DELIMITERS):
-        header = next(csv.reader([line[:10_000]], delimiter=delimiter, skipinitialspace=True))
-        columns = _map_columns(tuple(header))
-        if len(columns) > 1 and "path" in columns and "/" not in header[columns["path"]]:
-            return "line", _read_table(itertools.islice(all_lines, index + 1, None), header, delimiter, index + 2)
+    if header := _find_header(first_lines):
+        return "line", _read_table(all_lines, *header)
     if first_line.count("\t") >= 7:
         return "line", _read_rucio_replicas(all_lines)
     if _RUCIO_FILE_ROW.fullmatch(first_line):

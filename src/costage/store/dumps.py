@@ -10,11 +10,16 @@ from costage.model.checksums import convert_zero_seed_adler32, get_algorithm, ge
 from costage.model.errors import UsageError
 from costage.model.paths import normalize_path
 from costage.model.segments import ArchiveFile, validate_archive_file
-from costage.store.dump_formats import CHECKSUM_FIELDS, UNTERMINATED_FIELDS, NumberedRows, Row, is_missing, read_rows
+from costage.store.dump_formats import CHECKSUM_FIELDS, CUT_CAUSE, CUT_FIELDS, NumberedRows, Row, is_missing, read_rows
 
 MAX_ERROR_COUNT = 20
 _PLAIN_ADLER32 = re.compile("(?:adler32:)?([0-9a-f]{8})")
+_SPREADSHEET_ERROR = re.compile(r"#N/A|#[A-Z/0]+[!?]|#+")
 _DCACHE_ALGORITHMS = {"1": "adler32", "2": "md5"}
+
+
+def _describe_truncation(row: Row) -> str:
+    return f"the {row[CUT_FIELDS]} may be truncated: {row[CUT_CAUSE]}"
 
 
 class DiskPaths:
@@ -29,6 +34,8 @@ class DiskPaths:
                 raise UsageError(
                     f"{unit} {number}: {row if isinstance(row, UsageError) else 'expected diskId and path'}"
                 )
+            if row.get(CUT_FIELDS):
+                raise UsageError(f"{unit} {number}: {_describe_truncation(row)}")
             if self.get_path(row["disk_id"]) not in (None, row["path"]):
                 raise UsageError(f"{unit} {number}: diskId {row['disk_id']} already has another path")
             self._connection.execute("REPLACE INTO paths VALUES (?, ?)", (row["disk_id"], row["path"]))
@@ -71,10 +78,19 @@ def _parse_path(row: Row, options: DumpOptions) -> str:
 
 def _parse_row_checksum(row: Row, size: int, options: DumpOptions) -> str:
     for field in CHECKSUM_FIELDS:
-        if not is_missing(text := row.get(field, "")):
+        if not is_missing(row.get(field, "")):
             break
     else:
         raise UsageError(f"the checksum is missing: expected one of the fields {', '.join(CHECKSUM_FIELDS)}")
+    checksum = _parse_checksum_field(row, field, size, options)
+    has_second_value = (algorithm := get_algorithm(checksum)) != field and not is_missing(row.get(algorithm, ""))
+    if has_second_value and _parse_checksum_field(row, algorithm, size, options) != checksum:
+        raise UsageError(f"the {field} {row[field]!r} contradicts the {algorithm} {row[algorithm]!r}")
+    return checksum
+
+
+def _parse_checksum_field(row: Row, field: str, size: int, options: DumpOptions) -> str:
+    text = row[field]
     if "is_number" in row and not options.is_decimal:
         raise UsageError(f"the checksum {text} is a JSON number: give --adler32-radix 10, or write it as a string")
     algorithm = (row.get("algorithm") or options.algorithm) if field == "checksum" else field
@@ -95,12 +111,16 @@ def _parse_row_checksum(row: Row, size: int, options: DumpOptions) -> str:
 def convert_row(row: Row, options: DumpOptions) -> ArchiveFile:
     path, size = _parse_path(row, options), _parse_integer("size", row.get("size", ""))
     cartridge, position = row.get("cartridge", ""), row.get("position", "")
+    if _SPREADSHEET_ERROR.fullmatch(cartridge):
+        raise UsageError(f"invalid cartridge {cartridge!r}: it is a spreadsheet's error value")
+    index = None if is_missing(position) else _parse_integer("position", position)
     file = ArchiveFile(
         path,
         size,
         _parse_row_checksum(row, size, options),
         None if is_missing(cartridge) else cartridge,
-        0 if is_missing(position) else _parse_integer("position", position),
+        index or 0,
+        index == 0,
     )
     validate_archive_file(file)
     return file
@@ -108,14 +128,11 @@ def convert_row(row: Row, options: DumpOptions) -> ArchiveFile:
 
 def _reject_truncated_row(row: Row, file: ArchiveFile, previous_file: ArchiveFile | None) -> None:
     """Only a checksum shows by itself that it is whole. A cut one may pass for that of a shorter algorithm."""
-    if not (fields := row.get(UNTERMINATED_FIELDS)):
+    if not (fields := row.get(CUT_FIELDS)):
         return
     has_all_digits = fields in CHECKSUM_FIELDS and row[fields].lower().endswith(get_digest(file.checksum).hex())
     if not has_all_digits or get_algorithm(file.checksum) != get_algorithm((previous_file or file).checksum):
-        raise UsageError(
-            f"the dump may be truncated: its last line has no line end, so the {fields} may be incomplete"
-            " (if the dump is whole, add a line end)"
-        )
+        raise UsageError(_describe_truncation(row))
 
 
 def convert_rows(unit: str, rows: NumberedRows, options: DumpOptions) -> Iterator[tuple[int, ArchiveFile]]:

@@ -48,10 +48,10 @@ class SortedFiles:
         self._connection = sqlite3.connect("", check_same_thread=False)
         self._connection.executescript(
             "PRAGMA journal_mode=OFF; PRAGMA cache_size=-262144;"
-            "CREATE TABLE files (number, path, size, checksum, cartridge, position)"
+            "CREATE TABLE files (number, path, size, checksum, cartridge, position, has_zero_position)"
         )
         rows = ((number, *msgspec.structs.astuple(file)) for number, file in numbered_files)
-        self.row_count = self._connection.executemany("INSERT INTO files VALUES (?,?,?,?,?,?)", rows).rowcount
+        self.row_count = self._connection.executemany("INSERT INTO files VALUES (?,?,?,?,?,?,?)", rows).rowcount
 
     def close(self) -> None:
         self._connection.close()
@@ -61,8 +61,9 @@ class SortedFiles:
         unit = self._unit
         # The earlier files whose paths are prefixes of the current path.
         prefixes: list[tuple[int, ArchiveFile]] = []
-        for number, *columns in self._connection.execute("SELECT * FROM files ORDER BY path, rowid"):
-            file = ArchiveFile(*columns)
+        rows = self._connection.execute("SELECT * FROM files ORDER BY path, rowid")
+        for number, path, size, checksum, cartridge, position, has_zero_position in rows:
+            file = ArchiveFile(path, size, checksum, cartridge, position, bool(has_zero_position))
             while prefixes and not file.path.startswith(prefixes[-1][1].path):
                 prefixes.pop()
             if prefixes:

@@ -17,6 +17,8 @@ from costage.protocol.job_api import CancelJob, RetryJob
 from costage.protocol.mover_api import MoverReport, RecallResult
 from costage.protocol.stage_api import StageFiles
 from costage.protocol.tape_api import ListRecalls, RetryRecalls
+from costage.store.dumps import DumpOptions, convert_row
+from costage.store.registration import SortedFiles
 from costage.testbed.topology import Tape
 
 PATH = "/data/a/0003"
@@ -173,3 +175,23 @@ def test_leader_whose_clock_is_ahead_keeps_the_recall_windows_whole(create_model
     expected_time = model.state.files.get_recall_time(1) + 3600
     assert [(change.file_id, change.completed_at) for batch in batches for change in batch] == [(1, expected_time)]
     assert list(extend_recall_windows(model.state, 100, model.now, model.now + 0.1)) == []
+
+
+@pytest.mark.parametrize("size_change", [0, 1])
+@pytest.mark.parametrize(
+    ("row", "expected"),
+    [
+        ({"position": "9"}, ("V1", 9)),
+        ({"position": "0"}, ("V1", 0)),
+        ({"cartridge": "V1"}, ("V1", 5)),
+        ({"cartridge": "V2"}, ("V2", 0)),
+        ({}, ("V1", 5)),
+    ],
+)
+def test_import_changes_exactly_the_given_parts_of_a_tape_position(create_model, row, expected, size_change):
+    model = create_model({"a": 4})
+    file = get_catalog(model).get_file(PATH)
+    for size, fields in ((file.size, {"cartridge": "V1", "position": "5"}), (file.size + size_change, row)):
+        new_file = convert_row({"path": PATH, "size": str(size), "checksum": file.checksum} | fields, DumpOptions())
+        commit_segment(model, build_segment(get_catalog(model), list(SortedFiles([(1, new_file)])))[0])
+    assert get_catalog(model).get_file(PATH).tape_position == expected
