@@ -97,6 +97,8 @@ def test_writer_that_is_killed_on_the_mount_fails_its_job(testbed, tmp_path):
 @pytest.mark.parametrize(
     "command",
     [
+        "echo a > local; costage put local /outputs/other/a",
+        "echo a > local; env -u COSTAGE_INCIDENT_FILE costage put local /outputs/other/a",
         "echo a | costage put - /outputs/other/a",
         "echo a | env -u COSTAGE_INCIDENT_FILE costage put - /outputs/other/a",
         f"{sys.executable} -c \"import costage; costage.open('/outputs/other/a', 'wb')\"",
@@ -104,7 +106,16 @@ def test_writer_that_is_killed_on_the_mount_fails_its_job(testbed, tmp_path):
         f"{SEND_HTTP} PUT /outputs/other/a a",
         f"{SEND_HTTP} PUT $COSTAGE_OUTPUT_DIRECTORY/a a; {SEND_HTTP} PUT $COSTAGE_OUTPUT_DIRECTORY/a/b b",
     ],
-    ids=["put from a pipe", "no incident file", "Python", "fsspec", "HTTPS", "HTTPS below a file"],
+    ids=[
+        "put",
+        "put without an incident file",
+        "put from a pipe",
+        "no incident file",
+        "Python",
+        "fsspec",
+        "HTTPS",
+        "HTTPS below a file",
+    ],
 )
 def test_refused_save_fails_its_job_whatever_the_exit_status(testbed, tmp_path, command):
     def run_job():

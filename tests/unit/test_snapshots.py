@@ -29,9 +29,12 @@ def run_task(tmp_path, monkeypatch):
         builder = snapshots.SnapshotBuilder(str(source), scripts, [pattern])
         directory = PrivateDirectory(tmp_path / "work", builder.build_snapshot(), str(source))
         commands = [["sh", "-ec", script] for script in scripts]
-        for command in detect_overwrites(commands, directory.path, [pattern], directory.is_unchanged):
-            subprocess.run(command, cwd=directory.path, check=True)
+        with directory.record_reads([pattern]):
+            for command in detect_overwrites(commands, directory.path, [pattern], directory.is_unchanged):
+                subprocess.run(command, cwd=directory.path, check=True)
+        directory.check_linked_directories([pattern])
         directory.check_outputs(names := find_outputs(directory.path, [pattern], directory.is_unchanged))
+        names = directory.remove_aliases(names)
         return {name: (directory.path / name).read_text() for name in names}, sorted(builder.oversized_names)
 
     for name, value in [("MAX_TOTAL_SIZE", 100), ("MAX_DATA_FILE_SIZE", 10), ("MAX_ENTRY_COUNT", 8)]:
@@ -161,3 +164,52 @@ def test_every_path_to_a_script_runs_its_submitted_version(tmp_path, command):
     environment = directory.translate_search_paths({"PATH": f"{tmp_path}/alias:/usr/bin:/bin"})
     output = subprocess.check_output(directory.translate_command(command), cwd=directory.path, env=environment)
     assert output == b"submitted 1\n"
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "read sum < sum.txt; echo $((sum + 1)) > sum.txt",
+        "read sum < sum.txt; echo $((sum + 1)) 1<> sum.txt",
+        "(echo header; cat sum.txt) > new; mv new sum.txt",
+    ],
+)
+def test_update_of_a_copied_match_fails_the_task(run_task, script):
+    with pytest.raises(ShareError, match="remove that file"):
+        run_task("echo 5 > sum.txt", "*.txt", script)
+
+
+@pytest.mark.parametrize(
+    "script", ["echo 7 > sum.txt; cat sum.txt", "rm sum.txt; echo 7 > sum.txt", "echo 7 1<> sum.txt"]
+)
+def test_copied_match_may_be_replaced_unread(run_task, script):
+    assert run_task("echo 5 > sum.txt", "*.txt", script)[0] == {"sum.txt": "7\n"}
+
+
+@pytest.mark.parametrize(
+    ("pattern", "expected_name"),
+    [("latest/*.txt", "latest/a.txt"), ("l*", "latest/a.txt"), ("*", "run/a.txt"), ("*/*.txt", "run/a.txt")],
+)
+def test_match_below_an_internal_link_is_saved_once(run_task, pattern, expected_name):
+    setup_script = "mkdir run; echo old > run/old.txt; ln -s run latest; ln -s . self"
+    assert run_task(setup_script, pattern, "echo new > latest/a.txt")[0] == {expected_name: "new\n"}
+
+
+@pytest.mark.parametrize("pattern", ["*", "p*", "*/pdf"])
+def test_file_below_a_matching_linked_directory_fails_the_task(run_task, pattern):
+    script = "sleep 0.05; echo 1 > page; echo 1 > plots/pdf/a"
+    with pytest.raises(ShareError, match="'plots/pdf/a' cannot be saved"):
+        run_task("mkdir -p ../shared/pdf; ln -s ../shared plots", pattern, script)
+
+
+@pytest.mark.parametrize(
+    ("argument", "expected_name"), [("../new", "new"), ("d/../../new", "new"), ("d/../old", "jobs/work/old")]
+)
+def test_argument_names_the_original_only_if_it_leaves_the_directory(tmp_path, argument, expected_name):
+    (tmp_path / "source/d").mkdir(parents=True)
+    (tmp_path / "source/old").touch()
+    (tmp_path / "jobs").mkdir()
+    snapshot = snapshots.SnapshotBuilder(str(tmp_path / "source"), [], ["out"]).build_snapshot()
+    directory = PrivateDirectory(tmp_path / "jobs/work", snapshot, str(tmp_path / "source"))
+    subprocess.run(directory.translate_command(["tee", argument]), cwd=directory.path, input=b"text", check=True)
+    assert (tmp_path / expected_name).read_text() == "text"

@@ -1,5 +1,6 @@
 """A worker saves its outputs in parallel."""
 
+import contextlib
 import subprocess
 import threading
 from pathlib import Path
@@ -108,3 +109,21 @@ def test_a_run_does_not_examine_the_unchanged_outputs_of_earlier_runs(tmp_path, 
         (tmp_path / name).write_text(name)
         examined_names.clear()
     assert set(examined_names) == {NAMES[-1]}
+
+
+@pytest.mark.parametrize(
+    ("scripts", "message"),
+    [
+        (["echo 1 > a.out", "rm *.out; echo 2 > b.out"], r"removed a\.out"),
+        (["mkdir d.out; echo 1 > d.out/a", "mv d.out backup", "echo 3 > c.out"], r"removed d\.out/a"),
+        (["echo 1 > a.out", "echo 1 > a.out"], r"overwrote a\.out"),
+        (["echo 1 > a.out", "echo 1 > new; mv new a.out"], r"overwrote a\.out"),
+        (["echo 1 > scratch; touch empty.out", "rm scratch empty.out; echo 2 > b.out"], None),
+        (["echo 1 > a.out", "touch a.out; true >> a.out"], None),
+        (["echo 1 | tee cuts.out > a.out", "echo 1 | tee cuts.out > b.out"], None),
+    ],
+)
+def test_each_run_keeps_its_result(tmp_path, scripts, message):
+    with pytest.raises(ShareError, match=message) if message else contextlib.nullcontext():
+        for command in detect_overwrites([["sh", "-ec", script] for script in scripts], tmp_path, ["*.out"]):
+            subprocess.run(command, cwd=tmp_path, check=True)

@@ -13,6 +13,7 @@ from typing import TYPE_CHECKING, BinaryIO, NamedTuple
 from costage.client.client import Client
 from costage.client.reservation_monitor import refuse_read
 from costage.client.transfers import ProgressCallback
+from costage.client.worker_share import get_task_index, get_worker_id
 from costage.model.durable import create_directory, sync_directory
 from costage.model.errors import (
     ConflictError,
@@ -23,6 +24,7 @@ from costage.model.errors import (
     UsageError,
 )
 from costage.model.paths import is_output_path, normalize_path
+from costage.protocol.unfinished_outputs import mark_until_saved
 from costage.protocol.user_api import MAX_LOCATE_PATH_COUNT, Entry, LocateFiles, build_incomplete_error
 
 if TYPE_CHECKING:
@@ -172,8 +174,11 @@ def plan_upload(
 ) -> list[Copy]:
     """Map local files to outputs as `cp` does, and raise for any name that is in use."""
     root = normalize_path(destination)
-    client.get_identity().require_write(root, modify=overwrite)
-    existing_paths = _list_file_paths(client, root)
+    # `root` may be a directory, so only a repetition of this copy removes its marker.
+    marker_name = f"the copy of {str(sources[0])!r} in {root}"
+    with mark_until_saved(marker_name, get_task_index(get_worker_id())), client.session.record_refusal():
+        client.get_identity().require_write(root, modify=overwrite)
+        existing_paths = _list_file_paths(client, root)
     is_user_directory = root.count("/") == 2
     is_into_directory = len(sources) > 1 or is_user_directory or existing_paths - {root}
     copies = []

@@ -8,7 +8,7 @@ import os
 import ssl
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextvars import ContextVar
 from pathlib import Path
 from typing import Any
@@ -18,8 +18,11 @@ import msgspec
 from costage.client.worker_share import get_task_index, get_worker_id
 from costage.model.config import load_config
 from costage.model.errors import (
+    AccessDeniedError,
     AuthenticationError,
     CostageError,
+    QuotaExceededError,
+    ReservationRevokedError,
     SupersededError,
     TaskOverwriteError,
     UnavailableError,
@@ -159,6 +162,15 @@ class Session:
                         self._cluster.penalty_deadlines[address] = time.monotonic() + FAILURE_PENALTY_TIME
             time.sleep(max(0.0, min(0.1 * round_number, 1.0, deadline - time.monotonic())))
         raise AssertionError("unreachable")
+
+    @contextlib.contextmanager
+    def record_refusal(self) -> Iterator[None]:
+        """Fail the caller's task if a quota or its token refuses an output, since programs ignore such errors."""
+        try:
+            yield
+        except (AccessDeniedError, AuthenticationError, QuotaExceededError, ReservationRevokedError) as error:
+            self.fail_task(str(error))
+            raise
 
     def fail_task(self, message: str) -> None:
         """ROOT continues after a failed `unlink`, and `curl` exits with 0 after an error status."""

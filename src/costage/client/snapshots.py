@@ -156,7 +156,7 @@ class SnapshotBuilder:
             self._remaining_size, MAX_DATA_FILE_SIZE if self._rank_file(name, status) == 2 else MAX_TOTAL_SIZE
         )
         with contextlib.suppress(OSError):
-            if stat.S_ISLNK(status.st_mode) and not self._may_be_output(name):
+            if stat.S_ISLNK(status.st_mode) and (os.path.isdir(path) or not self._may_be_output(name)):
                 target = os.path.relpath(os.path.realpath(path), os.path.realpath(self._root))
                 if not target.startswith(".."):
                     link = os.path.relpath(self._root / target, path.parent)

@@ -38,11 +38,13 @@ def mark_output(path: str, task_index: int | None) -> None:
 @contextlib.contextmanager
 def mark_until_saved(path: str, task_index: int | None) -> Iterator[None]:
     """Leave a marker unless the block saves `path`, or another writer wins its exclusive creation."""
+    was_marked = is_output_marked(path, task_index)
     mark_output(path, task_index)
     try:
         yield
     except PathExistsError:
-        unmark_output(path, task_index)
+        if not was_marked:  # Otherwise the name may belong to the incomplete output of the task's failed writer.
+            unmark_output(path, task_index)
         raise
     unmark_output(path, task_index)
 
@@ -54,7 +56,7 @@ def unmark_output(path: str, task_index: int | None) -> None:
 
 
 def is_output_marked(path: str, task_index: int | None) -> bool:
-    return INCIDENT_FILE_VARIABLE in os.environ and _get_marker_path(path, task_index).exists()
+    return INCIDENT_FILE_VARIABLE in os.environ and os.path.exists(_get_marker_path(path, task_index))
 
 
 def find_unfinished_output(run_path: Path, task_index: int) -> str | None:

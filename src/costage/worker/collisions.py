@@ -7,9 +7,11 @@ once a command, shortly before a command's end or while one had them open. The a
 import contextlib
 import itertools
 import os
+import re
 import select
 import threading
 import time
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -45,6 +47,7 @@ class CollisionWatcher:
         self._job_root = job_root.resolve()
         self._root = directory
         self._histories: dict[Path, _FileHistory] = {}
+        self._numbered_paths: list[Path] = []
         self._lock = threading.Lock()
         self._inotify: Inotify | None = None
         # A host can run out of inotify instances, which is no reason to fail the job.
@@ -82,6 +85,8 @@ class CollisionWatcher:
         if mask & IN_ISDIR:
             self._watch_directory(path)
             return
+        if path not in self._histories and re.search(r"\d", str(path.relative_to(self._root))):
+            self._numbered_paths.append(path)
         if mask & IN_CREATE:
             # ROOT's RECREATE unlinks a file that another worker may still be writing.
             if history := self._histories.get(path):
@@ -114,8 +119,18 @@ class CollisionWatcher:
                 is_new = history.is_attributed and not history.is_reported
                 if is_new and history.size and is_written_by_all and path.exists():
                     history.is_reported = True
-                    names.append(os.fsencode(path.relative_to(self._root)).decode(errors="replace"))
+                    names.append(self._format_name(path))
         return names
+
+    def take_numbered_files(self, command: Sequence[str]) -> list[str]:
+        """Return the new files whose names have digits, except those that `command` gives to all tasks."""
+        with self._lock:
+            paths, self._numbered_paths = self._numbered_paths, []
+        words = {os.path.normpath(word) for word in re.findall(r"[\w./+${}-]+", " ".join(command))}
+        return [name for name in map(self._format_name, paths) if name not in words]
+
+    def _format_name(self, path: Path) -> str:
+        return os.fsencode(path.relative_to(self._root)).decode(errors="replace")
 
 
 def _is_ignored(name: str) -> bool:

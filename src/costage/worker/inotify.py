@@ -10,6 +10,7 @@ from pathlib import Path
 from costage.model.linux import call_libc
 
 IN_MODIFY, IN_CLOSE_WRITE, IN_MOVED_TO, IN_CREATE, IN_ISDIR = 0x2, 0x8, 0x80, 0x100, 0x40000000
+IN_ACCESS, IN_ONESHOT = 0x1, 0x80000000
 _IN_Q_OVERFLOW = 0x4000
 _EVENT_HEADER = struct.Struct("iI4xI")
 

@@ -57,6 +57,8 @@ class ShareResult(msgspec.Struct, frozen=True):
     replaced_files: tuple[str, ...] = ()
     """Files of the submit directory that several workers seem to have overwritten."""
     version: Literal[1] = 1
+    numbered_files: tuple[str, ...] = ()
+    """Written files of the submit directory whose names have digits, and may thus belong to single tasks."""
 
 
 class JobDirectory:

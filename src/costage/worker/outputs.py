@@ -3,11 +3,26 @@
 import glob
 import os
 from collections.abc import Callable, Iterator, Sequence
+from fnmatch import fnmatchcase
 from pathlib import Path
 
 from costage.worker.errors import ShareError
 
 PathFilter = Callable[[Path], bool]
+
+
+def is_output_name(name: str | Path, output_globs: Sequence[str]) -> bool:
+    """Return whether `match_files` selects a file with the relative path `name`, which need not exist."""
+    return any(_match_components(Path(name).parts, Path(pattern).parts) for pattern in output_globs)
+
+
+def _match_components(names: Sequence[str], components: Sequence[str]) -> bool:
+    if not (names and components):
+        return not components
+    is_visible = components[0].startswith(".") or not names[0].startswith(".")
+    if components[0] == "**":
+        return _match_components(names, components[1:]) or (is_visible and _match_components(names[1:], components))
+    return is_visible and fnmatchcase(names[0], components[0]) and _match_components(names[1:], components[1:])
 
 
 def match_files(directory: Path, pattern: str, is_excluded: PathFilter) -> set[Path]:

@@ -1,4 +1,4 @@
-"""Notices when one run of a `{file}` command replaces the output of an earlier run."""
+"""Notices when one run of a `{file}` command replaces or removes the output of an earlier run."""
 
 import contextlib
 import hashlib
@@ -9,7 +9,7 @@ from pathlib import Path
 from costage.client.snapshots import may_match
 from costage.worker.errors import ShareError
 from costage.worker.inotify import IN_CLOSE_WRITE, IN_CREATE, IN_MODIFY, IN_MOVED_TO, Inotify
-from costage.worker.outputs import PathFilter, match_files
+from costage.worker.outputs import PathFilter, is_output_name
 
 _HASH_CHUNK_SIZE = 2**20
 
@@ -33,12 +33,16 @@ class _ChangeFinder:
         self._needs_scan = True
         self.has_scanned = False
         """Whether the latest candidates are all files, and not only those that were written."""
+        self.written_paths: set[Path] = set()
+        """The latest candidates that were written or replaced, and not merely opened for writing."""
         with contextlib.suppress(OSError):
             self._inotify = Inotify(IN_MODIFY | IN_CLOSE_WRITE | IN_MOVED_TO | IN_CREATE)
 
     def list_candidates(self) -> set[Path]:
         """Return a superset of the outputs that have changed since the previous call."""
-        paths = {path for path, _ in self._inotify.read_events()} if self._inotify else set()
+        events = self._inotify.read_events() if self._inotify else []
+        paths = {path for path, _ in events}
+        self.written_paths = {path for path, mask in events if mask & (IN_MODIFY | IN_MOVED_TO | IN_CREATE)}
         self.has_scanned = self._needs_scan or not self._inotify or self._inotify.has_overflowed
         if self.has_scanned:
             paths, self._needs_scan = {self._root}, False
@@ -69,10 +73,18 @@ class _ChangeFinder:
             self._inotify.close()
 
 
+def _build_error(change: str, name: Path) -> ShareError:
+    return ShareError(
+        "output_overwritten",
+        f"the command runs once a file, and {change} {name} of an earlier run: "
+        "name each output after its input, or use {files} or --files-per-task 1",
+    )
+
+
 def detect_overwrites(
     commands: list[list[str]], directory: Path, output_globs: Sequence[str], is_excluded: PathFilter = lambda _: False
 ) -> Iterator[list[str]]:
-    """Yield each command to be run, and raise if it replaced an earlier one's output. It may append to one."""
+    """Yield each command to be run, and raise if it replaced or removed an earlier one's output. It may append."""
     if len(commands) < 2 or not output_globs:
         yield from commands
         return
@@ -80,18 +92,25 @@ def detect_overwrites(
     with contextlib.closing(_ChangeFinder(directory, output_globs, is_excluded)) as finder:
         for command in commands:
             yield command
-            replaced_paths = set()
-            for path in finder.list_candidates():
-                status, (change_time, size, digest) = path.stat(), versions.get(path, (0, 0, b""))
+            has_own_result, rewritten_names = False, []
+            for path in sorted(finder.list_candidates()):
+                if not is_output_name(name := path.relative_to(directory), output_globs):
+                    continue
+                status, (change_time, size, digest) = path.stat(), versions.get(name, (0, 0, b""))
                 # Two short runs can write within one tick of the file system's clock.
-                if not finder.has_scanned or (change_time, size) != (status.st_ctime_ns, status.st_size):
+                is_changed = (change_time, size) != (status.st_ctime_ns, status.st_size)
+                is_written = path in finder.written_paths or (finder.has_scanned and is_changed)
+                if is_written or not finder.has_scanned:
                     if size and _hash_prefix(path, size) != digest:
-                        replaced_paths.add(path)
-                    versions[path] = status.st_ctime_ns, status.st_size, _hash_prefix(path, status.st_size)
-            for pattern in output_globs if replaced_paths else ():
-                for path in sorted(replaced_paths & match_files(directory, pattern, is_excluded)):
-                    raise ShareError(
-                        "output_overwritten",
-                        f"the command runs once a file, and overwrote {path.relative_to(directory)} of an earlier run: "
-                        "name each output after its input, or use {files} or --files-per-task 1",
-                    )
+                        raise _build_error("overwrote", name)
+                    if name not in versions or status.st_size > size:
+                        has_own_result = True
+                    elif size and is_written:
+                        rewritten_names.append(name)
+                    versions[name] = status.st_ctime_ns, status.st_size, _hash_prefix(path, status.st_size)
+            # Beside a result of the run, equal bytes are a constant file such as a copy of the configuration.
+            if rewritten_names and not has_own_result:
+                raise _build_error("overwrote", rewritten_names[0])
+    for name, (_, size, _) in versions.items():
+        if size and not os.path.isfile(directory / name):
+            raise _build_error("removed", name)

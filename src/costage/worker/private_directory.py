@@ -2,12 +2,13 @@
 
 import contextlib
 import glob
+import itertools
 import os
 import re
 import shutil
 import stat
 import threading
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 
 from costage.client.snapshots import CODE_SUFFIXES, DirectorySnapshot, SnapshotBuilder, load_snapshot
@@ -15,11 +16,27 @@ from costage.model.errors import CostageError
 from costage.model.paths import SNAPSHOT_VARIABLE
 from costage.worker.directory_trees import remove_tree
 from costage.worker.errors import ShareError
+from costage.worker.inotify import IN_ACCESS, IN_MODIFY, IN_ONESHOT, Inotify
 from costage.worker.job_directory import Launch
 from costage.worker.linked_files import LinkedFiles
+from costage.worker.mount import MOUNT_PREFIX
+from costage.worker.outputs import is_output_name
 
 _OPTION_PREFIX = re.compile(r"[\w-]+=")
 _ABSOLUTE_PATH = re.compile(r"""(?<![^\s"'=;&|(])/[\w@./-]+(?![^\s"';&|()+<>])""")
+_FIRST_USE_MASK = IN_ACCESS | IN_MODIFY | IN_ONESHOT
+_MAX_LINKED_FILE_COUNT = 10_000
+"""For each linked directory that matches `--output`. Every task examines them, and a link may lead to an archive."""
+
+
+def _walk_linked_files(path: Path) -> Iterator[Path]:
+    yield path
+    # A refused listing on a job's mount would fail that job.
+    for parent, directory_names, file_names in () if MOUNT_PREFIX in os.path.realpath(path) else os.walk(path):
+        directory_names[:] = [
+            name for name in directory_names if name != "__pycache__" and not os.path.ismount(Path(parent, name))
+        ]
+        yield from (Path(parent, name) for name in (*file_names, *directory_names))
 
 
 def _get_version(status: os.stat_result) -> tuple[int, ...]:
@@ -35,6 +52,15 @@ class PrivateDirectory:
         self._submit_directory = Path(submit_directory)
         self._entries = {os.fsdecode(entry.name): entry for entry in snapshot.entries}
         self._versions: dict[str, tuple[int, ...]] = {}
+        self._read_names: set[str] = set()
+        self._directory_links: dict[str, str] = {}
+        """By name, the target of each link to a directory of the copy that does not contain the link."""
+        for name, entry in self._entries.items():
+            if stat.S_ISLNK(entry.mode) and not os.path.isabs(entry.data):
+                target = os.path.normpath(Path(name).parent / os.fsdecode(entry.data))
+                is_directory = target in self._entries and stat.S_ISDIR(self._entries[target].mode)
+                if is_directory and not Path(name).is_relative_to(target):
+                    self._directory_links[name] = target
         path.mkdir()
         self._root_version = _get_version(path.lstat())
         self._started_at = path.lstat().st_ctime_ns
@@ -76,36 +102,71 @@ class PrivateDirectory:
             if name not in unchanged_names:
                 self._create_entry(name)
 
+    def _resolve_name(self, name: str) -> str:
+        """Return `name` without the snapshot's links to other directories of the copy."""
+        for link, target in self._directory_links.items():
+            if f"{name}/".startswith(f"{link}/") and self._has_version(link):
+                return self._resolve_name(target + name.removeprefix(link))
+        return name
+
+    def _has_version(self, name: str) -> bool:
+        path = self.path / name
+        return os.path.lexists(path) and _get_version(path.lstat()) == self._versions[name]
+
     def is_unchanged(self, path: Path) -> bool:
         """Return whether `path` is a file or a link of the snapshot that the task has not written."""
-        entry = self._entries.get(name := str(path).removeprefix(f"{self.path}/"))
-        is_file = entry is not None and not stat.S_ISDIR(entry.mode)
-        return is_file and os.path.lexists(path) and _get_version(path.lstat()) == self._versions[name]
+        entry = self._entries.get(name := self._resolve_name(str(path).removeprefix(f"{self.path}/")))
+        return entry is not None and not stat.S_ISDIR(entry.mode) and self._has_version(name)
+
+    def remove_aliases(self, names: Sequence[str]) -> list[str]:
+        """Keep one name of each file that also matches through a link of the snapshot, preferably its own."""
+        own_names_last = sorted(names, key=lambda name: self._resolve_name(name) == name)
+        return sorted({self._resolve_name(name): name for name in own_names_last}.values())
+
+    @contextlib.contextmanager
+    def record_reads(self, output_globs: Sequence[str]) -> Iterator[None]:
+        """Record which copied matches the block reads before it writes them. One without a watch counts as read."""
+        names = [name for name, entry in self._entries.items() if stat.S_ISREG(entry.mode) and entry.data]
+        self._read_names = {name for name in names if is_output_name(name, output_globs)}
+        with contextlib.ExitStack() as stack:
+            inotify = None
+            with contextlib.suppress(OSError):
+                for name in sorted(self._read_names):
+                    inotify = inotify or stack.enter_context(contextlib.closing(Inotify(_FIRST_USE_MASK)))
+                    inotify.add_watch(self.path / name)
+                    self._read_names.remove(name)
+            yield
+            events = inotify.read_events() if inotify else []
+            self._read_names.update(str(path.relative_to(self.path)) for path, mask in events if mask & IN_ACCESS)
 
     def check_outputs(self, names: Sequence[str]) -> None:
-        for name in names:
-            path = self.path / name
-            if (entry := self._entries.get(name)) and 0 < len(entry.data) < path.stat().st_size:
-                with path.open("rb") as file:
-                    if file.read(len(entry.data)) == entry.data:
-                        raise ShareError(
-                            "output_failed",
-                            f"the output {name!r} was appended to the file of that name in the submit directory, "
-                            "whose content every task would repeat: remove that file",
-                        )
+        for name in map(self._resolve_name, names):
+            if not ((entry := self._entries.get(name)) and entry.data):
+                continue
+            with (self.path / name).open("rb") as file:
+                data = file.read(len(entry.data) + 1)
+            if data != entry.data and (data.startswith(entry.data) or name in self._read_names):
+                raise ShareError(
+                    "output_failed",
+                    f"the output {name!r} appends to or updates the file of that name in the submit directory, "
+                    "whose content every task would repeat: remove that file, or exclude it from --output",
+                )
 
     def check_linked_directories(self, output_globs: Sequence[str]) -> None:
         """Raise if a match was written through a link to the submit directory, from which nothing is saved."""
         for pattern in output_globs:
-            for name in glob.iglob(pattern, root_dir=self.path, recursive=True) if "/" in pattern else ():
-                link = next((parent for parent in Path(name).parents if self.is_unchanged(self.path / parent)), None)
-                is_external = link and os.path.isabs(self._entries[str(link)].data)
-                if is_external and (path := self.path / name).is_file() and path.stat().st_ctime_ns > self._started_at:
-                    raise ShareError(
-                        "output_failed",
-                        f"the output {name!r} cannot be saved, because all tasks share the linked directory "
-                        f"{str(link)!r}: begin an --output with that name, and submit the job again",
-                    )
+            for match in map(Path, glob.iglob(pattern, root_dir=self.path, recursive=True)):
+                link = next((name for name in (*match.parents, match) if self.is_unchanged(self.path / name)), None)
+                if not (link and os.path.isabs(self._entries[self._resolve_name(str(link))].data)):
+                    continue
+                for path in itertools.islice(_walk_linked_files(self.path / match), _MAX_LINKED_FILE_COUNT):
+                    if path != self.path / link and path.is_file() and path.stat().st_ctime_ns > self._started_at:
+                        raise ShareError(
+                            "output_failed",
+                            f"the output {str(path.relative_to(self.path))!r} cannot be saved, because all tasks share "
+                            f"the linked directory {str(link)!r}: begin an --output with that name, "
+                            "and submit the job again",
+                        )
 
     def _find_copy(self, text: str) -> Path | None:
         if not (path := Path(text)).is_absolute():
@@ -132,7 +193,7 @@ class PrivateDirectory:
         for argument in command:
             option = match[0] if (match := _OPTION_PREFIX.match(argument)) else ""
             value = argument.removeprefix(option)
-            if ".." in Path(value).parts and os.path.exists(self._submit_directory / value):
+            if Path(os.path.normpath(value)).parts[:1] == ("..",):
                 value = str(self._submit_directory / value)
             translated = self._translate_code_path(value)
             # Inside other text, only a path that needs no quoting is safe.

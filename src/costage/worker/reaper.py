@@ -23,6 +23,7 @@ from costage.model.processes import (
 )
 from costage.worker.errors import ShareError
 from costage.worker.log import ErrorLog, OutputLog
+from costage.worker.mount import MOUNT_PREFIX
 from costage.worker.process_tree import kill_descendants, signal_processes
 
 DRAIN_TIMEOUT = 1.0
@@ -171,7 +172,7 @@ class _RunningCommand:
             pass
 
     def wait_for_descendants(self, request: CommandRequest) -> None:
-        """Raise unless every descendant of a successful command that could write a result ends by itself."""
+        """Raise unless every descendant of a successful command ends by itself, or is an idle daemon or `sleep`."""
         self.wait_for_children(DRAIN_TIMEOUT)
         # The command has killed the earlier ones itself, as with `kill $!`.
         self._last_orphan_signal = 0
@@ -206,12 +207,15 @@ def _waits_for_mount(process_id: int) -> bool:
 
 
 def _may_write(process_id: int, stdout_name: str, private_directory: str | None) -> bool:
-    if private_directory and Path(read_process_link(process_id, "cwd")).is_relative_to(private_directory):
+    """Any process may open an output later. Only a daemon that uses no file of the job is taken to be idle."""
+    # The link of a zombie is empty, and so is that of `ssh-agent`, which forbids its inspection.
+    if read_process_link(process_id, "cwd") not in ("/", ""):
         return True
     for number in list_process_directory(process_id, "fd"):
         target = read_process_link(process_id, f"fd/{number}")
-        is_file = target.startswith("/") and not target.startswith(("/dev/", "/memfd:")) and not _is_daemon(process_id)
         is_output = "/outputs/" in target or (private_directory and Path(target).is_relative_to(private_directory))
-        if (target == stdout_name or is_file or is_output) and is_write_descriptor(process_id, number):
+        if f"/{MOUNT_PREFIX}" in target or (
+            (target == stdout_name or is_output) and is_write_descriptor(process_id, number)
+        ):
             return True
     return _waits_for_mount(process_id)

@@ -273,18 +273,22 @@ class WorkerSupervisor:
                     directory.path, launch.output_globs, directory.is_unchanged, may_be_empty=not task.paths
                 )
                 directory.check_outputs(names)
-                publish_outputs(directory.path, names, launch.output_directory, task.index)
-            self._append_result(ShareResult(task.index, replaced_files=self._list_replaced_files(task)))
+                publish_outputs(directory.path, directory.remove_aliases(names), launch.output_directory, task.index)
+            self._append_result(self._build_success(task))
             self._recorder.record_success(task.index)
             if directory:
                 self._private_directories.release_directory(directory)
 
-    def _list_replaced_files(self, task: Share) -> tuple[str, ...]:
-        if not self._collision_watcher:
-            return ()
+    def _build_success(self, task: Share) -> ShareResult:
+        if not (watcher := self._collision_watcher):
+            return ShareResult(task.index)
         runs_per_file = "file" in list_placeholders(self._launch.command)
         command_count = self._launch.task_count * (len(task.paths) if runs_per_file else 1)
-        return tuple(self._collision_watcher.list_replaced_files(self._launch.task_count, command_count))
+        return ShareResult(
+            task.index,
+            replaced_files=tuple(watcher.list_replaced_files(self._launch.task_count, command_count)),
+            numbered_files=tuple(watcher.take_numbered_files(self._launch.command)),
+        )
 
     def _append_result(self, result: ShareResult) -> None:
         # Threads' appends are not atomic over NFS.
@@ -311,7 +315,7 @@ class WorkerSupervisor:
         private = self._private_directories.create_directory(self._directory.get_task_path(task.index, "work"))
         commands = self._expand_commands(worker_index, task, private.translate_command(launch.command))
         checked_commands = detect_overwrites(commands, private.path, launch.output_globs, private.is_unchanged)
-        with self._private_directories.check_linked_files():
+        with self._private_directories.check_linked_files(), private.record_reads(launch.output_globs):
             self._run_commands(
                 worker_index, task, checked_commands, private.path, private.translate_search_paths(self._environment)
             )

@@ -125,9 +125,11 @@ def read_supervisor_error(directory: JobDirectory) -> str:
 
 def _fail_colliding_shares(results: list[ShareResult]) -> list[ShareResult]:
     names = {name for result in results for name in result.replaced_files}
-    # Workers that each rewrite a file of their own, named after their index or input, leave similar names.
-    pattern_counts = Counter(re.sub(r"\d+", "0", name) for name in names)
-    shared_names = sorted(name for name in names if pattern_counts[re.sub(r"\d+", "0", name)] == 1)
+    # Tasks that each rewrite a file of their own, named after their index or input, leave a similar name each.
+    numbered_names = {name for result in results for name in result.numbered_files}
+    pattern_counts = Counter(re.sub(r"\d+", "0", name) for name in numbered_names)
+    success_count = max(sum(not result.reason_code for result in results), 2)
+    shared_names = sorted(name for name in names if pattern_counts[re.sub(r"\d+", "0", name)] < success_count)
     if len(results) < 2 or not shared_names:
         return results
     reason = (

@@ -1,0 +1,15 @@
+# A job completed after its background analysis was killed
+
+**Found by.** A model that tested jobs as a physicist would run them.
+
+**Symptom.** A script without `wait` completed with 2 of 3 outputs.
+
+**Cause.** Only a process that had an output open after 30 s failed the task. Others were killed silently.
+
+**Fix.** Every remaining process fails the task, except `sleep` and a daemon without a file of the job.
+
+**Test.** `tests/unit/test_background_processes.py`.
+
+**Cost.** A script that leaves a monitoring loop running now fails, and must end it.
+
+**Rejected or open.** A process in `/` that has no file of the job open is still taken for a daemon.

@@ -1,0 +1,33 @@
+"""A command succeeds only if no process that may still do its work has to be killed."""
+
+import subprocess
+import sys
+
+import pytest
+
+PROGRAM = """
+import os, sys
+from costage.worker import processes, reaper
+reaper.DESCENDANT_TIMEOUT = 0.5
+request = reaper.CommandRequest(["sh", "-c", sys.argv[1]], ".", dict(os.environ), "stdout", "stderr", False)
+processes.WorkerProcess().run_command(request)
+"""
+WAIT_FOR_START = "until [ -e started ]; do sleep 0.05; done"
+
+
+@pytest.mark.parametrize(
+    ("script", "is_killed_at_work"),
+    [
+        ("(touch started; sleep 600; echo 1 > result)", True),
+        ("(exec 3< costage-mount-0/input; cd /; touch $OLDPWD/started; sleep 600; :)", True),
+        ("(cd /; touch $OLDPWD/started; sleep 600; :)", False),
+        ("(touch started; exec sleep 600)", False),
+    ],
+    ids=["analysis", "reader in the root directory", "daemon", "sleep"],
+)
+def test_background_process_without_an_open_output(tmp_path, script, is_killed_at_work):
+    (tmp_path / "costage-mount-0").mkdir()
+    (tmp_path / "costage-mount-0/input").touch()
+    command = [sys.executable, "-c", PROGRAM, f"{script} > /dev/null & {WAIT_FOR_START}"]
+    result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, timeout=60)
+    assert (result.returncode, "could still write" in result.stderr) == (is_killed_at_work, is_killed_at_work)
