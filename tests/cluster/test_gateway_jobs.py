@@ -166,3 +166,22 @@ def test_reader_that_never_reaches_an_agent_gets_a_notice(testbed):
         call = testbed.start_function("east", lambda: connect_worker(first["token"]).fetch_reply("GET", "/data/a").body)
         testbed.run_function("east", read_directly, second)
         assert b"is revoked" in call.wait_for_result(TIMEOUT)
+
+
+def test_refused_read_fails_only_its_own_task(testbed, tmp_path):
+    def run_job():
+        with costage.open("/outputs/demo/incomplete", "wb") as file:
+            file.write(b"part")
+            file.fsync()
+            file.abort()
+        script = f"""touch started{{index}}; until [ -e started0 -a -e started1 ]; do sleep 0.05; done
+            [ {{index}} = 1 ] || (touch continue; {sys.executable} reader.py . east {file.name} {TIMEOUT}; touch refused)
+            until [ -e refused ]; do sleep 0.05; done
+        """
+        (tmp_path / "reader.py").write_text(READER)
+        options = {"workers": 2, "rate": "1MB/s", "directory": tmp_path}
+        return costage.Client().submit("/data/a", ["sh", "-c", script], **options).wait(TIMEOUT)
+
+    status = testbed.run_function("east", run_job)
+    check_read_error(status, "/outputs/demo/incomplete")
+    assert status.completed_task_count == 1

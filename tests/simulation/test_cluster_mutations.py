@@ -199,7 +199,7 @@ MUTATIONS = {
     "repeated launch": (
         "empty_disk",
         wrap_method(
-            JobTracker, "handle_synchronized", lambda original, tracker, **_: original(tracker, has_empty_disk=False)
+            JobTracker, "handle_synchronized", lambda original, tracker, **_: original(tracker, may_lack_records=False)
         ),
         change_records(JobStatus, lambda status: [replace(status, is_launched=False)]),
     ),

@@ -1,11 +1,13 @@
 """Selecting, describing and following jobs."""
 
 import contextlib
+import io
 import sys
+import tempfile
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from typing import Any
+from typing import IO, Any
 
 import click
 
@@ -20,6 +22,7 @@ from costage.protocol.job_api import JobView, LogChunk
 
 MAX_LABELLED_JOB_COUNT = 10_000
 MAX_BUFFERED_LINE_LENGTH = 2**20
+"""A longer line waits for its end in a temporary file. On standard error, it is printed in parts."""
 PROGRESS_INTERVAL = 1.0
 
 
@@ -156,14 +159,17 @@ def follow_logs(job: Job, *, defers_stdout: bool = False) -> Iterator[LogChunk]:
 def relay_logs(chunks: Iterable[LogChunk], *, prefix_lines: bool, bars: JobProgressBars | None = None) -> None:
     """Copy the workers' output to the same streams of this process, never mixing two workers in a line."""
     streams = {"stdout": sys.stdout.buffer, "stderr": sys.stderr.buffer}
-    partial_lines: dict[tuple[str, int], bytes] = {}
+    partial_lines: dict[tuple[str, int], IO[bytes]] = {}
     unterminated_workers: dict[str, int] = {}
 
     def write_lines(stream: str, worker_index: int, data: bytes) -> None:
         if not data:
             return
         if prefix_lines:
-            data = b"".join(b"[%d] %b" % (worker_index, line) for line in data.splitlines(keepends=True))
+            prefix = b"[%d] " % worker_index
+            data = b"".join(prefix + line for line in data.splitlines(keepends=True))
+            if unterminated_workers.get(stream) == worker_index:
+                data = data.removeprefix(prefix)
         if unterminated_workers.pop(stream, worker_index) != worker_index:
             data = b"\n" + data
         if not data.endswith(b"\n"):
@@ -172,19 +178,31 @@ def relay_logs(chunks: Iterable[LogChunk], *, prefix_lines: bool, bars: JobProgr
             streams[stream].write(data)
             streams[stream].flush()
 
+    def buffer_data(key: tuple[str, int], data: bytes) -> None:
+        if key not in partial_lines:
+            partial_lines[key] = tempfile.SpooledTemporaryFile(MAX_BUFFERED_LINE_LENGTH)  # noqa: SIM115
+        partial_lines[key].write(data)
+
+    def write_buffer(key: tuple[str, int], ending: bytes = b"") -> None:
+        with partial_lines.pop(key, io.BytesIO()) as buffer:
+            remaining_size = buffer.tell()
+            buffer.seek(0)
+            for _ in range(remaining_size // MAX_BUFFERED_LINE_LENGTH):
+                write_lines(*key, buffer.read(MAX_BUFFERED_LINE_LENGTH))
+            write_lines(*key, buffer.read() + ending)
+
     try:
         for chunk in chunks:
             key = chunk.stream, chunk.process_index
-            data = partial_lines.pop(key, b"") + chunk.data
-            end = data.rfind(b"\n") + 1
-            if len(data) - end > MAX_BUFFERED_LINE_LENGTH:
-                end = len(data)
-            write_lines(*key, data[:end])
-            partial_lines[key] = data[end:]
+            if end := chunk.data.rfind(b"\n") + 1:
+                write_buffer(key, chunk.data[:end])
+            buffer_data(key, chunk.data[end:])
+            if chunk.stream == "stderr" and partial_lines[key].tell() > MAX_BUFFERED_LINE_LENGTH:
+                write_buffer(key)
     finally:
         if bars:
             bars.close()
-        for key, data in sorted(partial_lines.items()):
-            write_lines(*key, data)
+        for key in sorted(partial_lines):
+            write_buffer(key)
         if "stderr" in unterminated_workers:
             print(file=sys.stderr)

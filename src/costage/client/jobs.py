@@ -26,7 +26,7 @@ def describe_job(status: JobView) -> str:
 
 def _has_logs(status: JobView) -> bool:
     has_started = status.started_at is not None or status.attempt > 0
-    return status.kind == JobKind.COMPUTE and has_started and status.site != ANY_SITE
+    return status.kind == JobKind.COMPUTE and has_started
 
 
 class Job:
@@ -86,23 +86,31 @@ class Job:
         """
         offsets: dict[str, int] = {}
         for status in self.watch_status(interval=0.25) if follow else [self.get_status()]:
-            if follow and not status.state.is_final and _has_logs(status):
+            if follow and not status.state.is_final and _has_logs(status) and status.site != ANY_SITE:
                 with contextlib.suppress(UnavailableError):
                     yield from self._read_site_logs(status.site, ReadLogs(self.id, offsets, LOG_POLL_TIMEOUT))
         if not _has_logs(status):
             return
         if status.state == JobState.COMPLETED:
             yield from self._read_completed_logs(status, offsets)
-        elif follow:
-            yield from self._read_final_logs(status.site, ReadLogs(self.id, offsets, LOG_POLL_TIMEOUT))
-        else:
-            yield from self._read_site_logs(status.site, ReadLogs(self.id, offsets))
+            return
+        # The job has no site between two attempts.
+        for site in self._list_compute_sites(status) if status.site == ANY_SITE else [status.site]:
+            if follow:
+                yield from self._read_final_logs(site, ReadLogs(self.id, offsets, LOG_POLL_TIMEOUT))
+            else:
+                yield from self._read_site_logs(site, ReadLogs(self.id, offsets))
+
+    def _list_compute_sites(self, status: JobView) -> list[str]:
+        """Return the sites that may have run an attempt, beginning with the job's present one."""
+        names = [site.name for site in self._session.config.sites if site.slots]
+        names = names if status.attempt or status.site == ANY_SITE else []
+        return [name for name in dict.fromkeys([status.site, *names]) if name != ANY_SITE]
 
     def read_attempt_logs(self, attempt: int) -> Iterator[LogChunk]:
         """Yield the output of one attempt, counted from 0, whichever site ran it."""
         errors, request = [], ReadLogs(self.id, {}, attempt=attempt)
-        names = [site.name for site in self._session.config.sites if site.slots]
-        for name in sorted(names, key=lambda name: name != self.last_status.site):
+        for name in self._list_compute_sites(self.get_status()):
             try:
                 yield from self._read_site_logs(name, request)
             except UnavailableError as error:
@@ -114,12 +122,10 @@ class Job:
             raise errors[0]
 
     def _read_completed_logs(self, status: JobView, offsets: dict[str, int]) -> Iterator[LogChunk]:
-        # Shares that an earlier attempt finished may have run at other sites.
-        other_sites = [site.name for site in self._session.config.sites if site.slots and status.attempt]
         indexes: frozenset[int] = frozenset()
         task_count = status.task_count - status.excluded_task_count
         cause = "their job directory was removed"
-        for site in dict.fromkeys([status.site, *other_sites]):
+        for site in self._list_compute_sites(status):
             try:
                 logs = yield from self._read_final_logs(site, ReadLogs(self.id, offsets, LOG_POLL_TIMEOUT, indexes))
                 indexes |= logs.completed_indexes

@@ -14,6 +14,8 @@ class WorkerId(NamedTuple):
     worker_count: int
     """Of the share. Each `caller_id` is assigned to one of these workers."""
     caller_id: int
+    task_index: int | None = None
+    """In a gateway, the task that the request's token names."""
 
 
 current_worker: ContextVar[WorkerId | int | None] = ContextVar("worker", default=None)
@@ -34,7 +36,7 @@ def get_task_index(worker_id: WorkerId | int) -> int | None:
         index_text = os.environ.get("COSTAGE_TASK_INDEX", "")
         return int(index_text) if index_text.isdecimal() else None
     if worker_id.caller_id == UNKNOWN_CALLER_ID:
-        return None
+        return worker_id.task_index
     return _tasks[worker_id.share_index][0] if worker_id.share_index in _tasks else worker_id.share_index
 
 

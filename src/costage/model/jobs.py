@@ -281,6 +281,8 @@ class JobStatus(Record, frozen=True):
     """For each worker, that of the latest attempt which ran it and has ended."""
     coupled_tasks: bytes = b""
     """The tasks that have written one file of the job's directory together with another task."""
+    rerun_tasks: dict[int, bytes] = msgspec.field(default_factory=dict)
+    """By attempt after the first, the tasks for which it is the latest one that had to run them."""
 
 
 class RecallCharge(Record, frozen=True):

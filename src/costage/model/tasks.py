@@ -105,6 +105,21 @@ def add_finished_tasks(status: JobStatus, task_indexes: Iterable[int]) -> JobSta
     return replace(status, finished_tasks=unite_task_sets(status.finished_tasks, encode_task_set(task_indexes)))
 
 
+def assign_reruns(job: Job, status: JobStatus) -> dict[int, bytes]:
+    """Return the `rerun_tasks` of the attempt that follows `status`."""
+    unfinished_tasks = get_unfinished_tasks(job, status)
+    reruns = {attempt: subtract_task_set(tasks, unfinished_tasks) for attempt, tasks in status.rerun_tasks.items()}
+    return {attempt: tasks for attempt, tasks in (reruns | {status.attempt + 1: unfinished_tasks}).items() if tasks}
+
+
+def find_counted_attempts(job: Job, status: JobStatus) -> dict[int, int]:
+    """Return, for each task of a completed job's result, the attempt before which none of its runs counts."""
+    attempts = dict.fromkeys(set(range(count_tasks(job))).difference(job.excluded_tasks), 0)
+    for attempt, tasks in status.rerun_tasks.items():
+        attempts |= dict.fromkeys(decode_task_set(tasks) & attempts.keys(), attempt)
+    return attempts
+
+
 def reopen_coupled_tasks(job: Job, status: JobStatus) -> JobStatus:
     """One task's part cannot be removed from a shared file, so if one of its writers runs again, all of them do."""
     unfinished_tasks = get_unfinished_tasks(job, status)

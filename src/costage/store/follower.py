@@ -81,6 +81,8 @@ class StateFollower:
         self._read_head_revision = 0
         self.may_be_old = True
         """Whether the state may lack deltas that this process had before its start."""
+        self.had_old_disk = True
+        """Whether the data directory may have been older, at the start, than the previous process left it."""
         self.saved_segment_id = ""
         """That of the site's latest `StaleCatalog` record that a restart would load."""
         self._directory = Path(process.data_directory, "store")
@@ -102,6 +104,7 @@ class StateFollower:
             self.logged = await self._disk.load() if self._disk else LoggedState()
             if self._disk and self.logged.position.sequence and not self._disk.may_be_old(self.logged.position):
                 self._confirm_state()
+            self.had_old_disk = self.may_be_old
             await self._load_initial_state()
             # With the default threshold, a burst of new records triggers full collections that each scan the state.
             gc.set_threshold(COLLECTION_THRESHOLD)

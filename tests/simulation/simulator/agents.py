@@ -116,7 +116,7 @@ class Agent(Process):
                 state.apply_delta(delta)
             self.disk.sequence = state.sequence
             if not self._is_synchronized:
-                self.tracker.handle_synchronized(has_empty_disk=self.disk.is_new)
+                self.tracker.handle_synchronized(may_lack_records=self.disk.is_new)
                 self._reconciler.handle_synchronized()
                 self._is_synchronized, self.disk.is_new = True, False
             self._request_step()

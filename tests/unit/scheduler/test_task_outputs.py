@@ -14,7 +14,7 @@ from costage.model.errors import (
 from costage.model.identity import Identity
 from costage.model.jobs import JobKind, JobState, Notice, NoticeKind, RevokePolicy
 from costage.model.records import ReplicaState, UserPolicy
-from costage.model.tasks import encode_task_set
+from costage.model.tasks import encode_task_set, find_counted_attempts
 from costage.protocol.admin_api import SetUserPolicy
 from costage.protocol.job_api import CancelJob, RetryJob
 from costage.protocol.service_api import AgentReport, JobReport
@@ -181,3 +181,8 @@ def test_revoked_reservation_is_never_queued_again(create_model):
     model.submit("/data/a", kind=JobKind.RESERVE, time_limit=1000, on_revoke=RevokePolicy.REQUEUE)
     Attempt(model).report_state(JobState.RUNNING, notices=(Notice(NoticeKind.REVOKED, "starved", "no data"),))
     assert model.get_job(1).state == "revoked"
+
+
+def test_status_records_the_attempt_that_counts_for_each_task(model):
+    Attempt(model).retry_tasks(0, 1).retry_tasks(1)
+    assert find_counted_attempts(model.state.jobs[1], model.state.job_statuses[1]) == {0: 1, 1: 2}

@@ -15,7 +15,7 @@ from aiohttp.typedefs import Handler
 from costage.access.gateway.context import CLIENT, IDENTITY, get_path, run_query
 from costage.client import queries
 from costage.client.reservation_monitor import get_monitor
-from costage.client.session import decode_reservation_claim
+from costage.client.session import Session, decode_reservation_claim
 from costage.client.worker_share import UNKNOWN_CALLER_ID, WorkerId, current_worker
 from costage.model import errors
 from costage.protocol import rpc_base
@@ -80,13 +80,13 @@ class JobReads:
             return self._attempts[key]
 
     @contextlib.contextmanager
-    def _assign_worker(self, attempt: _Attempt, token: str) -> Iterator[None]:
+    def _assign_worker(self, attempt: _Attempt, session: Session) -> Iterator[None]:
         """Each concurrent read counts as one of the job's workers, as long as it has more."""
-        worker_count = (decode_reservation_claim(token) or {}).get("worker_count", 1)
+        worker_count = (decode_reservation_claim(session.token) or {}).get("worker_count", 1)
         with self._lock:
             index = next(index for index in itertools.count() if index not in attempt.request_indexes)
             attempt.request_indexes.add(index)
-        previous = current_worker.set(WorkerId(index % worker_count, 1, UNKNOWN_CALLER_ID))
+        previous = current_worker.set(WorkerId(index % worker_count, 1, UNKNOWN_CALLER_ID, session.get_task_index()))
         try:
             yield
         finally:
@@ -107,7 +107,7 @@ class JobReads:
         if request.method not in _READ_METHODS:
             return await handler(request)
         try:
-            with self._assign_worker(attempt, session.token):
+            with self._assign_worker(attempt, session):
                 await self._report_use(request, attempt)
                 return await handler(request)
         except _NON_FAILURES:
@@ -151,7 +151,7 @@ class JobReads:
         self._get_attempt(request).failures[task_index] = time.monotonic(), str(error)
 
         def record_read_failure() -> None:
-            current_worker.set(None if task_index is None else WorkerId(task_index, 1, 0))
+            current_worker.set(WorkerId(0, 1, UNKNOWN_CALLER_ID, task_index))
             get_monitor(session).record_read_failure(request.path, error)
 
         await asyncio.to_thread(record_read_failure)

@@ -11,6 +11,7 @@ from costage.agent.wakeups import compute_poll_deadline
 from costage.model.errors import AccessDeniedError, JobNotFoundError, UsageError
 from costage.model.identity import Identity
 from costage.model.jobs import Job, JobKind, JobState, JobStatus
+from costage.model.tasks import find_counted_attempts
 from costage.protocol.job_api import Logs, ReadLogs
 from costage.protocol.rpc_server import RequestHandler, current_token
 from costage.protocol.tokens import get_token_expiry
@@ -121,9 +122,10 @@ class SiteJobRequests:
             has_ended = status.state.is_final and not self._runner.has_workers(job.job_id)
             if not (attempts := [each for each in range(status.attempt + 1) if request.attempt in (None, each)]):
                 raise UsageError(f"invalid attempt {request.attempt}: job {job.job_id} has 0 to {status.attempt}")
-            directories = [self._runner.get_directory(job, attempt) for attempt in attempts]
+            directories = {attempt: self._runner.get_directory(job, attempt) for attempt in attempts}
             is_completed = status.state is JobState.COMPLETED and request.attempt is None
-            logs = await asyncio.to_thread(read_logs, directories, request, has_ended, is_completed)
+            counted_attempts = find_counted_attempts(job, status) if is_completed else None
+            logs = await asyncio.to_thread(read_logs, directories, request, has_ended, counted_attempts)
             if logs.chunks or has_ended or asyncio.get_running_loop().time() >= deadline:
                 return logs
             await asyncio.sleep(LOG_POLL_INTERVAL)

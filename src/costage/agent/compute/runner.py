@@ -31,7 +31,7 @@ from costage.agent.reservations import Reservations
 from costage.model.config import ClusterConfig, ProcessConfig, SiteConfig, convert_section
 from costage.model.errors import CostageError, UnavailableError, UsageError
 from costage.model.identity import Identity
-from costage.model.jobs import Job, JobState
+from costage.model.jobs import TASKS_LOST_CODE, Job, JobState
 from costage.model.shares import split_workers
 from costage.model.tasks import count_tasks, decode_task_set
 from costage.protocol.monitoring_api import WorkerTotals
@@ -95,7 +95,11 @@ class JobRunner:
         self._active: dict[int, Attempt] = {}
         self._supervisors: dict[int, Supervisors] = {}
         self._stop_delays: dict[int, asyncio.Future[float]] = {}
-        self.tracker = JobTracker(process.site, follower.state, self._store.load_attempts(), self._has_handle)
+        self._may_lack_records = self._store.is_new or follower.had_old_disk
+        """Whether the disk may be older than a launch, so that a missing record or handle proves nothing."""
+        attempts = self._store.load_attempts()
+        self._doubtful_attempts = {(each.job_id, each.attempt) for each in attempts if self._may_lack_records}
+        self.tracker = JobTracker(process.site, follower.state, attempts, self._has_handle)
         self.reservations = Reservations(config, follower.state, self.tracker)
         self.reports: tuple[JobReport, ...] = ()
         """Only what has been fsynced."""
@@ -162,7 +166,7 @@ class JobRunner:
 
     async def _synchronize_tracker(self) -> None:
         await self._follower.has_caught_up.wait()
-        self.tracker.handle_synchronized(has_empty_disk=self._store.is_new)
+        self.tracker.handle_synchronized(may_lack_records=self._may_lack_records)
         await self.apply_effects()
         async with self._save_lock:
             await asyncio.to_thread(self._store.mark_initialized)
@@ -231,7 +235,12 @@ class JobRunner:
 
     async def _run_workers(self, attempt: Attempt, directory: JobDirectory) -> None:
         job_id, interruption = attempt.job_id, None
-        if is_new := not directory.handle_path.exists():
+        is_new = not directory.handle_path.exists()
+        if is_new and (job_id, attempt.attempt) in self._doubtful_attempts:
+            reason_code = TASKS_LOST_CODE if attempt.max_width else "workers_lost"
+            reason = f"the disk of the agent of {self.site} may be older than the launch of the job's workers"
+            interruption = Interruption(JobState.FAILED, reason_code, reason)
+        elif is_new:
             try:
                 await self._launch_workers(attempt, directory)
             except (CostageError, OSError) as error:

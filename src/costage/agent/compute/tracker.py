@@ -117,11 +117,11 @@ class JobTracker:
         if isinstance(record := new or old, JobStatus | JobPlan):
             self._changed_ids[record.job_id] = None
 
-    def handle_synchronized(self, *, has_empty_disk: bool) -> None:
+    def handle_synchronized(self, *, may_lack_records: bool) -> None:
         """The state has caught up with the log. Until then it may be older than the records, and decides nothing."""
         self._is_synchronized = True
         for job_id in [*self._attempts, *self._state.job_plans]:
-            self._reconcile_job(job_id, may_have_launched=has_empty_disk)
+            self._reconcile_job(job_id, may_have_launched=may_lack_records)
 
     def take_effects(self) -> JobEffects:
         if self._is_synchronized:

@@ -27,7 +27,7 @@ from costage.model.jobs import (
     find_stop_notice,
 )
 from costage.model.state import Change
-from costage.model.tasks import count_tasks, list_unfinished_tasks, reopen_coupled_tasks
+from costage.model.tasks import assign_reruns, count_tasks, list_unfinished_tasks, reopen_coupled_tasks
 from costage.protocol.service_api import JobReport
 
 MAX_ATTEMPT_COUNT = 10
@@ -117,6 +117,7 @@ class JobLifecycle:
         indexes = tuple(list_unfinished_tasks(job, status))
         fields |= {
             "attempt": status.attempt + 1,
+            "rerun_tasks": assign_reruns(job, status),
             "worker_indexes": indexes if len(indexes) < count_tasks(job) and not job.spec.files_per_task else None,
         }
         fields |= {"site": None, "started_at": None, "ended_at": None, "is_launched": False}

@@ -1,0 +1,59 @@
+"""What an agent does at its start with attempts that its disk does not know, or not fully."""
+
+import asyncio
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from costage.agent.compute import runner
+from costage.agent.compute.attempt_store import AttemptStore
+from costage.agent.compute.tracker import Attempt
+from costage.model.errors import UsageError
+from costage.model.jobs import Job, JobPlan, JobSpec, JobState, JobStatus, RevokePolicy
+from costage.model.state import ClusterState
+
+
+@pytest.fixture
+def backend(monkeypatch):
+    backend = AsyncMock()
+    monkeypatch.setattr(runner, "create_backend", lambda site: (backend, None))
+    monkeypatch.setattr(runner, "Reservations", Mock())
+    return backend
+
+
+def run_agent_until(directory, state, condition, *, had_old_disk=False, launch_workers=None):
+    async def run_agent():
+        follower = Mock(state=state, had_old_disk=had_old_disk, has_caught_up=AsyncMock())
+        process = Mock(site="east", data_directory=directory)
+        job_runner = runner.JobRunner(Mock(), directory, process, follower, Mock(), Mock(), Mock())
+        job_runner._launch_workers = launch_workers
+        task = asyncio.create_task(job_runner.run_forever())
+        async with asyncio.timeout(60):
+            while not condition(job_runner) and not task.done():
+                await asyncio.sleep(0.01)
+        task.cancel()
+        return job_runner.reports
+
+    return asyncio.run(run_agent())
+
+
+@pytest.mark.parametrize("has_record", [False, True])
+@pytest.mark.parametrize("had_old_disk", [False, True])
+def test_attempt_without_a_handle_is_launched_only_from_a_current_disk(tmp_path, backend, has_record, had_old_disk):
+    state, store = ClusterState(), AttemptStore(tmp_path / "attempts-v1.sqlite")
+    state.jobs[1] = Job(1, "demo", JobSpec(()), "east", 1, 1.0, 1.0, (1,), 0, 0.0)
+    state.job_statuses[1] = JobStatus(1, JobState.RUNNING)
+    state.job_plans[1] = Mock(JobPlan, job_id=1, site="east", attempt=0)
+    store.mark_initialized()
+    store.save_records({1: Attempt(1, 0, 0.0, RevokePolicy.STOP, (0,)) if has_record else None})
+    launch_workers = AsyncMock(side_effect=UsageError("no account"))
+    [report] = run_agent_until(
+        tmp_path,
+        state,
+        lambda job_runner: any(report.state.is_final for report in job_runner.reports),
+        had_old_disk=had_old_disk,
+        launch_workers=launch_workers,
+    )
+    assert (launch_workers.call_count, report.reason_code) == (
+        (0, "workers_lost") if had_old_disk else (1, "launch_failed")
+    )
