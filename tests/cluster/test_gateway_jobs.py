@@ -174,8 +174,8 @@ def test_refused_read_fails_only_its_own_task(testbed, tmp_path):
             file.write(b"part")
             file.fsync()
             file.abort()
-        script = f"""touch started{{index}}; until [ -e started0 -a -e started1 ]; do sleep 0.05; done
-            [ {{index}} = 1 ] || (touch continue; {sys.executable} reader.py . east {file.name} {TIMEOUT}; touch refused)
+        script = f"""touch continue started{{index}}; until [ -e started0 -a -e started1 ]; do sleep 0.05; done
+            [ {{index}} = 1 ] || ({sys.executable} reader.py . east {file.name} {TIMEOUT}; touch refused)
             until [ -e refused ]; do sleep 0.05; done
         """
         (tmp_path / "reader.py").write_text(READER)

@@ -1,16 +1,19 @@
 """What an agent does at its start with attempts that its disk does not know, or not fully."""
 
 import asyncio
+from collections import Counter
 from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from costage.agent.compute import runner
 from costage.agent.compute.attempt_store import AttemptStore
+from costage.agent.compute.supervisors import TASK_JOB_HANDLE
 from costage.agent.compute.tracker import Attempt
 from costage.model.errors import UsageError
 from costage.model.jobs import Job, JobPlan, JobSpec, JobState, JobStatus, RevokePolicy
 from costage.model.state import ClusterState
+from costage.worker.job_directory import JobDirectory
 
 
 @pytest.fixture
@@ -57,3 +60,21 @@ def test_attempt_without_a_handle_is_launched_only_from_a_current_disk(tmp_path,
     assert (launch_workers.call_count, report.reason_code) == (
         (0, "workers_lost") if had_old_disk else (1, "launch_failed")
     )
+
+
+@pytest.mark.parametrize("ranks", [[None], [0, 3]], ids=["shares", "tasks"])
+def test_supervisors_of_an_unknown_attempt_are_killed_until_they_end(tmp_path, backend, monkeypatch, ranks):
+    async def wait_for_exit(supervisor):
+        while sum(call.args[0].rank == supervisor.rank for call in backend.kill_job.call_args_list) < 2:
+            await asyncio.sleep(0.01)
+
+    (directory := JobDirectory(tmp_path / "jobs/1-0-0")).run_path.mkdir(parents=True)
+    directory.launch_path.touch()
+    directory.handle_path.write_text(TASK_JOB_HANDLE)
+    for rank in ranks:
+        JobDirectory(directory.path, rank).handle_path.write_text("7")
+    backend.wait_for_exit = wait_for_exit
+    monkeypatch.setattr(runner, "KILL_DELAY", 0.01)
+    run_agent_until(tmp_path, ClusterState(), lambda _: not directory.launch_path.exists())
+    kill_counts = Counter(call.args[0].rank for call in backend.kill_job.call_args_list)
+    assert sorted(kill_counts) == ranks and min(kill_counts.values()) >= 2

@@ -76,6 +76,8 @@ class JobDirectory:
         """The names of the gateways that the job has used. It exists if the cluster has gateways."""
         self.handle_path = path / f"handle{self.suffix}"
         """Identifies the supervisors to the compute backend. Its creation commits the launch."""
+        self.stop_path = path / f"stop{self.suffix}"
+        """Exists once the agent has asked the backend to end the supervisors."""
         self.run_path = path / "run"
         self.supervisor_log_path = self.run_path / f"supervisor{self.suffix}.log"
 

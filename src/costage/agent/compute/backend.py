@@ -6,7 +6,8 @@ from typing import Protocol
 import msgspec
 
 from costage.agent.compute.accounts import Account
-from costage.model.jobs import BackendWait, JobState
+from costage.model.errors import UnavailableError
+from costage.model.jobs import TASKS_LOST_CODE, BackendWait, JobState
 from costage.worker.job_directory import JobDirectory
 
 
@@ -26,8 +27,17 @@ class Interruption(msgspec.Struct, frozen=True):
     reason: str
 
 
+class BackendOutageError(UnavailableError):
+    """The batch system was unreachable, so the job can be launched later."""
+
+
+def describe_launch_error(error: Exception) -> Interruption:
+    reason_code = TASKS_LOST_CODE if isinstance(error, BackendOutageError) else "launch_failed"
+    return Interruption(JobState.FAILED, reason_code, str(error))
+
+
 class ComputeBackend(Protocol):
-    """Runs supervisors, which outlive the agent. All of its state is in `directory.handle_path`.
+    """Runs supervisors, which outlive the agent. All of its state is in `directory`.
 
     No supervisor runs unless the handle file names it, so a start that an agent crash interrupted can be repeated.
     """

@@ -172,7 +172,6 @@ def remove_secrets(directory: JobDirectory) -> None:
 def remove_expired_directories(paths: Iterable[Path]) -> None:
     now, total_size = time.time(), 0
     for modified_at, path in sorted(((path.stat().st_mtime, path) for path in paths), reverse=True):
-        remove_secrets(JobDirectory(path))
         total_size += measure_directory_size(path)
         if now - modified_at > RETENTION_TIME or total_size > RETENTION_SIZE:
             remove_tree(path)

@@ -13,7 +13,7 @@ import msgspec
 from costage.agent.compute import directories, scratch
 from costage.agent.compute.accounts import resolve_account
 from costage.agent.compute.attempt_store import AttemptStore
-from costage.agent.compute.backend import ComputeBackend, Interruption
+from costage.agent.compute.backend import ComputeBackend, Interruption, describe_launch_error
 from costage.agent.compute.launch import (
     build_allocation,
     build_launch,
@@ -24,7 +24,13 @@ from costage.agent.compute.launch import (
 from costage.agent.compute.local import LocalBackend, LocalOptions
 from costage.agent.compute.pool import JobProgress
 from costage.agent.compute.slurm import SlurmBackend, SlurmOptions
-from costage.agent.compute.supervisors import ShareSupervisors, Supervisors, TaskSupervisors
+from costage.agent.compute.supervisors import (
+    TASK_JOB_HANDLE,
+    ShareSupervisors,
+    Supervisors,
+    TaskSupervisors,
+    stop_orphaned_supervisors,
+)
 from costage.agent.compute.tracker import Attempt, JobTracker, RunWorkers, StopWorkers, has_valid_rate
 from costage.agent.monitoring.job_rates import JobRates
 from costage.agent.reservations import Reservations
@@ -94,6 +100,7 @@ class JobRunner:
         self._tasks = asyncio.TaskGroup()
         self._active: dict[int, Attempt] = {}
         self._supervisors: dict[int, Supervisors] = {}
+        self._orphaned_paths: set[Path] = set()
         self._stop_delays: dict[int, asyncio.Future[float]] = {}
         self._may_lack_records = self._store.is_new or follower.had_old_disk
         """Whether the disk may be older than a launch, so that a missing record or handle proves nothing."""
@@ -244,7 +251,7 @@ class JobRunner:
             try:
                 await self._launch_workers(attempt, directory)
             except (CostageError, OSError) as error:
-                interruption = Interruption(JobState.FAILED, "launch_failed", str(error))
+                interruption = describe_launch_error(error)
         if directory.handle_path.exists():
             supervisors = self._supervisors[job_id] = self._attach_supervisors(attempt, directory, is_new)
             stop_task = self._tasks.create_task(self._stop_on_request(supervisors, self._stop_delays[job_id]))
@@ -318,7 +325,7 @@ class JobRunner:
             names = await asyncio.to_thread(self.get_directory(job, attempt.attempt - 1).read_gateway_names)
             await asyncio.to_thread(directories.add_gateway_names, directory, names)
         if attempt.max_width:
-            await asyncio.to_thread(directories.commit_handle, directory, "each supervisor has its own handle")
+            await asyncio.to_thread(directories.commit_handle, directory, TASK_JOB_HANDLE)
         else:
             await self._backend.start_supervisors(directory, account, build_allocation(job, shares))
         _logger.info("started attempt %d in %s", attempt.attempt, directory.path, extra={"job_id": job.job_id})
@@ -341,6 +348,21 @@ class JobRunner:
                     await asyncio.to_thread(directories.write_token, directory, token)
             paths = await asyncio.to_thread(lambda: set(self._root.glob("*-*-*")))
             paths -= {self.get_directory(attempt, attempt.attempt).path for attempt in self._active.values()}
-            await asyncio.to_thread(directories.remove_expired_directories, paths)
+            # The launch file is removed when the agent sees the end of an attempt.
+            unended_paths = await asyncio.to_thread(
+                lambda: {path for path in paths if JobDirectory(path).launch_path.exists()}
+            )
+            for path in unended_paths - self._orphaned_paths:
+                self._orphaned_paths.add(path)
+                self._tasks.create_task(self._stop_orphans(JobDirectory(path)))
+            await asyncio.to_thread(directories.remove_expired_directories, paths - unended_paths)
         except OSError as error:
             _logger.error("cannot maintain the job directories: %s", error)
+
+    async def _stop_orphans(self, directory: JobDirectory) -> None:
+        try:
+            await stop_orphaned_supervisors(self._backend, directory, KILL_DELAY)
+            await asyncio.to_thread(directories.remove_secrets, directory)
+        except* (OSError, ValueError) as errors:
+            _logger.error("cannot stop the supervisors in %s: %s", directory.path, errors.exceptions[0])
+        self._orphaned_paths.remove(directory.path)

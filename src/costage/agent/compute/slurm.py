@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any
 
 from costage.agent.compute.accounts import Account
-from costage.agent.compute.backend import Allocation, Interruption, build_supervisor_command
+from costage.agent.compute.backend import Allocation, BackendOutageError, Interruption, build_supervisor_command
 from costage.agent.compute.directories import commit_handle, read_worker_file
 from costage.model.config import AbsolutePath, Duration, Section
 from costage.model.errors import UnavailableError
@@ -25,7 +25,7 @@ from costage.worker.report import REPORT_INTERVAL, SupervisorReport, decode_repo
 POLL_INTERVAL = 1.1 * REPORT_INTERVAL
 MAX_POLL_INTERVAL = 30.0
 CONTROLLER_TIMEOUT = 120.0
-"""How long a launch waits for an unreachable slurmctld, unless `start_timeout` is set."""
+"""How long a launch waits for an unreachable slurmctld, unless `start_timeout` is set. The job then queues again."""
 _TIME_MARGIN, _MIN_EXTRA_TIME = 1.1, 600.0
 """Slurm's limit leaves time for saves, and for an overrun that no other job minds."""
 _SQUEUE_FORMAT = "Name: ,JobID: ,State: ,PreemptTime: ,Reason:"
@@ -113,8 +113,10 @@ class SlurmBackend:
                 output = await self._run_command(*sbatch_command, **account.get_spawn_options())
                 break
             except UnavailableError as error:
-                if time.monotonic() > deadline or not _CONTROLLER_OUTAGE.search(str(error)):
+                if not _CONTROLLER_OUTAGE.search(str(error)):
                     raise
+                if time.monotonic() > deadline:
+                    raise BackendOutageError(str(error)) from None
                 _logger.warning("%s", error)
                 await asyncio.sleep(POLL_INTERVAL)
         await asyncio.to_thread(commit_handle, directory, output.strip().partition(";")[0])
@@ -166,6 +168,9 @@ class SlurmBackend:
             state, reason, is_preempted = await self._fetch_state(directory, slurm_id)
             # A job that exits within the GraceTime of its preemption ends as COMPLETED or FAILED.
             if state in ("COMPLETED", "FAILED") and not is_preempted:
+                return interruption
+            # After a restart, only this file tells the agent's own `scancel` from a user's.
+            if state == "CANCELLED" and directory.stop_path.exists():
                 return interruption
             if (state := "PREEMPTED" if state in ("COMPLETED", "FAILED") else state) in _INTERRUPTIONS:
                 message = f"Slurm ended its job {slurm_id} as {state}"
@@ -232,6 +237,8 @@ class SlurmBackend:
     async def _run_scancel(self, directory: JobDirectory, *options: str) -> None:
         if directory.handle_path in self._waits:
             self._stopped_paths.add(directory.handle_path)
+        with contextlib.suppress(OSError):
+            await asyncio.to_thread(directory.stop_path.touch, 0o600)
         await self._try_command("scancel", f"--name={_get_job_name(directory)}", *options)
 
     async def terminate_job(self, directory: JobDirectory) -> None:

@@ -10,18 +10,28 @@ from collections.abc import Awaitable, Callable
 from msgspec.structs import replace
 
 from costage.agent.compute import directories
-from costage.agent.compute.backend import ComputeBackend, Interruption
+from costage.agent.compute.backend import ComputeBackend, Interruption, describe_launch_error
 from costage.agent.compute.pool import JobProgress, SupervisorPool, sum_progress
 from costage.agent.compute.tracker import Attempt
 from costage.agent.compute.watchdog import UNRESPONSIVE_CODE, Watchdog, sum_usages
 from costage.model.errors import CostageError
-from costage.model.jobs import BackendWait, JobState, Notice, NoticeKind, TaskGrant, WorkerUsage, merge_usages
-from costage.model.tasks import decode_task_set, encode_task_set
+from costage.model.jobs import (
+    BackendWait,
+    JobState,
+    Notice,
+    NoticeKind,
+    RevokePolicy,
+    TaskGrant,
+    WorkerUsage,
+    merge_usages,
+)
+from costage.model.tasks import decode_task_set, encode_task_set, subtract_task_set
 from costage.worker.job_directory import Assignments, JobDirectory
 from costage.worker.report import SupervisorReport
 
 RESTART_DELAY = 10.0
 """Between starts while supervisors keep failing beside one that works, as when Slurm has no room for more."""
+TASK_JOB_HANDLE = "each supervisor has its own handle"
 
 _logger = logging.getLogger(__name__)
 
@@ -114,7 +124,11 @@ class TaskSupervisors(_ReportingSupervisors):
         self._is_stopping = not may_start
         """The attempt ends with its present supervisors."""
         self._stopped_ranks: set[int] = set()
-        self._cancellation: Interruption | None = None
+        self._policy = attempt.on_revoke
+        self._interruption: Interruption | None = None
+        """An end of a supervisor that decides the job's state, unlike the loss of its machine."""
+        self._warnings: dict[str, str] = {}
+        """By reason code."""
         self._start_failure: Interruption | None = None
         self._has_exit = asyncio.Event()
 
@@ -138,7 +152,7 @@ class TaskSupervisors(_ReportingSupervisors):
                 progress = replace(pool.build_progress(), usages=self._usages, backend_wait=self._get_wait())
                 handle_progress(progress)
                 if not pool.supervisors and (self._is_stopping or pool.is_exhausted):
-                    return self._cancellation or (None if progress.started_tasks else self._start_failure)
+                    return self._interruption or (None if progress.started_tasks else self._start_failure)
                 with contextlib.suppress(TimeoutError):
                     await asyncio.wait_for(self._has_exit.wait(), self._backend.progress_interval)
                 self._has_exit.clear()
@@ -179,18 +193,29 @@ class TaskSupervisors(_ReportingSupervisors):
                 await self._start_supervisor(directory)
             interruption = await self._backend.wait_for_exit(directory)
         except (CostageError, OSError) as error:
-            interruption = Interruption(JobState.FAILED, "launch_failed", str(error))
+            interruption = describe_launch_error(error)
         message = await asyncio.to_thread(directories.read_supervisor_error, directory)
         reason = f"the supervisor ended before its first task: {message or 'it was killed, or its machine failed'}"
         if rank not in self._stopped_ranks:
             self._start_failure = interruption or Interruption(JobState.FAILED, "launch_failed", reason)
-            if interruption and interruption.state is JobState.CANCELLED and not self._is_stopping:
-                self._cancellation = interruption
-                await self.terminate_workers()
         await self._read_progress([rank])
+        if interruption and rank not in self._stopped_ranks and not self._is_stopping:
+            await self._handle_interruption(rank, interruption)
         await self._read_reports()
         self._pool.handle_exit(rank, encode_task_set(await asyncio.to_thread(directory.list_tasks, "files")))
         self._has_exit.set()
+
+    async def _handle_interruption(self, rank: int, interruption: Interruption) -> None:
+        progress, is_revoked = self._pool.supervisors[rank], interruption.state is JobState.REVOKED
+        has_lost_tasks = bool(progress and subtract_task_set(progress.started_tasks, progress.finished_tasks))
+        if interruption.state is JobState.CANCELLED or (
+            has_lost_tasks and is_revoked and self._policy is RevokePolicy.STOP
+        ):
+            self._interruption = interruption
+            await self.terminate_workers()
+        elif has_lost_tasks and (is_revoked or interruption.reason_code == "out_of_memory"):
+            self._interruption = self._interruption or interruption
+            self._warnings.setdefault(interruption.reason_code, interruption.reason)
 
     async def read_notices(self) -> list[Notice]:
         """An unresponsive supervisor is killed, and the job continues."""
@@ -204,12 +229,19 @@ class TaskSupervisors(_ReportingSupervisors):
         for rank in ranks.keys() & self.watchdog.list_silent_ranks():
             self._stopped_ranks.add(ranks[rank])
             await self._backend.kill_job(self._select_supervisor(ranks[rank]))
+        # The broker gives the notice if the whole job waits.
+        for supervisor in map(
+            self._select_supervisor, self._pool.supervisors if self._get_wait() == BackendWait() else ()
+        ):
+            if (wait := self._backend.get_wait(supervisor)) and wait.reason_code == "suspended":
+                self._warnings.setdefault(wait.reason_code, wait.reason)
+        warnings, self._warnings = self._warnings, {}
         return [
             replace(notice, kind=NoticeKind.WARNING, rate=self._get_rate())
             if notice.reason_code == UNRESPONSIVE_CODE
             else notice
             for notice in notices
-        ]
+        ] + [Notice(NoticeKind.WARNING, code, reason, self._get_rate()) for code, reason in warnings.items()]
 
     async def terminate_workers(self) -> None:
         self._is_stopping = True
@@ -218,6 +250,22 @@ class TaskSupervisors(_ReportingSupervisors):
     async def kill_workers(self) -> None:
         self._is_stopping = True
         await asyncio.gather(*map(self._backend.kill_job, map(self._select_supervisor, self._pool.supervisors)))
+
+
+async def stop_orphaned_supervisors(backend: ComputeBackend, directory: JobDirectory, retry_delay: float) -> None:
+    """Return once no supervisor is left of an attempt that the agent has no record of."""
+
+    async def stop_supervisor(supervisor: JobDirectory) -> None:
+        await backend.kill_job(supervisor)  # A Slurm job exists before its handle.
+        if supervisor.handle_path.exists():
+            exit_task = tasks.create_task(backend.wait_for_exit(supervisor))
+            while (await asyncio.wait([exit_task], timeout=retry_delay))[1]:
+                await backend.kill_job(supervisor)
+
+    async with asyncio.TaskGroup() as tasks:
+        has_ranks = directory.handle_path.exists() and directory.handle_path.read_text().strip() == TASK_JOB_HANDLE
+        for rank in directory.list_ranks() if has_ranks else [None]:
+            tasks.create_task(stop_supervisor(JobDirectory(directory.path, rank)))
 
 
 Supervisors = ShareSupervisors | TaskSupervisors
