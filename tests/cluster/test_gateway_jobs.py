@@ -178,7 +178,8 @@ def test_refused_read_fails_only_its_own_task(testbed, tmp_path):
             [ {{index}} = 1 ] || ({sys.executable} reader.py . east {file.name} {TIMEOUT}; touch refused)
             until [ -e refused ]; do sleep 0.05; done
         """
-        (tmp_path / "reader.py").write_text(READER)
+        token_expression = "pathlib.Path(os.environ['BEARER_TOKEN_FILE']).read_text()"
+        (tmp_path / "reader.py").write_text("import os" + READER.replace("session.token", token_expression))
         options = {"workers": 2, "rate": "1MB/s", "directory": tmp_path}
         return costage.Client().submit("/data/a", ["sh", "-c", script], **options).wait(TIMEOUT)
 

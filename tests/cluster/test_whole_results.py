@@ -105,6 +105,7 @@ def test_writer_that_is_killed_on_the_mount_fails_its_job(testbed, tmp_path):
         f"{sys.executable} -c \"import fsspec; fsspec.filesystem('costage').pipe_file('/outputs/other/a', b'a')\"",
         f"{SEND_HTTP} PUT /outputs/other/a a",
         f"{SEND_HTTP} PUT $COSTAGE_OUTPUT_DIRECTORY/a a; {SEND_HTTP} PUT $COSTAGE_OUTPUT_DIRECTORY/a/b b",
+        f"{SEND_HTTP} PUT $COSTAGE_OUTPUT_DIRECTORY/../a a",
     ],
     ids=[
         "put",
@@ -115,6 +116,7 @@ def test_writer_that_is_killed_on_the_mount_fails_its_job(testbed, tmp_path):
         "fsspec",
         "HTTPS",
         "HTTPS below a file",
+        "HTTPS with an invalid name",
     ],
 )
 def test_refused_save_fails_its_job_whatever_the_exit_status(testbed, tmp_path, command):

@@ -13,6 +13,7 @@ from costage.agent.compute.tracker import Attempt
 from costage.model.errors import UsageError
 from costage.model.jobs import Job, JobPlan, JobSpec, JobState, JobStatus, RevokePolicy
 from costage.model.state import ClusterState
+from costage.protocol.service_api import JobReport
 from costage.worker.job_directory import JobDirectory
 
 
@@ -24,16 +25,29 @@ def backend(monkeypatch):
     return backend
 
 
+def prepare_agent(directory, status, record):
+    """Save the agent's `record`, and return a state in which job 1 runs at its site."""
+    state, store = ClusterState(), AttemptStore(directory / "attempts-v1.sqlite")
+    state.jobs[1] = Job(1, "demo", JobSpec(()), "east", 1, 1.0, 1.0, (1,), 0, 0.0)
+    state.job_statuses[1] = status
+    state.job_plans[1] = Mock(JobPlan, job_id=1, site="east", attempt=status.attempt)
+    store.mark_initialized()
+    store.save_records({1: record})
+    return state
+
+
 def run_agent_until(directory, state, condition, *, had_old_disk=False, launch_workers=None):
     async def run_agent():
         follower = Mock(state=state, had_old_disk=had_old_disk, has_caught_up=AsyncMock())
         process = Mock(site="east", data_directory=directory)
         job_runner = runner.JobRunner(Mock(), directory, process, follower, Mock(), Mock(), Mock())
-        job_runner._launch_workers = launch_workers
+        job_runner._launch_workers, job_runner.issue_job_token = launch_workers, Mock(return_value="token")
         task = asyncio.create_task(job_runner.run_forever())
         async with asyncio.timeout(60):
             while not condition(job_runner) and not task.done():
                 await asyncio.sleep(0.01)
+        if task.done():
+            task.result()
         task.cancel()
         return job_runner.reports
 
@@ -43,12 +57,8 @@ def run_agent_until(directory, state, condition, *, had_old_disk=False, launch_w
 @pytest.mark.parametrize("has_record", [False, True])
 @pytest.mark.parametrize("had_old_disk", [False, True])
 def test_attempt_without_a_handle_is_launched_only_from_a_current_disk(tmp_path, backend, has_record, had_old_disk):
-    state, store = ClusterState(), AttemptStore(tmp_path / "attempts-v1.sqlite")
-    state.jobs[1] = Job(1, "demo", JobSpec(()), "east", 1, 1.0, 1.0, (1,), 0, 0.0)
-    state.job_statuses[1] = JobStatus(1, JobState.RUNNING)
-    state.job_plans[1] = Mock(JobPlan, job_id=1, site="east", attempt=0)
-    store.mark_initialized()
-    store.save_records({1: Attempt(1, 0, 0.0, RevokePolicy.STOP, (0,)) if has_record else None})
+    record = Attempt(1, 0, 0.0, RevokePolicy.STOP, (0,)) if has_record else None
+    state = prepare_agent(tmp_path, JobStatus(1, JobState.RUNNING), record)
     launch_workers = AsyncMock(side_effect=UsageError("no account"))
     [report] = run_agent_until(
         tmp_path,
@@ -78,3 +88,26 @@ def test_supervisors_of_an_unknown_attempt_are_killed_until_they_end(tmp_path, b
     run_agent_until(tmp_path, ClusterState(), lambda _: not directory.launch_path.exists())
     kill_counts = Counter(call.args[0].rank for call in backend.kill_job.call_args_list)
     assert sorted(kill_counts) == ranks and min(kill_counts.values()) >= 2
+
+
+@pytest.mark.parametrize("has_record", [False, True])
+@pytest.mark.parametrize(("retry_id", "expected_state"), [("first", "completed"), ("after a restore", "failed")])
+def test_results_count_only_for_the_retry_that_produced_them(tmp_path, backend, has_record, retry_id, expected_state):
+    (directory := JobDirectory(tmp_path / "jobs/1-1-0")).run_path.mkdir(parents=True)
+    directory.handle_path.write_text("7")
+    directory.retry_id_path.write_text("first")
+    directory.get_results_path(0).write_text('{"index": 0}\n')
+    outcome = JobReport(1, 1, JobState.COMPLETED)
+    record = Attempt(1, 1, 0.0, RevokePolicy.STOP, (0,), outcome=outcome, retry_id="first") if has_record else None
+    state = prepare_agent(tmp_path, JobStatus(1, JobState.RUNNING, attempt=1, retry_id=retry_id), record)
+    backend.configure_mock(
+        progress_interval=60, get_wait=Mock(return_value=None), **{"wait_for_exit.return_value": None}
+    )
+    launch_workers = AsyncMock(side_effect=UsageError("no account"))
+    [report] = run_agent_until(
+        tmp_path,
+        state,
+        lambda job_runner: any(report.state.is_final and report.retry_id == retry_id for report in job_runner.reports),
+        launch_workers=launch_workers,
+    )
+    assert (report.state, launch_workers.called) == (expected_state, expected_state == "failed")

@@ -61,6 +61,8 @@ class JobReport(msgspec.Struct, frozen=True):
     """None until a batch system has told the job's state."""
     read_size: int | None = None
     """The bytes that the workers of this attempt have been given so far."""
+    retry_id: str | None = None
+    """That of the attempt, whose number a later retry can get after a restore. None matches any."""
 
 
 class DiskLoad(msgspec.Struct, frozen=True):

@@ -69,6 +69,7 @@ class JobDirectory:
         self.suffix = "" if rank is None else f".{rank}"
         self.assignments_path = path / "assignments"
         self.launch_path = path / "launch.json"
+        self.retry_id_path = path / "retry_id"
         self.token_path = path / "token"
         self.locations_path = path / "locations"
         self.config_snapshot_path = path / "config"

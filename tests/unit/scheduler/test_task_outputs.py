@@ -186,3 +186,8 @@ def test_revoked_reservation_is_never_queued_again(create_model):
 def test_status_records_the_attempt_that_counts_for_each_task(model):
     Attempt(model).retry_tasks(0, 1).retry_tasks(1)
     assert find_counted_attempts(model.state.jobs[1], model.state.job_statuses[1]) == {0: 1, 1: 2}
+
+
+def test_report_of_another_retry_with_the_same_attempt_number_is_ignored(model):
+    Attempt(model).retry_tasks(0, 1).report_state(JobState.COMPLETED, retry_id="before a restore")
+    assert model.get_job(1).state == "running"

@@ -129,7 +129,9 @@ class JobReads:
 
     async def _track_change(self, request: web.Request, handler: Handler, attempt: _Attempt) -> web.StreamResponse:
         """An output is unsaved from the start of its PUT until the task saves or removes it, or a condition fails."""
-        path, task_index, is_resolved = get_path(request), request[CLIENT].session.get_task_index(), False
+        path, task_index, is_resolved = request.rel_url.raw_path, request[CLIENT].session.get_task_index(), False
+        with contextlib.suppress(errors.UsageError, web.HTTPException):  # The handler refuses an invalid name.
+            path = get_path(request)
         if request.method == "PUT":
             with self._lock:
                 attempt.unsaved_paths.setdefault(path, set()).add(task_index)

@@ -41,6 +41,22 @@ def create_job_directory(
     write_token(directory, token)
 
 
+def write_retry_id(directory: JobDirectory, retry_id: str) -> None:
+    if retry_id:
+        write_file(directory.retry_id_path, retry_id.encode())
+        directory.retry_id_path.chmod(0o600)
+
+
+def is_of_other_retry(directory: JobDirectory, retry_id: str | None) -> bool:
+    """Return whether `directory` is that of an attempt whose number a restore has freed."""
+    if retry_id is None or not directory.handle_path.exists():
+        return False
+    if directory.retry_id_path.exists():
+        return directory.retry_id_path.read_text() != retry_id
+    # An older release wrote no id, and its attempt may still be running.
+    return bool(retry_id) and not directory.launch_path.exists()
+
+
 def write_locations(directory: JobDirectory, locations: Locations) -> None:
     _write_private_file(directory, directory.locations_path, msgspec.msgpack.encode(locations))
 

@@ -128,7 +128,8 @@ class JobRunner:
         return get_job_directory(self._root, job.job_id, job.submitted_at, attempt)
 
     def _has_handle(self, attempt: Attempt) -> bool:
-        return self.get_directory(attempt, attempt.attempt).handle_path.exists()
+        directory = self.get_directory(attempt, attempt.attempt)
+        return directory.handle_path.exists() and not directories.is_of_other_retry(directory, attempt.retry_id)
 
     @property
     def usable_cpu_count(self) -> int | None:
@@ -242,6 +243,11 @@ class JobRunner:
 
     async def _run_workers(self, attempt: Attempt, directory: JobDirectory) -> None:
         job_id, interruption = attempt.job_id, None
+        if directories.is_of_other_retry(directory, attempt.retry_id):
+            if directory.launch_path.exists():
+                await stop_orphaned_supervisors(self._backend, directory, KILL_DELAY)
+            directories.remove_secrets(directory)
+            directory.path.rename(f"{directory.path}-{time.time_ns()}")
         is_new = not directory.handle_path.exists()
         if is_new and (job_id, attempt.attempt) in self._doubtful_attempts:
             reason_code = TASKS_LOST_CODE if attempt.max_width else "workers_lost"
@@ -320,6 +326,7 @@ class JobRunner:
         account = await asyncio.to_thread(resolve_account, self.config.get_user(job.user))
         token = self.issue_job_token(job, attempt.attempt)
         await asyncio.to_thread(directories.create_job_directory, directory, launch, locations, token, account)
+        await asyncio.to_thread(directories.write_retry_id, directory, attempt.retry_id or "")
         await asyncio.to_thread(directories.write_config_snapshot, directory, self._config_path)
         if self.config.gateways:
             names = await asyncio.to_thread(self.get_directory(job, attempt.attempt - 1).read_gateway_names)

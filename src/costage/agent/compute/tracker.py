@@ -50,6 +50,8 @@ class Attempt(msgspec.Struct, frozen=True):
     outcome: JobReport | None = None
     max_width: int = 0
     """The worker count of a job with `files_per_task`; otherwise 0."""
+    retry_id: str | None = None
+    """Tells apart two attempts that got the same number, before and after a restore. None in an older record."""
 
     @property
     def has_workers(self) -> bool:
@@ -133,7 +135,7 @@ class JobTracker:
 
     def _build_report(self, attempt: Attempt) -> JobReport:
         progress = self._progress.get(attempt.job_id) or JobProgress()
-        return attempt.outcome or JobReport(
+        report = attempt.outcome or JobReport(
             attempt.job_id,
             attempt.attempt,
             JobState.RUNNING,
@@ -146,16 +148,16 @@ class JobTracker:
             backend_wait=progress.backend_wait,
             read_size=self.read_sizes.get(attempt.job_id),
         )
+        return replace(report, retry_id=attempt.retry_id)
 
     def _save_attempt(self, attempt: Attempt) -> Attempt:
         self._attempts[attempt.job_id] = self._records[attempt.job_id] = attempt
         return attempt
 
     def _get_status(self, attempt: Attempt) -> JobStatus | None:
-        job = self._state.jobs.get(attempt.job_id)
-        return (
-            self._state.job_statuses.get(attempt.job_id) if job and job.submitted_at == attempt.submitted_at else None
-        )
+        job, status = self._state.jobs.get(attempt.job_id), self._state.job_statuses.get(attempt.job_id)
+        is_reused = status and status.attempt == attempt.attempt and attempt.retry_id not in (None, status.retry_id)
+        return status if job and job.submitted_at == attempt.submitted_at and not is_reused else None
 
     def is_desired(self, attempt: Attempt) -> bool:
         status = self._get_status(attempt)
@@ -177,7 +179,7 @@ class JobTracker:
 
     def _adopt_plan(self, plan: JobPlan, may_have_launched: bool) -> None:
         job, status = self._state.jobs[plan.job_id], self._state.job_statuses[plan.job_id]
-        attempt = Attempt(job.job_id, plan.attempt, job.submitted_at, job.spec.on_revoke)
+        attempt = Attempt(job.job_id, plan.attempt, job.submitted_at, job.spec.on_revoke, retry_id=status.retry_id)
         share_indexes = tuple(list_unfinished_tasks(job, status)) or tuple(range(count_tasks(job)))
         if status.state is JobState.ADMITTED and status.attempt == plan.attempt:
             return

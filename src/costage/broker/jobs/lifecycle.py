@@ -191,6 +191,8 @@ class JobLifecycle:
         booking, job_id = self._bookings.get(report.job_id), report.job_id
         if booking is None or booking.started_at is None or report.attempt != self._statuses[job_id].attempt:
             return
+        if report.retry_id not in (None, self._statuses[job_id].retry_id):
+            return
         # A worker whose own agent is down reports its notices through another site.
         is_owner = site == booking.plan.site or booking.job.spec.kind is JobKind.RESERVE
         is_running = self._statuses[job_id].state is JobState.RUNNING
