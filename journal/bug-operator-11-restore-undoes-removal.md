@@ -16,3 +16,6 @@ everywhere.
 `test_removal_survives_the_replacement_of_every_disk`.
 
 **Cost.** Two empty files at each site for 7 days, and a listing of them at each failover or change of a disk.
+
+**Notes.** A restore keeps a maintenance, so `admin status` stayed at 1 after the site's return. A maintenance whose
+servers are all up is now a notice.

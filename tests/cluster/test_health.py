@@ -82,6 +82,8 @@ def test_status_names_a_silent_host_and_its_maintenance(testbed):
     testbed.faults.kill_process(host)
     wait_for_warnings(testbed, f"no server of the host {host} at west", "maintenance of server-west-0, server-west-1")
     testbed.faults.restart_process(host)
+    wait_for_warnings(testbed)
+    assert "notice: the maintenance of" in testbed.run_command("east", ["costage", "admin", "status"]).stdout
     testbed.run_command("east", ["costage", "admin", "maintenance", host, "--for", "0s"], check=True)
     wait_for_warnings(testbed)
 

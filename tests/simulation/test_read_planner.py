@@ -243,3 +243,12 @@ def test_slow_server_serves_the_pages_that_it_can_deliver_in_time(slack, ping_ti
     simulator.planner.request_parts(0.0, read, [(PAGES, slack)])
     assert simulator.run_until(lambda: delivered, slack + 0.1)
     assert sum(each.sent_bytes for each in simulator.servers.values()) == expected_factor * 3 * PAGE_SIZE
+
+
+@pytest.mark.parametrize(("server_count", "erased_numbers"), [(5, [3]), (12, [3]), (12, [3, 5])])
+def test_retries_of_a_missing_block_discard_no_operands_on_a_slow_link(server_count, erased_numbers):
+    simulator = ReadSimulator({"west": server_count})
+    simulator.link_rates["west"] = 1e6
+    for number in erased_numbers:
+        simulator.get_server(number).fault = "erased"
+    assert simulator.read_parts(ALL_BLOCKS) < 2 * len(CONTENT) / 1e6

@@ -26,6 +26,7 @@ from costage.model.records import (
     UserPolicy,
 )
 from costage.model.state import ClusterState
+from costage.model.striping.domains import assess_protection, build_layout
 from costage.model.striping.geometry import BLOCK_SIZE, FILE_SIZE_LIMITS, get_stored_size
 from costage.protocol.admin_api import GetClusterStatus, SetDraining, SetUserPolicy
 from costage.protocol.rpc_base import GetRevision
@@ -479,3 +480,29 @@ def test_concurrent_versions_of_one_path_use_the_quota_once(cluster):
     cluster.call(RenameOutput(PATH, f"{PATH}2", False))
     with pytest.raises(QuotaExceededError):
         cluster.call(commits[2])
+
+
+def test_small_outputs_count_with_their_parity_against_the_output_fraction():
+    cluster = Cluster(servers_per_site=12)
+    cluster.config = replace(cluster.config, output_fraction=0.001, output_quota=10**9)
+    cluster.restart_broker()
+    with pytest.raises(QuotaExceededError, match="output_fraction"):
+        for index in range(100):
+            cluster.call(cluster.reserve_upload(str(index), f"{PATH}{index}", 250_000))
+    footprints = cluster.core.context.space.output_footprints
+    assert 11 * 10**6 < cluster.core.context.space.get_used_size("east") < 13 * 10**6
+    cluster.restart_broker()
+    assert cluster.core.context.space.output_footprints == footprints
+
+
+def test_layouts_from_two_host_outages_are_replaced_by_one_that_survives_a_host():
+    cluster = Cluster(servers_per_site=10)
+    hosts = {f"east-{index}": f"host-{index // 5}" for index in range(10)}
+    for name, host in hosts.items():
+        cluster.state.apply(replace(cluster.state.servers[name], host=host))
+    for host in ("host-0", "host-1"):
+        capacities = {name: 10**9 for name in hosts if hosts[name] == host}
+        cluster.state.apply(build_layout(cluster.state.next_layout_id, "east", capacities, hosts=hosts))
+    cluster.restart_broker()
+    (layout,) = cluster.core.context.servers.list_active_layouts("east")
+    assert assess_protection(layout, hosts).survives_host

@@ -1,15 +1,17 @@
 """The limits within which an agent keeps tombstoned outputs for their readers."""
 
+import asyncio
 from types import SimpleNamespace
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from costage.agent.leases import LEASE_LIFETIME, MAX_DEFERRAL_TIME, RENEWAL_TIMEOUT, LeaseKeeper
 from costage.broker.storage.space import SpaceLedger
 from costage.model.errors import AccessDeniedError, UnavailableError
 from costage.model.identity import Identity
-from costage.model.records import Replica, ReplicaState, Server
+from costage.model.records import FileInfo, Replica, ReplicaRemoval, ReplicaState, Server
 from costage.model.state import ClusterState
 from costage.model.striping.domains import build_layout
 from costage.protocol.capabilities import KEY_SIZE, CapabilityAuthority
@@ -97,3 +99,36 @@ async def test_agent_without_etcd_still_reports_its_leases(monkeypatch):
     agent.keeper._follower.is_etcd_reachable = False
     agent.keeper._follower.wait_until.side_effect = TimeoutError
     assert await agent.list_deleted_ids(2 * RENEWAL_TIMEOUT) == [1, 2]
+
+
+async def test_lease_follows_its_content_to_the_file_id_of_a_restore(monkeypatch):
+    await (agent := Agent(monkeypatch)).renew_leases([0])
+    agent.state.apply(ReplicaRemoval(0, "east"))
+    await agent.renew_leases([0])
+    agent.state.apply(recovered := replace(REPLICAS[0], file_id=9))
+    agent.keeper.defer_deletion(recovered, lambda: agent.deleted_ids.add(9))
+    assert await agent.list_deleted_ids() == [0, 1, 2]
+    assert agent.keeper.list_replicas(OutputLease(0, 70, b"")) == [recovered]
+
+
+@pytest.mark.parametrize("is_answered", [False, True])
+async def test_lease_ends_once_the_servers_confirm_that_no_piece_remains(monkeypatch, is_answered):
+    await (agent := Agent(monkeypatch)).renew_leases([0])
+    admin = mock.AsyncMock(**{"describe_pieces.return_value": []})
+    admin.describe_pieces.side_effect = None if is_answered else UnavailableError("connection refused")
+    monkeypatch.setattr("costage.agent.leases.ServerAdmin", lambda pool, server: admin)
+    assert await agent.list_deleted_ids(RENEWAL_TIMEOUT + 1) == [1, 2]
+    await asyncio.sleep(0)
+    assert await agent.list_deleted_ids(1) == [0] * is_answered + [1, 2]
+
+
+async def test_short_leases_that_follow_each_other_are_reported_as_used_space(monkeypatch):
+    agent = Agent(monkeypatch)
+    for file_id in range(10, 15):
+        agent.state.apply(replica := replace(REPLICAS[0], file_id=file_id, content_id=70 + file_id, size=1000))
+        agent.keeper.record_lookup(FileInfo(file_id, "/outputs/alice/result", 1000, replica.content_id, ""))
+        agent.keeper.defer_deletion(replica, lambda: None)
+        await agent.list_deleted_ids(RENEWAL_TIMEOUT / 3)
+        if file_id == 10:
+            assert not agent.keeper.list_leased_replicas("east")
+    assert 14 in [key.file_id for key in agent.keeper.list_leased_replicas("east")]

@@ -324,3 +324,15 @@ def test_other_format_version_is_refused(store):
     (store.directory / "disk.json").write_text('{"version": 2, "disk_id": "a"}')
     with pytest.raises(UsageError, match="format version 2"):
         PieceStore(store.directory, store.capacity)
+
+
+def test_repair_reclaims_the_space_of_the_corrupt_blocks(store):
+    write_blocks(store, BLOCKS)
+    intact_size = store.inventory.used_bytes
+    for number in (0, 2):
+        flip_byte(get_path(store), KEY, number)
+    assert store.verify_piece(KEY) == [1, 3]
+    write_blocks(store, BLOCKS[::2])
+    assert store.inventory.used_bytes == intact_size
+    assert read_listed_blocks(store) == BLOCKS and store.describe_piece(KEY).record == b"record"
+    check_accounting(store)

@@ -18,6 +18,7 @@ from costage.protocol.block_admin import InventoryPage, PieceInfo
 from costage.protocol.upload_api import ReserveUpload
 from costage.protocol.user_api import RemoveOutput, RenameOutput
 from costage.store.recovery import begin_recovery
+from costage.store.restored_outputs import keep_present_outputs
 from tests.unit.test_broker_storage import CHECKSUM, PATH, SERVICE, USER, Cluster
 
 
@@ -107,9 +108,12 @@ class RestorableCluster(Cluster):
         backup.replace_with(self.state)
         return backup
 
-    def restore_backup(self, backup):
-        self.state = ClusterState()
+    def restore_backup(self, backup, *, has_present_state=False):
+        present, self.state = self.state, ClusterState()
         self.state.replace_with(backup)
+        if has_present_state:
+            present.time = self.now
+            keep_present_outputs(self.state, present)
         begin_recovery(self.state, 2, self.now)
         self.restart_broker()
         self.run_search()
@@ -228,3 +232,37 @@ def test_drain_waits_for_an_open_search(cluster):
     cluster.stopped.clear()
     cluster.run_search()
     assert cluster.call(request, SERVICE) == []
+
+
+def test_restore_keeps_the_changes_whose_labels_and_markers_reached_no_server(cluster):
+    cluster.save_output("removed", f"{PATH}-removed")
+    cluster.save_output("renamed", f"{PATH}-old")
+    backup = cluster.create_backup()
+    cluster.call(cluster.write_upload("saved"))
+    cluster.call(RemoveOutput(f"{PATH}-removed"))
+    cluster.call(RenameOutput(f"{PATH}-old", f"{PATH}-new", False))
+    expected = cluster.get_content_ids()
+    cluster.restore_backup(backup, has_present_state=True)
+    assert cluster.get_content_ids() == expected
+    assert cluster.state.outputs[PATH].is_complete and not cluster.state.pending_outputs
+
+
+@pytest.mark.parametrize("has_data", [False, True])
+def test_removal_whose_markers_have_expired_is_kept_unless_data_remains(cluster, has_data):
+    cluster.save_output("removed")
+    backup = cluster.create_backup()
+    cluster.advance_time(1)
+    cluster.call(RemoveOutput(PATH))
+    cluster.state.removed_contents.clear()
+    if not has_data:
+        cluster.disks.clear()
+    cluster.restore_backup(backup, has_present_state=True)
+    assert (PATH in cluster.state.outputs) == has_data and not cluster.state.recoveries
+
+
+@pytest.mark.parametrize("has_pieces", [False, True])
+def test_job_ids_of_an_empty_state_start_at_1_only_in_a_new_cluster(cluster, has_pieces):
+    if has_pieces:
+        cluster.save_output("first")
+    cluster.restore_backup(ClusterState())
+    assert cluster.state.next_job_id == (int(cluster.now) if has_pieces else 1)

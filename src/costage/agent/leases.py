@@ -16,7 +16,8 @@ from costage.agent.wakeups import wait_for_event
 from costage.model.config import ClusterConfig
 from costage.model.errors import CostageError, UnavailableError, UsageError
 from costage.model.identity import Identity
-from costage.model.records import Replica, ReplicaState, ServerState, UploadState
+from costage.model.records import FileInfo, Replica, ReplicaState, ServerState, UploadState
+from costage.model.state import Change
 from costage.model.striping.bulk import compute_cell_sizes
 from costage.protocol.block import PieceKey
 from costage.protocol.capabilities import CapabilityAuthority, Claims
@@ -51,6 +52,9 @@ class _Deferral:
     leased_at: float = -math.inf
     """When an agent last had a lease."""
     has_tombstones: bool = False
+    is_erased: bool = False
+    verified_at: float = -math.inf
+    """When the servers were last asked for its pieces."""
 
 
 class LeaseKeeper:
@@ -63,34 +67,52 @@ class LeaseKeeper:
         self._authority = authority
         self._pool = pool
         self._leases: dict[Hashable, tuple[float, list[int]]] = {}
-        """By holder, the expiry time and the file ids."""
+        """By holder, the expiry time and the content ids."""
+        self._file_ids: dict[int, int] = {}
+        """By leased content id. A restore gives an output that is newer than the backup another file id."""
+        self._leased_since: dict[str, float] = {}
+        """By site, since when some deferred replica has always had a lease."""
+        self._verification: asyncio.Task[None] | None = None
         self._deferrals: dict[Replica, _Deferral] = {}
         self._has_new_deferrals = asyncio.Event()
         self._started_at = time.monotonic()
         self._first_new_file_id = 2**63 - 1
         """Earlier files may have had leases at this agent's previous process."""
+        self._state.observers.append(self._observe_change)
+
+    def _observe_change(self, old: Change | None, new: Change | None) -> None:
+        if isinstance(new, Replica) and new.content_id in self._file_ids:
+            self._file_ids[new.content_id] = new.file_id
 
     def check_lease(self, identity: Identity, lease: OutputLease) -> None:
         self._authority.check_grant(Claims(identity.user, math.inf), lease.content_id, lease.grant)
 
-    def record_lookup(self, file_id: int) -> None:
+    def record_lookup(self, file: FileInfo) -> None:
         """Lease the file until its reader's first renewal."""
-        self._leases[file_id] = time.monotonic() + RENEWAL_TIMEOUT, [file_id]
+        self._leases[file.content_id] = time.monotonic() + RENEWAL_TIMEOUT, [file.content_id]
+        self._file_ids[file.content_id] = file.file_id
 
     async def renew_leases(self, identity: Identity, request: RenewLeases) -> list[OutputLease]:
         if len(request.leases) > MAX_LEASE_COUNT:
             raise UsageError(f"{len(request.leases)} leases exceed the limit of {MAX_LEASE_COUNT} for one process")
         for lease in request.leases:
             self.check_lease(identity, lease)
-        file_ids = [lease.file_id for lease in request.leases if self.list_replicas(lease)]
-        self._leases[identity.user, request.holder_id] = time.monotonic() + LEASE_LIFETIME, file_ids
+        for lease in request.leases:
+            replicas = self.list_replicas(lease)
+            self._file_ids[lease.content_id] = replicas[0].file_id if replicas else lease.file_id
+        content_ids = [lease.content_id for lease in request.leases]
+        self._leases[identity.user, request.holder_id] = time.monotonic() + LEASE_LIFETIME, content_ids
         return [
-            OutputLease(lease.file_id, lease.content_id, self._authority.issue_grant(identity.user, lease.content_id))
-            for lease in request.leases
+            OutputLease(self._file_ids[key], key, self._authority.issue_grant(identity.user, key))
+            for key in content_ids
         ]
 
     def list_replicas(self, lease: OutputLease) -> list[Replica]:
-        return [each for each in self._state.files.list_replicas(lease.file_id) if each.content_id == lease.content_id]
+        return self._list_replicas(lease.content_id, self._file_ids.get(lease.content_id), lease.file_id)
+
+    def _list_replicas(self, content_id: int, *file_ids: int | None) -> list[Replica]:
+        groups = (self._state.files.list_replicas(key) for key in dict.fromkeys(file_ids) if key is not None)
+        return [replica for group in groups for replica in group if replica.content_id == content_id]
 
     async def list_leases(self, identity: Identity, request: ListLeases) -> list[int]:
         identity.require_service()
@@ -102,7 +124,13 @@ class LeaseKeeper:
         except TimeoutError:
             raise UnavailableError(f"the agent has not applied delta {request.sequence}") from None
         now = time.monotonic()
-        leased_ids = {key for expires_at, file_ids in self._leases.values() if now < expires_at for key in file_ids}
+        content_ids = {key for expires_at, keys in self._leases.values() if now < expires_at for key in keys}
+        requested_ids = set(request.file_ids)
+        leased_ids = {
+            file_id
+            for key in content_ids
+            if (file_id := self._file_ids[key]) in requested_ids and self._list_replicas(key, file_id)
+        }
         first_known_id = self._first_new_file_id if now < self._started_at + RENEWAL_TIMEOUT else 0
         return [file_id for file_id in request.file_ids if file_id in leased_ids or file_id < first_known_id]
 
@@ -117,11 +145,15 @@ class LeaseKeeper:
         return self._has_new_deferrals.set()
 
     def list_leased_replicas(self, site: str) -> tuple[ReplicaKey, ...]:
-        """Return the tombstoned replicas of `site` whose readers have renewed their leases."""
+        """Return the tombstoned replicas of `site` whose space is not about to become free.
+
+        That is the case after a renewal, and also while new leases keep replacing the ones that end.
+        """
         return tuple(
             ReplicaKey(replica.file_id, replica.generation)
             for replica, deferral in self._deferrals.items()
-            if replica.site == site and deferral.leased_at > deferral.started_at + RENEWAL_TIMEOUT
+            if replica.site == site
+            and deferral.leased_at > min(deferral.started_at, self._leased_since.get(site, math.inf)) + RENEWAL_TIMEOUT
         )
 
     async def run_forever(self) -> None:
@@ -135,11 +167,15 @@ class LeaseKeeper:
         """Delete each deferred replica that has no lease, or that exceeds the limit of time or space."""
         now, replicas = time.monotonic(), list(self._deferrals)
         self._leases = {holder: lease for holder, lease in self._leases.items() if now < lease[0]}
+        self._file_ids = {key: self._file_ids[key] for _, keys in self._leases.values() for key in keys}
         if not replicas:
+            self._leased_since.clear()
             return
         request = ListLeases([replica.file_id for replica in replicas], self._state.sequence)
         replies = await asyncio.gather(*(self._call_agent(agent.address, request) for agent in self._config.agents))
         leased_ids = {file_id for reply in replies for file_id in reply or ()}
+        leased_sites = {replica.site for replica in replicas if replica.file_id in leased_ids}
+        self._leased_since = {site: self._leased_since.get(site, now) for site in leased_sites}
         free_sizes, unrecorded = self._compute_space_limits(), []
         for replica in sorted(replicas, key=lambda replica: replica.file_id not in leased_ids):
             deferral = self._deferrals[replica]
@@ -147,13 +183,30 @@ class LeaseKeeper:
                 deferral.leased_at = now
             may_be_leased = None in replies and now < max(deferral.started_at, deferral.leased_at) + RENEWAL_TIMEOUT
             fits = now < deferral.started_at + MAX_DEFERRAL_TIME and deferral.disk_size <= free_sizes[replica.site]
-            if fits and (is_leased or may_be_leased):
+            if fits and (is_leased or may_be_leased) and not deferral.is_erased:
                 free_sizes[replica.site] -= deferral.disk_size
                 unrecorded += [] if deferral.has_tombstones else [replica]
                 deferral.has_tombstones = True
             else:
                 self._deferrals.pop(replica).delete_pieces()
         await self._record_tombstones(unrecorded)
+        if self._verification is None or self._verification.done():
+            self._verification = asyncio.create_task(self._find_erased_replicas(now))
+
+    async def _find_erased_replicas(self, now: float) -> None:
+        """A restore may record a replica that is deleted by now. Its reader would wait and renew the lease for ever."""
+        for replica, deferral in list(self._deferrals.items()):
+            if now > max(deferral.started_at, deferral.verified_at) + RENEWAL_TIMEOUT:
+                deferral.verified_at = now
+                with contextlib.suppress(CostageError):
+                    deferral.is_erased = not await self._has_piece(replica)
+
+    async def _has_piece(self, replica: Replica) -> bool:
+        layout = self._state.layouts.get(replica.layout_id)
+        for name in layout.map_pieces(replica.content_id, replica.size) if layout else ():
+            if await ServerAdmin(self._pool, self._state.servers[name]).describe_pieces([get_piece_key(replica)]):
+                return True
+        return False
 
     async def _call_agent(self, address: str, request: ListLeases) -> list[int] | None:
         with contextlib.suppress(CostageError):

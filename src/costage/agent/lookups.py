@@ -227,11 +227,15 @@ class LookupService:
 
         def resolve_lease(path: str, lease: OutputLease) -> FileInfo:
             self._leases.check_lease(identity, lease)
-            for replica in self._leases.list_replicas(lease):
+            replicas = self._leases.list_replicas(lease)
+            # After a restore, an agent that did not hold the lease finds the new file id by the name.
+            if not replicas and (output := self._namespace.get_output(path)):
+                replicas = self._leases.list_replicas(replace(lease, file_id=output.file_id))
+            for replica in replicas:
                 # The tombstone of a destroyed site stays in the state.
                 is_deleting = replica.state is ReplicaState.DELETING
                 if not is_deleting or self._servers.is_usable_without(replica, self._servers.lost):
-                    return FileInfo(lease.file_id, path, replica.size, lease.content_id, "")
+                    return FileInfo(replica.file_id, path, replica.size, lease.content_id, "")
             raise VersionConflictError(f"{path} was removed or replaced, and the lease of its open version has ended")
 
         with contextlib.suppress(VersionConflictError):
@@ -292,7 +296,7 @@ class LookupService:
         )
         # A job's inputs cannot be replaced or removed.
         if is_output_path(file.path) and not is_reserved:
-            self._leases.record_lookup(file.file_id)
+            self._leases.record_lookup(file)
             located = replace(located, lease=OutputLease(file.file_id, file.content_id, grant))
         if mismatch := _explain_empty_file_mismatch(file):
             return replace(located, location=replace(located.location, replicas=()), failure=mismatch)

@@ -15,7 +15,7 @@ from costage.model.striping.tags import TaggedBlock, verify_block
 from costage.protocol.block import PieceKey
 from costage.protocol.block_admin import FetchPiece, SourceRun
 from costage.protocol.capabilities import Claims, RequestClass
-from costage.transfer.connection import PendingRequest
+from costage.transfer.connection import PendingRequest, wait_while_receiving
 from costage.transfer.pool import ConnectionPool
 from costage.transfer.token_bucket import TokenBucket
 
@@ -122,8 +122,7 @@ def _load_run(pool: ConnectionPool, content_id: int, run: SourceRun) -> PendingR
 
 
 async def _receive_block(key: PieceKey, number: int, read: PendingRequest) -> TaggedBlock:
-    async with asyncio.timeout(_BLOCK_TIMEOUT):
-        await read.context.wait()
+    await wait_while_receiving(read.context.wait, lambda: [read.connection], _BLOCK_TIMEOUT)
     if read.error:
         raise read.error
     if not verify_block(key.content_id, block := TaggedBlock(number, read.data, read.metadata)):

@@ -52,7 +52,24 @@ async def run_service(config_path: Path, name: str) -> None:
     site_names = frozenset(site.name for site in config.sites)
     site_share = compute_site_share(config, server)
     gc.freeze()  # A collection then skips the modules, and delays no reply.
-    await run_server(listener, server, config.security_directory, site_names, site_share, config.servers)
+    load_servers = ServerListLoader(config_path, config.servers).load_servers
+    await run_server(listener, server, config.security_directory, site_names, site_share, config.servers, load_servers)
+
+
+class ServerListLoader:
+    """Servers join the configuration file without a restart of the others."""
+
+    def __init__(self, config_path: Path, servers: Sequence[ServerConfig]) -> None:
+        self._config_path = config_path
+        self._servers = servers
+        self._modified_time: int | None = None
+
+    def load_servers(self) -> Sequence[ServerConfig]:
+        """Return the servers of the latest valid configuration."""
+        with contextlib.suppress(OSError, UsageError):
+            if (modified_time := self._config_path.stat().st_mtime_ns) != self._modified_time:
+                self._servers, self._modified_time = load_config(self._config_path).servers, modified_time
+        return self._servers
 
 
 def compute_site_share(config: ClusterConfig, server: ServerConfig) -> float:
@@ -69,6 +86,7 @@ async def run_server(
     site_names: frozenset[str],
     site_share: float,
     all_servers: Sequence[ServerConfig] = (),
+    load_servers: Callable[[], Sequence[ServerConfig]] | None = None,
 ) -> None:
     """Serve the connections of `listener` until cancellation, then close it."""
     with listener, _lock_directory(Path(server.data_directory)):
@@ -90,7 +108,7 @@ async def run_server(
             tls_context,
             disk,
             dispatcher,
-            Forwarder(server.site, all_servers, client_context),
+            Forwarder(server.site, load_servers or (lambda: all_servers), client_context),
             manager.handle_request,
         )
 

@@ -322,10 +322,11 @@ class PendingOutput(Record, frozen=True):
 
     content_id: int
     file_id: int
+    """-1 if a restore has supplied `label`, and the search has yet to find the output."""
     may_be_removed: bool = False
     """A tombstone has deleted one of its replicas, or a later output needs its path."""
     label: Output | None = None
-    """Its intended name, if it has been given a fallback path."""
+    """Its intended name, if it has been given a fallback path or has no file id."""
 
 
 class Receipt(Record, frozen=True):

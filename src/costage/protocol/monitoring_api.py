@@ -132,6 +132,8 @@ class Problem(NamedTuple):
     subject: str
     message: str
     severity: Severity = Severity.WARNING
+    is_notice: bool = False
+    """Nothing is impaired, so it leaves the exit status of `admin status` at 0."""
 
 
 class Health(msgspec.Struct, frozen=True):
@@ -141,6 +143,7 @@ class Health(msgspec.Struct, frozen=True):
     process_counts: dict[str, tuple[int, int]]
     """By role, the working and the configured processes."""
     warnings: list[str]
+    notices: tuple[str, ...] = ()
 
 
 class GetHealth(Request[Health], frozen=True):

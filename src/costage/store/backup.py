@@ -27,6 +27,7 @@ from costage.store.etcd import DEFAULT_TIMEOUT, CompactedError, EtcdClient, buil
 from costage.store.log_writer import LEASE_DURATION, LogWriter
 from costage.store.peers import TRANSFER_TIMEOUT, PeerClient, connect_peers
 from costage.store.registration import ProgressCallback, wait_for_catalogs
+from costage.store.restored_outputs import keep_present_outputs
 from costage.store.restored_settings import keep_present_settings
 from costage.store.segment_store import compute_segment_id, fetch_segment
 
@@ -172,6 +173,7 @@ async def _replace_state(
         # Only now can no broker acknowledge a further change.
         present = await _read_latest_state(etcd, peers)
         keep_present_settings(logged.state, present)
+        await asyncio.to_thread(keep_present_outputs, logged.state, present)
         # An earlier restore of this backup has used the ids that follow the skipped ones.
         logged.state.next_job_id = max(logged.state.next_job_id, present.next_job_id)
         await writer.write_entries(environments)

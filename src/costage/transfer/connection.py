@@ -2,11 +2,12 @@
 
 import asyncio
 import itertools
+import math
 import socket
 import ssl
 import struct
-from collections.abc import Awaitable, Callable, Sequence
-from typing import Any, cast
+from collections.abc import Awaitable, Callable, Iterable, Sequence
+from typing import Any, TypeVar, cast
 
 from costage.model.config import split_address
 from costage.model.errors import CostageError, IntegrityError, ProtocolError
@@ -50,7 +51,7 @@ _LOW_WATER_MARGIN = 1 << 15
 _DISCARD_BUFFER = memoryview(bytearray(1 << 18))
 _NO_DATA = b"", memoryview(b"")
 
-
+_Result = TypeVar("_Result")
 TransportOpener = Callable[[asyncio.BufferedProtocol, str, int, ssl.SSLContext | None], Awaitable[None]]
 
 
@@ -108,6 +109,8 @@ class BlockConnection(asyncio.BufferedProtocol):
         """From the latest reply: the server's estimate of how long a new request of this client would queue."""
         self.service_rate = 0.0
         """From the latest reply: the server's send rate over all clients while it is busy."""
+        self.data_received_at = -math.inf
+        """The loop's time when data of a reply last arrived. Keepalives do not count."""
         self.is_superseded = False
         """Set when a forwarded connection's direct link works again. It closes once it is idle."""
         self.is_link_cut = False
@@ -298,6 +301,7 @@ class BlockConnection(asyncio.BufferedProtocol):
             self._parse_replies()
             return
         self._remaining_length -= nbytes
+        self.data_received_at = self._loop.time()
         self._set_low_water_mark(self._remaining_length - (_LOW_WATER_MARGIN if self._tls_context else 0))
         if not self._remaining_length:
             request, data, self._receiving = self._receiving, self._data, None
@@ -486,6 +490,22 @@ class BlockConnection(asyncio.BufferedProtocol):
     def _fail_request(self, request: PendingRequest) -> None:
         request.error = self.error
         self._loop.call_soon(self._complete_request, request)
+
+
+async def wait_while_receiving(
+    wait: Callable[[], Awaitable[_Result]], list_connections: Callable[[], Iterable[BlockConnection]], timeout: float
+) -> _Result:
+    """Return `await wait()`. Raise TimeoutError once `list_connections()` have received no data for `timeout`."""
+    loop = asyncio.get_running_loop()
+    deadline = loop.time() + timeout
+    while True:
+        try:
+            async with asyncio.timeout_at(deadline):
+                return await wait()
+        except TimeoutError:
+            deadline = timeout + max((each.data_received_at for each in list_connections()), default=-math.inf)
+            if deadline <= loop.time():
+                raise
 
 
 def _resolve_future(request: PendingRequest) -> None:

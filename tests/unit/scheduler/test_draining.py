@@ -1,12 +1,16 @@
-"""Last replicas at a site whose servers all drain."""
+"""Drains beside last replicas and running jobs."""
+
+import pytest
 
 from costage.model.identity import Identity
 from costage.model.jobs import JobKind
 from costage.protocol.admin_api import SetDraining
+from costage.testbed.topology import Server, Site
+from tests.unit.scheduler.conftest import SITES
 
 
-def drain_servers(model):
-    names = tuple(name for name, server in model.state.servers.items() if server.site == "west")
+def drain_servers(model, names=()):
+    names = names or tuple(name for name, server in model.state.servers.items() if server.site == "west")
 
     def is_safe():
         model.state.sequence += 1  # The model commits no deltas.
@@ -31,3 +35,20 @@ def test_replica_is_not_surplus_while_the_other_is_on_drained_servers(create_mod
     job_id = model.submit("/data/b", kind=JobKind.STAGE)
     model.advance(20)
     assert (model.get_job(job_id).reason_code, model.count_sealed("east")) == ("cache", 50)
+
+
+@pytest.mark.parametrize(("rate", "is_blocked"), [(11e6, True), (1e6, False)])
+def test_drain_moves_no_block_while_a_running_job_needs_the_bandwidth(create_model, rate, is_blocked):
+    model = create_model({"a": 10}, sites=(SITES[0], Site("east", 20, (Server(12, 10**9, rate=12e6),))))
+    job_id = model.submit("/data/a", rate=rate, runtime=100)
+    model.wait_for_state(job_id, "running")
+    layout_id = next(model.state.files.iterate_replicas("east")).layout_id
+    layout, request = model.state.layouts[layout_id], SetDraining(("server-east-0", "server-east-1"), True)
+    for _ in range(20):
+        model.state.sequence += 1
+        hazards = model.call(request, Identity("admin", is_admin=True))
+        model.advance(1)
+    assert hazards == [f"the booked rates of 1 jobs, such as job {job_id}, need the servers of east"] * is_blocked
+    assert (model.state.layouts.get(layout_id) == layout) == is_blocked
+    model.wait_for_state(job_id, "completed")
+    drain_servers(model, request.servers)

@@ -6,7 +6,7 @@ from costage.broker.storage.output_reservations import OutputReservations
 from costage.model.errors import JobRefusedError, QuotaExceededError
 from costage.model.identity import Identity
 from costage.model.jobs import JobSpec
-from costage.model.records import UserPolicy
+from costage.model.records import Output, UserPolicy
 from costage.protocol.admin_api import SetUserPolicy
 from costage.protocol.job_api import CancelJob, RetryJob
 from costage.protocol.upload_api import ReserveUpload, UploadSpec
@@ -82,3 +82,15 @@ def test_argument_limit_counts_the_whole_argument_in_bytes(create_model, script)
     model.submit_job(JobSpec(("/data",), ("sh", "-c", "cat {files}"), site="east", worker_count=1), 1, "demo")
     with pytest.raises(JobRefusedError, match="file_list"):
         model.submit_job(JobSpec(("/data",), ("sh", "-c", script), site="east", worker_count=1), 1, "demo")
+
+
+def test_version_that_a_retry_keeps_still_uses_the_quota(create_model):
+    model = create_model({"a": 10})
+    model.call(SetUserPolicy(UserPolicy("demo", output_quota=1000)))
+    job_id, path = model.submit("/data/a", runtime=1000), "/outputs/demo/checkpoint"
+    model.state.apply(Output(path, model.state.next_file_id, 900, 7, "adler32:00000001", "demo", 0.0, True, job_id, 0))
+    model.advance(5)
+    request = ReserveUpload(UploadSpec("second", path, 900, True, "east"))
+    with pytest.raises(QuotaExceededError):
+        model.core.handle_request(model.now, Identity("demo", job_id=job_id, attempt=1), request)
+    model.core.handle_request(model.now, Identity("demo", job_id=job_id, attempt=0), request)

@@ -82,7 +82,8 @@ def _check_servers(snapshot: Snapshot, status: ClusterStatus, configured_names: 
         severity = Severity.INFO if all(times) else Severity.WARNING
         if names := ", ".join(server.name for server in servers if server.name in status.maintenance_times):
             message = f"the maintenance of {names} lasts another {format_duration(round(max(times)))}"
-            yield Problem("maintenance", host, message, Severity.INFO)
+            is_up = all(server.state is ServerState.UP for server in servers)
+            yield Problem("maintenance", host, message, Severity.INFO, is_notice=is_up)
         if is_down := len(servers) > 1 and not any(server.is_reachable for server in servers):
             names = ", ".join(f"{server.name} is {server.state}" for server in servers)
             yield Problem("host", host, f"no server of the host {host} at {site} answers: {names}", severity)
@@ -109,7 +110,7 @@ def _check_tape(overview: Overview, status: ClusterStatus) -> Iterator[Problem]:
         name = drive.mover
         if remaining_time := status.maintenance_times.get(name):
             message = f"the maintenance of {name} lasts another {format_duration(round(remaining_time))}"
-            yield Problem("maintenance", name, message, Severity.INFO)
+            yield Problem("maintenance", name, message, Severity.INFO, is_notice=drive.is_reachable)
         elif not drive.is_reachable:
             yield Problem("tape", name, f"{name} is unavailable")
         if drive.error:

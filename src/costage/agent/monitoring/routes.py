@@ -55,7 +55,9 @@ class Monitor:
     async def get_health(self, identity: Identity, request: GetHealth) -> Health:
         identity.require_admin()
         snapshot = await self._collect_snapshot()
-        warnings = [problem.message for problem in list_problems(snapshot, request.server_names)]
+        problems = list_problems(snapshot, request.server_names)
+        warnings = [problem.message for problem in problems if not problem.is_notice]
+        notices = tuple(problem.message for problem in problems if problem.is_notice)
         results = {
             "etcd members": list(map(is_voting, snapshot.members.values())),
             "brokers": [broker is not None for broker in snapshot.brokers.values()],
@@ -66,7 +68,7 @@ class Monitor:
             warnings += describe_endangered_outputs(status)
             status = replace(status, servers=select_servers(status, set(request.server_names)))
         counts = {role: (sum(values), len(values)) for role, values in results.items()}
-        return Health(self._follower.process.site, status, counts, warnings)
+        return Health(self._follower.process.site, status, counts, warnings, notices)
 
     async def _authenticate_request(self, request: web.Request) -> str:
         """Return the caller's token: a bearer token or, since browsers send no other kind, a Basic password."""

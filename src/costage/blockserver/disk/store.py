@@ -12,6 +12,7 @@ import shutil
 import tempfile
 import threading
 import time
+import weakref
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
@@ -31,6 +32,8 @@ logger = logging.getLogger(__name__)
 MAX_OPEN_PIECES = 1024
 # The broker allocates the capacity. The server's own limit leaves room for retried writes and pending deletions.
 _CAPACITY_SLACK = 1.1
+_MAX_QUARANTINED_FRACTION = 0.05
+"""Of a repaired piece's blocks. It is within `_CAPACITY_SLACK`, and spares a large piece a rewrite for one block."""
 _FULL_ERRNOS = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
 _MEDIUM_ERRNOS = (errno.EIO, errno.EUCLEAN, errno.EBADMSG)
 PROBE_INTERVAL = 10.0
@@ -55,6 +58,8 @@ class PendingWrite:
         self.error: CostageError | None = None
         self.run_error: Exception | None = None
         """Why slots from `defer_block` were not written. The next call fails the write."""
+        self.is_deleted = False
+        """Whether its piece has been deleted, so that its owner should discard it."""
 
 
 def parse_piece_name(name: str) -> PieceKey | None:
@@ -89,6 +94,7 @@ class PieceStore:
         # The offsets of quarantined blocks that an index still lists, because the disk refused to write it.
         self._unsaved_quarantine: dict[PieceKey, set[int]] = {}
         self._reserved_bytes = 0
+        self._open_writes = weakref.WeakSet[PendingWrite]()
         self._write_numbers = itertools.count(secrets.randbits(63))
         # Version 0.1 kept temporary copies of other servers' blocks under `substitutes/`.
         for temporary_directory in (self._incoming_directory, directory / "substitutes"):
@@ -170,6 +176,20 @@ class PieceStore:
             sync_directory(self._pieces_directory)
             self._keep_open(piece)
         self.discard_write(write)
+        if piece is not incoming:
+            self._reclaim_quarantined_space(piece)
+
+    def _reclaim_quarantined_space(self, piece: PieceFile) -> None:
+        """A repair appends its blocks, and the broker's ledger does not count those that they replace."""
+        block_size = sum(get_stored_size(length) for _, length in piece.blocks.values())
+        # The commit has succeeded, whatever happens to the rewrite.
+        with contextlib.suppress(OSError, CostageError):
+            if (
+                piece.end_offset > (1 + _MAX_QUARANTINED_FRACTION) * block_size
+                and piece.has_quarantined_space()
+                and shutil.disk_usage(self.directory).free > piece.end_offset
+            ):
+                self.delete_blocks(piece.key, ())
 
     def write_piece(self, write: PendingWrite, block: TaggedBlock) -> None:
         self.write_block(write, block)
@@ -178,6 +198,7 @@ class PieceStore:
     def discard_write(self, write: PendingWrite) -> None:
         with self._condition:
             self._reserved_bytes -= write.reserved_bytes
+            self._open_writes.discard(write)
         write.reserved_bytes, write.file = 0, None
         if write.path:
             with contextlib.suppress(OSError):  # The next start removes what a failing disk keeps.
@@ -192,6 +213,10 @@ class PieceStore:
                         (self._pieces_directory / str(key)).unlink(missing_ok=True)
                         self._update_piece(key, None)
                     (self._deleted_directory / str(key)).touch()
+            with self._condition:
+                deleted_keys = set(keys)
+                for write in self._open_writes:
+                    write.is_deleted |= write.key in deleted_keys
             sync_directory(self._deleted_directory)
             sync_directory(self._pieces_directory)
         except OSError as error:
@@ -382,6 +407,8 @@ class PieceStore:
 
     def _open_incoming(self, write: PendingWrite) -> PieceFile:
         if write.file is None:
+            with self._condition:
+                self._open_writes.add(write)
             self._check_tombstone(write.key)
             write.path = f"{self._incoming_directory}/{next(self._write_numbers)}"
             write.file = PieceFile(write.path, write.key, create=True)

@@ -110,6 +110,10 @@ class ConnectionHandler:
     def handle_tick(self) -> None:
         """Call this every `KEEPALIVE_INTERVAL`."""
         self._outbox.loader.remove_finished_scans()
+        # No thread uses a write while the session waits for the client, which may be suspended for good.
+        if not self._is_in_request or self._block_progress is not None:
+            for write_id in [key for key, write in self._writes.items() if write.is_deleted]:
+                self._discard_write(self._writes.pop(write_id))
         if self._block_progress is not None:
             received_bytes, stall_time = self._block_progress
             arrived_bytes = self._channel.count_arrived_bytes()

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import ssl
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from costage.blockserver.network.channel import WOULD_BLOCK, Channel
 from costage.model.config import split_address
@@ -22,20 +22,24 @@ _CONNECT_TIMEOUT = 3.0
 
 
 class Forwarder:
-    """It connects only to `servers`. The target authenticates the client, and authorizes each request."""
+    """It connects only to the result of `load_servers`. The target authenticates and authorizes the client."""
 
-    def __init__(self, site: str, servers: Iterable[ServerEndpoint], tls_context: ssl.SSLContext) -> None:
+    def __init__(
+        self, site: str, load_servers: Callable[[], Iterable[ServerEndpoint]], tls_context: ssl.SSLContext
+    ) -> None:
         self._site = site
-        self._addresses = {server.name: server.address for server in servers if server.site != site}
+        self._load_servers = load_servers
         self._tls_context = tls_context
 
     async def forward_connection(self, channel: Channel, target_name: str) -> None:
         """Copy the bytes in both directions until either side closes."""
-        if target_name not in self._addresses:
+        servers = await asyncio.to_thread(self._load_servers)
+        addresses = {server.name: server.address for server in servers if server.site != self._site}
+        if target_name not in addresses:
             raise UnavailableError(f"cannot forward to {target_name!r}: it is not a block server of another site")
         try:
             async with asyncio.timeout(_CONNECT_TIMEOUT):
-                address = split_address(self._addresses[target_name])
+                address = split_address(addresses[target_name])
                 reader, writer = await asyncio.open_connection(*address, ssl=self._tls_context)
         except OSError as error:
             raise UnavailableError(f"cannot connect, directly or through site {self._site}: {error!r}") from None

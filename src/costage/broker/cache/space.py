@@ -12,11 +12,11 @@ import numpy as np
 from costage.broker.cache.eviction import Allowance, Candidates, EvictionOrder, Tier
 from costage.broker.cache.replica_index import ReplicaColumns
 from costage.broker.context import BrokerContext
-from costage.broker.storage.space import OUTPUT_RESERVE, Integers
+from costage.broker.storage.space import OUTPUT_RESERVE, Integers, compute_footprints
 from costage.model.file_table import group_by_value
 from costage.model.records import RecallDeferral, Replica, ReplicaState, Server
 from costage.model.state import Change
-from costage.model.striping.bulk import compute_cell_sizes, compute_parity_sizes
+from costage.model.striping.bulk import compute_cell_sizes
 from costage.model.striping.geometry import BLOCK_OVERHEAD, Layout
 
 _NO_FILES: Integers = np.zeros(0, np.int64)
@@ -76,12 +76,7 @@ class CacheSpace:
     def compute_footprints(self, site: str, sizes: Integers) -> Integers:
         layouts = self.list_layouts(site)
         self.work += 0.1 + len(sizes) / 10_000
-        if not layouts or not layouts[0].parity_count:
-            return sizes + BLOCK_OVERHEAD
-        data_count, parity_count = layouts[0].data_count, layouts[0].parity_count
-        parity_sizes = compute_parity_sizes(sizes, data_count, parity_count) + parity_count * BLOCK_OVERHEAD
-        footprints: Integers = (sizes + BLOCK_OVERHEAD + parity_sizes) * data_count // (data_count + parity_count)
-        return footprints
+        return compute_footprints(layouts[0], sizes) if layouts else sizes + BLOCK_OVERHEAD
 
     def estimate_capacity(self, site: str) -> int:
         if site not in self._capacities:

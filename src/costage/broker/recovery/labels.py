@@ -42,7 +42,7 @@ _Item = int | RemovedContent
 """The file id of an output to label, or a removal to mark."""
 
 
-def _encode_marker(removed: RemovedContent) -> PieceKey:
+def encode_marker(removed: RemovedContent) -> PieceKey:
     return PieceKey(
         removed.content_id, MARKER_GENERATION_BASE + (removed.removed_at // 60 << 32) + removed.committed_at
     )
@@ -210,7 +210,7 @@ class LabelWriter:
         if isinstance(item, RemovedContent):
             if not candidates:
                 self._failed_items[item] = None
-            marker = _encode_marker(item)
+            marker = encode_marker(item)
             return [(name, marker) for each in candidates.values() for name in _choose_marker_servers(each, marker[0])]
         if not ((output := find_output(self._runner.follower.namespace, item)) and _needs_label(output)):
             return []

@@ -16,7 +16,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from costage.broker.core_runner import CoreRunner
-from costage.broker.recovery.labels import MARKER_GENERATION_BASE, LabelWriter, decode_marker
+from costage.broker.recovery.labels import MARKER_GENERATION_BASE, LabelWriter, decode_marker, encode_marker
 from costage.broker.recovery.layouts import HeldBlocks, find_layout, infer_holdings, is_piece_in_layout
 from costage.broker.recovery.names import assign_name, build_output, find_output, list_conflicts, parse_manifest
 from costage.broker.request_guard import RECEIPT_RETENTION
@@ -122,7 +122,7 @@ class PieceSearch:
         """The broker removes a layout that no recorded replica uses."""
         self._initial_index: ContentIndex | None = None
         pending_outputs = state.pending_outputs.values()
-        self._recovered_file_ids = {each.content_id: each.file_id for each in pending_outputs}
+        self._recovered_file_ids = {each.content_id: each.file_id for each in pending_outputs if each.file_id >= 0}
         self.removed_servers: Container[str] = ()
         """The servers that the configuration no longer has."""
         self._listed_servers: set[str] = set()
@@ -133,7 +133,8 @@ class PieceSearch:
         self._tombstoned_ids: set[int] = set()
         self._removed_ids: set[int] = set()
         """The content ids that have a removal marker."""
-        self._unapplied_markers: set[PieceKey] = set()
+        self._unapplied_markers = set(map(encode_marker, state.removed_contents.values()))
+        """Those of the state's records may not have reached a server."""
         self._suspect_file_ids = {each.file_id for each in pending_outputs if each.may_be_removed}
         """The outputs that lose their names unless a server has their data."""
         self._labels = {each.content_id: each.label for each in pending_outputs if each.label}
@@ -204,12 +205,14 @@ class PieceSearch:
         admin, after_key = ServerAdmin(self._pool, server), None
         while True:
             page = await admin.list_inventory(after_key)
+            self._skip_lost_job_ids(piece.key for piece in page.pieces)
             for piece in page.pieces:
                 if self._state.is_generation_under_recovery(piece.key.generation):
                     self._examine_piece(server, piece)
             if (after_key := page.next_key) is None:
                 break
         while keys := await admin.list_tombstones(after_key):
+            self._skip_lost_job_ids(keys)
             for key in keys:
                 if key.generation >= MARKER_GENERATION_BASE:
                     self._removed_ids.add(key.content_id)
@@ -218,6 +221,14 @@ class PieceSearch:
                     self._examine_tombstone(server.site, key)
             after_key = keys[-1]
         self._listed_servers.add(server.name)
+
+    def _skip_lost_job_ids(self, keys: Iterable[PieceKey]) -> None:
+        """A piece or tombstone from before an empty state shows that the cluster has issued job ids."""
+        for recovery in [each for each in self._state.recoveries.values() if not each.lost_since]:
+            # Earlier states have used fewer ids than there were seconds.
+            next_job_id = int(recovery.started_at)
+            if recovery.next_job_id < next_job_id and any(recovery.follows_generation(key.generation) for key in keys):
+                self._runner.apply_changes([replace(recovery, next_job_id=next_job_id)])
 
     def _examine_piece(self, server: Server, piece: PieceInfo) -> None:
         content_id, generation = piece.key
@@ -263,7 +274,8 @@ class PieceSearch:
         self._context.record_output_deletion(output, "it was deleted or replaced after the restored state")
 
     def _get_pending_output(self, file: Output | Replica) -> PendingOutput:
-        return self._state.pending_outputs.get(file.content_id) or PendingOutput(file.content_id, file.file_id)
+        pending = self._state.pending_outputs.get(file.content_id)
+        return replace(pending, file_id=file.file_id) if pending else PendingOutput(file.content_id, file.file_id)
 
     def _suspect_removal(self, file: Output | Replica) -> None:
         if not (pending := self._get_pending_output(file)).may_be_removed:
@@ -314,6 +326,8 @@ class PieceSearch:
                 self._assign_name(replace(label, file_id=file_id))
             else:
                 del self._labels[content_id]
+                if (pending := self._state.pending_outputs.get(content_id)) and pending.file_id < 0:
+                    self._runner.apply_changes([Removal("PendingOutput", content_id)])
 
     def _assign_name(self, output: Output) -> None:
         def may_displace(holder: Output) -> bool:

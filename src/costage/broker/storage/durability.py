@@ -47,7 +47,7 @@ def choose_output_layouts(
 def get_output_allowance(context: BrokerContext, site: str, *, with_lost_servers: bool = False) -> int:
     """Return the further output bytes that `site` may take."""
     capacity = context.space.get_data_capacity(site, with_lost_servers=with_lost_servers)
-    return int(capacity * context.config.output_fraction) - context.space.output_sizes[site]
+    return int(capacity * context.config.output_fraction) - context.space.output_footprints[site]
 
 
 class OutputRepairer:

@@ -4,7 +4,11 @@ from collections import Counter
 
 from msgspec.structs import replace
 
+from costage.broker.admission.calendars import Resource
+from costage.broker.admission.capacity import CapacityForecast
 from costage.broker.context import BrokerContext
+from costage.broker.jobs.reasons import WaitCause
+from costage.model.jobs import JobState
 from costage.model.placement import accepts_replicas
 from costage.model.records import Server, ServerState
 from costage.model.state import Change
@@ -32,6 +36,7 @@ def _is_leaving(server: Server) -> bool:
 class LayoutManager:
     def __init__(self, context: BrokerContext) -> None:
         self._context = context
+        self._forecast = CapacityForecast(context)
         self._changed_sites = {server.site for server in context.state.servers.values()}
         self.draining_sites: set[str] = set()
         """The sites where a draining or failed server may have cells left to move."""
@@ -69,6 +74,16 @@ class LayoutManager:
                 context.remove_record(Layout, layout.layout_id)
                 self._current_inputs.pop(layout.layout_id, None)
 
+    def list_drain_blocking_jobs(self, site: str) -> list[int]:
+        """Return the ids of the admitted jobs whose booked rate needs the draining servers of `site`."""
+        state = self._context.state
+        ceiling = self._forecast.get_ceilings().get(Resource(WaitCause.BANDWIDTH, site), 0.0)
+        rates = {key: rate for key, plan in state.job_plans.items() if (rate := plan.source_rates.get(site))}
+        running_ids = {key for key in rates if state.job_statuses[key].state is JobState.RUNNING}
+        # Admission books within the ceiling, so only jobs from before the drain can exceed it.
+        is_overbooked = round(sum(map(rates.__getitem__, running_ids)) - ceiling) > 0
+        return sorted(key for key in rates if round(rates[key] - ceiling) > 0 or (is_overbooked and key in running_ids))
+
     def _is_needed(self, layout: Layout) -> bool:
         active_layouts = self._context.servers.list_active_layouts(layout.site)
         return layout.site in self._changed_sites or any(active is layout for active in active_layouts)
@@ -84,7 +99,8 @@ class LayoutManager:
         context = self._context
         capacities = {server.name: server.capacity for server in self._list_servers(site) if accepts_replicas(server)}
         hosts, data_count = context.servers.hosts, self._get_configured_data_count(site)
-        groups = [layout.servers for layout in context.servers.list_active_layouts(site) if self._is_current(layout)]
+        layouts = list(filter(self._is_current, context.servers.list_active_layouts(site)))
+        groups = [] if self._is_division_unsafe(layouts, capacities) else [layout.servers for layout in layouts]
         if uncovered := set(capacities).difference(*groups):
             # Joining the smallest group keeps a new server from forming a layout of its own, without parity.
             groups.sort(key=len)
@@ -96,13 +112,26 @@ class LayoutManager:
                     build_layout(context.state.next_layout_id, site, group, hosts=hosts, data_count=data_count)
                 )
 
+    def _is_division_unsafe(self, layouts: list[Layout], capacities: dict[str, int]) -> bool:
+        """Layouts from different outages may together cover all servers, although each lies on one host."""
+        hosts = self._context.servers.hosts
+        if len(layouts) < 2:
+            return False
+        best = min(self._compute_protection(layouts[0].site, group) for group in divide_servers(capacities, hosts))
+        return any(best.exceeds(assess_protection(layout, hosts)) for layout in layouts)
+
+    def _compute_protection(self, site: str, capacities: dict[str, int]) -> Protection:
+        """Return what a new layout of the servers in `capacities` would survive."""
+        shape = choose_shape(capacities, self._context.servers.hosts, self._get_configured_data_count(site))
+        return Protection(shape.parity_count, shape.host_limit <= shape.parity_count)
+
     def _is_current(self, layout: Layout) -> bool:
         """Return whether a new layout of the same servers would be no better, as it is for one of format 1."""
         context, hosts = self._context, self._context.servers.hosts
         capacities = {name: context.state.servers[name].capacity for name in layout.servers}
         if (inputs := (capacities, list(map(hosts.get, capacities)))) != self._current_inputs.get(layout.layout_id):
             shape = choose_shape(capacities, hosts, self._get_configured_data_count(layout.site))
-            best = Protection(shape.parity_count, shape.host_limit <= shape.parity_count)
+            best = self._compute_protection(layout.site, capacities)
             if best.exceeds(assess_protection(layout, hosts)) or layout.stripes_per_row < choose_stripes_per_row(
                 capacities
             ):
@@ -119,7 +148,13 @@ class LayoutManager:
         report = self._context.agent_reports[site]
         if report.pending_repair_count or report.sequence < self._moved_sequences[site]:
             return
-        if not any(self._move_cells(server) for server in self._list_servers(site) if _is_leaving(server)):
+        leaving = list(filter(_is_leaving, self._list_servers(site)))
+        movable = leaving
+        if self.list_drain_blocking_jobs(site):
+            movable = [server for server in leaving if server.state is ServerState.FAILED]
+        if not any(map(self._move_cells, movable)):
+            if movable != leaving:
+                return
             self.draining_sites.remove(site)
         self._create_layouts(site)
 

@@ -16,7 +16,7 @@ from costage.model.errors import (
 )
 from costage.model.identity import Identity
 from costage.model.paths import EARLIER_ATTEMPTS_NAME, OUTPUT_ROOT, is_within, normalize_path, parse_job_output_path
-from costage.model.records import Dataset, Output
+from costage.model.records import Dataset, Output, Upload
 from costage.model.tasks import count_tasks, encode_task_set, unite_task_sets
 from costage.protocol.user_api import (
     ABSENT_CONTENT_ID,
@@ -38,6 +38,11 @@ def get_fallback_path(owner: str, content_id: int, path: str) -> str:
     """Return where a recovery keeps an output that does not get the name `path`."""
     prefix = f"recovered-{content_id:016x}-"
     return f"{OUTPUT_ROOT}/{owner}/{prefix}{posixpath.basename(path).removeprefix(prefix)[:200]}"
+
+
+def survives_replacement(output: Output, writer: Identity | Upload) -> bool:
+    """A retry never deletes what an earlier attempt has saved."""
+    return writer.job_id is not None and output.job_id == writer.job_id and output.attempt < writer.attempt
 
 
 class OutputNames:
@@ -119,8 +124,8 @@ class OutputNames:
         self._context.delete_replicas(output.file_id)
 
     def retire_output(self, now: float, identity: Identity, output: Output) -> None:
-        """Prepare the replacement of `output`. A retry never deletes what an earlier attempt has saved."""
-        if identity.job_id is not None and output.job_id == identity.job_id and output.attempt < identity.attempt:
+        """Prepare the replacement of `output`."""
+        if identity.job_id is not None and survives_replacement(output, identity):
             self.move_aside(now, output, identity.job_id)
         else:
             self._context.record_output_deletion(output, f"{identity.user} has replaced it")

@@ -10,9 +10,10 @@ import numpy.typing as npt
 from costage.model.file_table import ReplicaColumns, group_by_value
 from costage.model.records import Replica, ReplicaState, Restripe, Server, ServerState
 from costage.model.state import Change, ClusterState
-from costage.model.striping.bulk import compute_cell_sizes
+from costage.model.striping.bulk import compute_cell_sizes, compute_parity_sizes
 from costage.model.striping.domains import choose_shape, divide_servers
 from costage.model.striping.geometry import (
+    BLOCK_OVERHEAD,
     BLOCK_SIZE,
     Layout,
     get_stored_size,
@@ -63,6 +64,20 @@ def _sum_cells(layout: Layout, files: Iterable[Content]) -> Integers:
     return compute_cell_sizes(layout, [file.content_id for file in files], [file.size for file in files])
 
 
+def compute_footprints(layout: Layout, sizes: Integers) -> Integers:
+    """Return each file's disk space, scaled so that a file of whole stripes counts as its size."""
+    data_count, parity_count = layout.data_count, layout.parity_count
+    parity_sizes = compute_parity_sizes(sizes, data_count, parity_count) + parity_count * BLOCK_OVERHEAD
+    footprints: Integers = (sizes + BLOCK_OVERHEAD + parity_sizes) * data_count // (data_count + parity_count)
+    return footprints
+
+
+def _sum_output_footprints(layout: Layout, sizes: Integers) -> int:
+    """An excess within `OUTPUT_RESERVE` is ignored, so that large outputs can use exactly the stated limits."""
+    footprints = compute_footprints(layout, sizes)
+    return int(np.where(footprints > (1 + OUTPUT_RESERVE) * sizes, footprints, sizes).sum())
+
+
 def _get_hardware(server: Change | None) -> tuple[int, str, bool] | None:
     return (
         (server.capacity, server.failure_domain, server.state is ServerState.LOST)
@@ -88,6 +103,8 @@ class SpaceLedger:
         """By site, the tombstoned replicas that readers keep open, and their disk space by server."""
         self.output_sizes: Counter[str] = Counter()
         """The file bytes of each site's durable replicas."""
+        self.output_footprints: Counter[str] = Counter()
+        """Their footprints. A file of one block has parity blocks of its own size."""
         for columns in state.files.iterate_columns():
             self._load_columns(columns)
         for restripe in state.restripes.values():
@@ -108,6 +125,7 @@ class SpaceLedger:
             self._totals[layout.layout_id, is_deleting].add_sizes(len(members), cell_sizes)
             if not is_deleting:
                 self.output_sizes[layout.site] += int(sizes[is_durable[members]].sum())
+                self.output_footprints[layout.site] += _sum_output_footprints(layout, sizes[is_durable[members]])
 
     def _observe_change(self, old: Change | None, new: Change | None) -> None:
         for record, sign in ((old, -1), (new, 1)):
@@ -133,6 +151,8 @@ class SpaceLedger:
         self._used_sizes.pop((replica.site, is_deleting), None)
         if replica.is_durable and not is_deleting:
             self.output_sizes[replica.site] += sign * replica.size
+            footprint = _sum_output_footprints(self._state.layouts[replica.layout_id], np.array([replica.size]))
+            self.output_footprints[replica.site] += sign * footprint
 
     def sum_by_server(self, layout: Layout, cell_sizes: npt.ArrayLike) -> dict[str, int]:
         if layout.layout_id not in self._cell_servers:

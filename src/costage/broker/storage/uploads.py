@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from costage.broker.context import BrokerContext, Handlers
 from costage.broker.request_guard import RECEIPT_RETENTION
 from costage.broker.storage.durability import choose_output_layouts, get_output_allowance
-from costage.broker.storage.outputs import OutputNames, get_fallback_path
+from costage.broker.storage.outputs import OutputNames, get_fallback_path, survives_replacement
 from costage.broker.storage.quotas import get_output_quota
 from costage.model.attempts import is_attempt_running
 from costage.model.checksums import parse_checksum
@@ -155,7 +155,8 @@ class UploadManager:
         # A reservation holds even if the quota has shrunk since.
         if quota is None or (job and 0 < upload.size <= self._context.output_reservations.get_unused_size(job)):
             return
-        used_size = self._context.namespace.get_output_size(upload.owner) - (replaced.size if replaced else 0)
+        used_size = self._context.namespace.get_output_size(upload.owner)
+        used_size -= replaced.size if replaced and not survives_replacement(replaced, upload) else 0
         used_size += 0 if upload.content_id in self._open_uploads else self._sum_competing_uploads(upload)
         used_size += self._staged_sizes[upload.owner]
         reserved_size = self._context.output_reservations.get_reserved_size(upload.owner, upload.job_id)

@@ -54,7 +54,9 @@ def command(config_path: Path, as_json: bool) -> int:
     health = _fetch_health(session)
     if as_json:
         fields = msgspec.structs.asdict(health.status) if health.status else {}
-        print_json(fields | {"processes": health.process_counts, "warnings": health.warnings})
+        print_json(
+            fields | {"processes": health.process_counts, "warnings": health.warnings, "notices": health.notices}
+        )
         return int(bool(health.warnings))
     fields = {f"{role} up": f"{up_count}/{count}" for role, (up_count, count) in health.process_counts.items() if count}
     if status := health.status:
@@ -63,6 +65,8 @@ def command(config_path: Path, as_json: bool) -> int:
         fields |= {"pending recalls": status.pending_recall_count, "jobs": jobs, "broker epoch": status.epoch}
         fields["banned users"] = ", ".join(policy.user for policy in status.user_policies if policy.ban_reason)
     print_fields(fields | {"seen from": health.site, "status page": session.get_status_page_url()})
+    for notice in health.notices:
+        click.echo(f"notice: {notice}")
     for warning in health.warnings:
         click.echo(f"warning: {warning}")
     return int(bool(health.warnings))

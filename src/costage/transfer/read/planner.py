@@ -27,7 +27,7 @@ from costage.transfer.read.parts import (
     clip_runs,
     get_part_length,
 )
-from costage.transfer.read.routes import RouteFinder
+from costage.transfer.read.routes import RouteFinder, has_failed_source
 from costage.transfer.read.sources import BlockFailure, SourceFile
 from costage.transfer.read.stalls import StallDetector
 
@@ -276,6 +276,9 @@ class ReadPlanner:
             self.next_tick_at = min(self.next_tick_at, self._retry_at)
         if route is not None and route.sources[-1].block_number < 0:
             return self._reconstruct_part(now, part, route)
+        if route is not None and part.operands and has_failed_source(read.file, route):
+            # The reconstruction continues beside the retry, since it may take longer than the retry interval.
+            return self._fetch_part(now, part, route.sources[0], part.needed_at)
         part.route = route
         if part.operands:
             self._set_operands(part, [])

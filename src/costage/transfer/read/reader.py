@@ -11,7 +11,7 @@ from costage.model.errors import UnavailableError
 from costage.model.striping.geometry import MAX_DATA_COUNT
 from costage.model.striping.tags import TaggedBlock
 from costage.protocol.block import PieceKey
-from costage.transfer.connection import BlockConnection, PendingRequest
+from costage.transfer.connection import BlockConnection, PendingRequest, wait_while_receiving
 from costage.transfer.pool import ConnectionPool
 from costage.transfer.read.pacer import FetchPacer
 from costage.transfer.read.parts import WHOLE_BLOCK, Fetch, Load, Part, PartKey, Ping, Read, Request
@@ -80,7 +80,7 @@ class BlockReader:
         """Yield the data blocks with the ascending `block_numbers`, verified and with their original tags.
 
         At most `window` blocks are requested ahead, each due after `slack` seconds, and servers load the run after
-        them. Raises UnavailableError if a block takes longer than `timeout`.
+        them. Raises UnavailableError if no data of the read arrives for `timeout` seconds.
         """
         outcomes: asyncio.Queue[Part] = asyncio.Queue()
         read = Read(file, outcomes.put_nowait)
@@ -100,16 +100,19 @@ class BlockReader:
                 # The other blocks of the stripe stay available as operands.
                 retained = range(number - MAX_DATA_COUNT + 1, block_numbers[requested_count - 1] + MAX_DATA_COUNT)
                 self.request_parts(read, retained, [((each, WHOLE_BLOCK), needed_at) for each in new_numbers], loads)
-                async with asyncio.timeout(timeout):
-                    while number not in blocks:
-                        part = await outcomes.get()
-                        blocks[part.block_number] = TaggedBlock(part.block_number, part.data, part.tags)
+                while number not in blocks:
+                    part = await wait_while_receiving(outcomes.get, lambda: self._list_connections(read), timeout)
+                    blocks[part.block_number] = TaggedBlock(part.block_number, part.data, part.tags)
                 yield blocks.pop(number)
         except TimeoutError:
             causes = self.planner.describe_delay(file)
             raise UnavailableError(f"no block of content {file.content_id:016x} in {timeout:g} s: {causes}") from None
         finally:
             self.close_read(read)
+
+    def _list_connections(self, read: Read) -> list[BlockConnection]:
+        requests = self._requests.items()
+        return [each.connection for key, each in requests if each and isinstance(key, Fetch) and key.read is read]
 
     def _execute_commands(self) -> None:
         commands = self.planner.take_commands()

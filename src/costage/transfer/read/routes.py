@@ -26,6 +26,10 @@ def find_source(file: SourceFile, replica: ReplicaDescription, number: int) -> S
     return Source(name, replica.generation, number, layout.get_block_length(file.size, number))
 
 
+def has_failed_source(file: SourceFile, route: Route) -> bool:
+    return any((source.server_name, source.block_number) in file.block_failures for source in route.sources)
+
+
 class RouteFinder:
     def __init__(self, round_trips: Mapping[str, float]) -> None:
         """`round_trips` has the round trip to each site; an absent site has none."""
@@ -67,6 +71,9 @@ class RouteFinder:
             cost = max(cost, self._get_cost(now, read, source, balances_disks))
         if cost > _PARITY_COST:
             for other_cost, other in self._iterate_routes(now, read, number, balances_disks, reuses_blocks):
+                # A block that has failed probably fails again, which is no reason to discard the operands in flight.
+                if route == current and other_cost >= cost and has_failed_source(read.file, other):
+                    continue
                 if other_cost + other.detour_cost < cost + route.detour_cost:
                     cost, route = other_cost, other
         return route if cost < math.inf else None, cost <= _MAX_BACKLOG_COST
