@@ -3,12 +3,13 @@
 import asyncio
 from collections import defaultdict
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
 from costage.broker.recovery import labels, search
-from costage.model.errors import PathExistsError, UnavailableError, UploadExpiredError
+from costage.model.errors import OutcomeUnknownError, PathExistsError, UnavailableError, UploadExpiredError
 from costage.model.placement import derive_request_key
 from costage.model.records import ReplicaState, UploadManifest
 from costage.model.state import ClusterState
@@ -17,6 +18,7 @@ from costage.protocol.block import PieceKey
 from costage.protocol.block_admin import InventoryPage, PieceInfo
 from costage.protocol.upload_api import ReserveUpload
 from costage.protocol.user_api import RemoveOutput, RenameOutput
+from costage.store.output_names import require_latest_version
 from costage.store.recovery import begin_recovery
 from costage.store.restored_outputs import keep_present_outputs
 from tests.unit.test_broker_storage import CHECKSUM, PATH, SERVICE, USER, Cluster
@@ -266,3 +268,58 @@ def test_job_ids_of_an_empty_state_start_at_1_only_in_a_new_cluster(cluster, has
         cluster.save_output("first")
     cluster.restore_backup(ClusterState())
     assert cluster.state.next_job_id == (int(cluster.now) if has_pieces else 1)
+
+
+def test_removal_that_is_repeated_after_a_restore_spares_a_later_save(cluster):
+    cluster.save_output("first")
+    backup = cluster.create_backup()
+    cluster.send_request(removal := RemoveOutput(PATH))
+    output = cluster.save_output("second")
+    cluster.restore_backup(backup)
+    with pytest.raises(OutcomeUnknownError):
+        cluster.send_request(removal)
+    assert cluster.get_content_ids()[PATH] == output.content_id
+    cluster.send_request(RemoveOutput(PATH))
+
+
+def test_server_that_stops_answering_after_its_listing_hides_no_output(cluster, monkeypatch):
+    backup, output = cluster.create_backup(), cluster.save_output("first")
+    paused_name = next(name for name, disk in cluster.disks.items() if disk.pieces)
+    list_server = search.PieceSearch._list_server
+
+    async def list_then_pause(self, server):
+        await list_server(self, server)
+        cluster.stopped.update({server.name} & {paused_name})
+
+    monkeypatch.setattr(search.PieceSearch, "_list_server", list_then_pause)
+    monkeypatch.setattr(
+        cluster, "run_search", lambda: asyncio.run(search.PieceSearch(cluster, b"key", cluster).run_pass())
+    )
+    cluster.restore_backup(backup)
+    assert cluster.get_content_ids() == {PATH: output.content_id}
+
+
+@pytest.mark.parametrize("has_older_version", [False, True])
+def test_name_waits_for_a_version_whose_blocks_are_on_late_servers(cluster, has_older_version):
+    if has_older_version:
+        cluster.save_output("older")
+    backup = cluster.create_backup()
+    output = cluster.save_output("first")
+    for site in ("archive", "east"):
+        cluster.stop_servers(site)
+    cluster.restore_backup(backup, has_present_state=True)
+    with pytest.raises(UnavailableError, match="latest version"):
+        cluster.reserve_upload("append", overwrite=True)
+    cluster.stopped.clear()
+    cluster.run_search()
+    require_latest_version(cluster.core.context.namespace, cluster.state, PATH)
+    assert cluster.get_content_ids() == {PATH: output.content_id}
+
+
+def test_name_waits_for_a_labelled_output_that_cannot_be_copied_yet(cluster, monkeypatch):
+    backup = cluster.create_backup()
+    cluster.save_output("first")
+    monkeypatch.setattr(search.PieceSearch, "_recover_replicas", mock.AsyncMock(side_effect=UnavailableError("ENOSPC")))
+    cluster.restore_backup(backup)
+    with pytest.raises(UnavailableError, match="has yet to copy it"):
+        cluster.reserve_upload("append")

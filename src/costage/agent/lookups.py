@@ -47,6 +47,7 @@ from costage.protocol.user_api import (
     StatPath,
 )
 from costage.store.follower import StateFollower
+from costage.store.output_names import require_latest_version
 
 PEER_TIMEOUT = 1.5
 """For etcd and the broker; below the time after which a client turns to another agent."""
@@ -100,6 +101,8 @@ class LookupService:
             if not self._follower.may_be_old and is_final(result := read()):
                 return result
         await self._synchronize_state(any(map(is_output_path, paths)))
+        for path in filter(is_output_path, paths):
+            require_latest_version(self._namespace, self._state, path)
         return read()
 
     async def _add_shared_paths(self, identity: Identity, paths: list[str]) -> Identity:

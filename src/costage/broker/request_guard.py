@@ -21,6 +21,7 @@ from costage.model.state import Change
 from costage.protocol import rpc_base
 from costage.protocol.conditions import ChangeTracker
 from costage.protocol.rpc_base import BrokerRequest, ChangeRequest, ReplyT
+from costage.protocol.upload_api import CommitUpload
 from costage.protocol.user_api import get_output_subject
 
 RECEIPT_RETENTION = 3600.0
@@ -72,6 +73,12 @@ class RequestGuard:
             if condition.first_time < self._get_receipt_horizon(now) and condition.revision:
                 raise OutcomeUnknownError(
                     f"{name} was first sent more than {RECEIPT_RETENTION:g} s ago: it may or may not have taken effect"
+                )
+            # The upload id of a commit shows whether it took effect, also after a recovery.
+            recovered_at = max(self._context.state.recovered_at, self._context.state.emptied_at)
+            if condition.first_time < recovered_at and condition.revision and not isinstance(request, CommitUpload):
+                raise OutcomeUnknownError(
+                    f"{name} was first sent before the control state was restored: it may or may not have taken effect"
                 )
         self.tracker.check_condition(now, condition, subjects)
         try:

@@ -322,7 +322,7 @@ class PendingOutput(Record, frozen=True):
 
     content_id: int
     file_id: int
-    """-1 if a restore has supplied `label`, and the search has yet to find the output."""
+    """-1 until the search has found enough blocks of the output that `label` describes."""
     may_be_removed: bool = False
     """A tombstone has deleted one of its replicas, or a later output needs its path."""
     label: Output | None = None

@@ -44,7 +44,7 @@ from costage.model.segments import SegmentKind
 from costage.model.state import Change
 from costage.model.striping.geometry import Layout
 from costage.model.striping.health import Holding, is_recoverable
-from costage.protocol.block import PieceKey
+from costage.protocol.block import ConnectionFailedError, PieceKey
 from costage.protocol.block_admin import CopyFile, CopyReplica, CopyServer, PieceInfo
 from costage.protocol.capabilities import RequestClass, load_authority
 from costage.protocol.tls import create_client_context
@@ -165,7 +165,18 @@ class PieceSearch:
         await _run_concurrently(self._recover_versions, versions.values(), _FILE_CONCURRENCY)
         # The last renames may have freed further paths.
         await _run_concurrently(self._apply_label, self._labels, 1)
+        self._record_unlisted_outputs()
         self._record_progress()
+
+    def _record_unlisted_outputs(self) -> None:
+        """Requests for the path of a committed output wait until it is listed, since an append would replace it."""
+        state = self._state
+        for content_id, label in self._labels.items():
+            if label.renamed_at and self._find_file_id(content_id) is None:
+                is_removed = content_id in self._removed_ids or content_id in state.removed_contents
+                pending = None if is_removed else PendingOutput(content_id, -1, label=label)
+                if pending != state.pending_outputs.get(content_id):
+                    self._runner.apply_changes([pending or Removal("PendingOutput", content_id)])
 
     def _list_pending_servers(self) -> list[Server]:
         """An operator gives up a lost server by draining it, or by removing it from the configuration."""
@@ -388,8 +399,16 @@ class PieceSearch:
         )
 
     async def _recover_file(self, content_id: int) -> None:
-        candidate = self._candidates[content_id]
-        replicas = await self._recover_replicas(content_id, candidate) if self._may_be_needed(content_id) else []
+        candidate, replicas = self._candidates[content_id], []
+        while self._may_be_needed(content_id):
+            listed_count = len(self._listed_servers)
+            try:
+                replicas = await self._recover_replicas(content_id, candidate)
+                break
+            except CostageError:
+                # The others may suffice without a server that has stopped answering since it was listed.
+                if len(self._listed_servers) == listed_count:
+                    raise
         # A user may have removed the file meanwhile.
         if replicas and self._may_be_needed(content_id):
             if (file_id := self._find_file_id(content_id)) is None:
@@ -528,7 +547,11 @@ class PieceSearch:
         destination = CopyReplica(generation, layout)
         request = CopyFile(content_id, file.size, sources, destination, servers, RequestClass.REPAIR, record)
         copier = random.choice([each for each in servers if each.site == layout.site])
-        await ServerAdmin(self._pool, copier).copy_file(replace(request, combines_sources=len(sources) > 1))
+        try:
+            await ServerAdmin(self._pool, copier).copy_file(replace(request, combines_sources=len(sources) > 1))
+        except ConnectionFailedError:
+            self._listed_servers.discard(copier.name)
+            raise
         return generation
 
 
