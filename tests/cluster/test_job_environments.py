@@ -4,12 +4,14 @@ import asyncio
 import contextlib
 import re
 import shlex
+import time
 import zipfile
 import zlib
 from pathlib import Path
 
 import pytest
 
+from costage.broker import environment_cache
 from costage.model.identity import DEFAULT_SCOPES
 from costage.model.jobs import Job, JobSpec, JobState, JobStatus
 from costage.model.segments import CatalogSegment, Segment, SegmentKind
@@ -101,6 +103,21 @@ def test_environment_survives_a_restore_for_a_retry_and_is_deleted_at_completion
         run_costage("wait secret")
         assert run_costage("logs secret").stdout == f"{len(PASSWORD)}\n"
         wait_until(lambda: count_stored_environments(testbed) == 0)
+
+
+def test_environment_of_a_waiting_job_survives_the_loss_of_all_etcd_disks(testbed, run_costage, tmp_path):
+    run_costage("submit /data/input --name blocker -- sh -c 'until test -e released; do sleep 0.2; done'")
+    run_costage("submit /data/input --name waiting --after blocker -- printenv CUT", CUT="7")
+    time.sleep(4 * environment_cache._REFRESH_INTERVAL)
+    names = [process.name for process in testbed.list_processes("etcd")]
+    for action in (testbed.faults.kill_process, testbed.faults.erase_disk, testbed.faults.restart_process):
+        for name in names:
+            action(name)
+    testbed.wait_until_ready()
+    (tmp_path / "released").touch()
+    run_costage("wait waiting")
+    assert run_costage("logs waiting").stdout == "7\n"
+    wait_until(lambda: count_stored_environments(testbed) == 0)
 
 
 def convert_to_format_1(path, command):

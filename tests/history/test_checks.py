@@ -578,3 +578,15 @@ def test_version_that_was_open_during_a_fault_stays_for_its_lease(history, audit
     history.add_event("list", 50, 51, path=OUTPUT_DIRECTORY, entries={})
     history.add_event("disk_audit", audit_time, audit_time)
     assert history.find_rules() == expected_rules
+
+
+@pytest.mark.parametrize(
+    ("is_retried", "attempt", "is_violation"), [(True, 1, False), (True, 0, True), (False, 1, True)]
+)
+def test_only_a_retry_may_follow_a_final_state(history, is_retried, attempt, is_violation):
+    history.add_submission(1)
+    history.add_status(10, "failed")
+    if is_retried:
+        history.add_event("job_result", 11, 12, job=1, dataset="/data/hot0", state="failed", lines=[])
+    history.add_status(20, "completed", attempt=attempt)
+    assert ("final_state_changed" in history.find_rules()) == is_violation

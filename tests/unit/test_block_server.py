@@ -134,17 +134,19 @@ async def test_write_grants_limit_the_generation_and_the_size(cluster):
     connection = cluster.create_pool(cluster.issue_capability("alice")).get_connection(cluster.servers["a"])
     key = KEY._replace(generation=3)
     grants = cluster.authority.issue_write_grants("alice", key.content_id, BLOCK_SIZES[0] + 1, [2, 3])
+    small_blocks = [create_block(key, number, BLOCK_SIZES[0]) for number in range(3)]
     for wrong_key, blocks, wrong_grants in [
-        (KEY, BLOCKS[:1], grants),
+        (KEY, small_blocks[:1], grants),
         (PieceKey(1, 3), [], grants),
         (key, [], cluster.authority.issue_write_grants("bob", key.content_id, BLOCK_SIZE, [3])),
-        (key, BLOCKS[2:3], grants),
-        (key, BLOCKS[:1] * 3, grants),
+        (key, small_blocks[2:3], grants),
+        (key, small_blocks[:1] * 3, grants),
+        (key, [create_block(key, 0, BLOCK_SIZES[0] + 1)], grants),
     ]:
         with pytest.raises(AccessDeniedError):
             await write_piece(connection, wrong_key, blocks, wrong_grants)
     assert (await cluster.get_admin("a").get_status()).piece_count == 1
-    await write_piece(connection, key, BLOCKS[:2], grants)
+    await write_piece(connection, key, small_blocks[:2], grants)
     with pytest.raises(AccessDeniedError):
         await read_block(connection, key, 0, grant=grants[-16:])
 

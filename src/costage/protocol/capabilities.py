@@ -16,7 +16,8 @@ import msgspec
 
 from costage.model.errors import AccessDeniedError, AuthenticationError, UsageError
 from costage.model.records import Capability
-from costage.model.striping.geometry import count_blocks
+from costage.model.striping.geometry import PAGE_SIZE, count_blocks, get_block_size
+from costage.model.striping.tags import count_pages
 from costage.protocol.block import CONNECTION_REQUEST_ID, Operation, PieceKey, encode_request_header
 from costage.protocol.tls import CAPABILITY_KEY_FILE
 
@@ -25,7 +26,7 @@ GRANT_SIZE = 16
 PROOF_SIZE = 32
 
 _WRITE_GRANT = struct.Struct("<I12s")
-"""The file's block count, and a MAC that also covers the user and the piece."""
+"""The file's page count, and a MAC that also covers the user and the piece."""
 _WRITE_GRANT_ENTRY = struct.Struct(f"<Q{GRANT_SIZE}s")
 """A generation and its write grant."""
 
@@ -98,7 +99,7 @@ class CapabilityAuthority:
         """Permit only the blocks of a file of `size` bytes, and only in `generations`, which the agents collect."""
         return b"".join(
             _WRITE_GRANT_ENTRY.pack(
-                generation, self._compute_write_grant(user, PieceKey(content_id, generation), count_blocks(size))
+                generation, self._compute_write_grant(user, PieceKey(content_id, generation), count_pages(size))
             )
             for generation in generations
         )
@@ -116,20 +117,26 @@ class CapabilityAuthority:
                 return
         raise AccessDeniedError(f"user {claims.user!r} has no read grant for content {content_id:016x}")
 
-    def check_write_grant(self, claims: Claims, key: PieceKey, grant: bytes, block_count: int) -> None:
-        """Check that `grant` permits writes to `key`, for a file of at least `block_count` blocks."""
+    def check_write_grant(
+        self, claims: Claims, key: PieceKey, grant: bytes, block_count: int, block_length: int
+    ) -> None:
+        """Check that `grant` permits writes to `key`, for a file of at least `block_count` blocks of `block_length`."""
         if claims.is_service:
             return
-        granted_count, _ = _WRITE_GRANT.unpack(grant)
-        grants = (authority._compute_write_grant(claims.user, key, granted_count) for authority in self._trusted)
+        page_count, _ = _WRITE_GRANT.unpack(grant)
+        grants = (authority._compute_write_grant(claims.user, key, page_count) for authority in self._trusted)
         if not any(hmac.compare_digest(grant, expected) for expected in grants):
             raise AccessDeniedError(f"user {claims.user!r} has no write grant for piece {key}")
-        if block_count > granted_count:
-            raise AccessDeniedError(f"the write to piece {key} exceeds the granted {granted_count} blocks")
+        size = page_count * PAGE_SIZE
+        granted_count, granted_length = count_blocks(size), min(size, get_block_size(size))
+        if block_count > granted_count or block_length > granted_length:
+            raise AccessDeniedError(
+                f"the write to piece {key} exceeds the granted {granted_count} blocks of {granted_length} bytes"
+            )
 
-    def _compute_write_grant(self, user: str, key: PieceKey, block_count: int) -> bytes:
-        message = b"write grant 1 %d %d %d %s" % (*key, block_count, user.encode())
-        return _WRITE_GRANT.pack(block_count, hmac.digest(self._key, message, "sha256"))
+    def _compute_write_grant(self, user: str, key: PieceKey, page_count: int) -> bytes:
+        message = b"write grant 2 %d %d %d %s" % (*key, page_count, user.encode())
+        return _WRITE_GRANT.pack(page_count, hmac.digest(self._key, message, "sha256"))
 
     def _compute_secret(self, encoded_claims: bytes) -> bytes:
         return hmac.digest(self._key, b"capability 1 " + encoded_claims, "sha256")

@@ -37,6 +37,8 @@ def check_submissions(history):
 
 
 def check_statuses(history):
+    # The load retries a job after it has downloaded the result of a failed or revoked attempt.
+    retried_ids = {each.job for each in history.list_events("job_result") if each.state in ("failed", "revoked")}
     for job_id, statuses in history.job_statuses.items():
         for status in statuses:
             has_reason = status.reason_code and re.search(r"\d", status.reason)
@@ -49,7 +51,9 @@ def check_statuses(history):
                 yield Violation("unfinished_job", "the job did not end after all faults had ended", statuses[-1])
             continue
         for status in statuses:
-            if status.start > final.end + CLOCK_TOLERANCE and status.state != final.state:
+            if job_id in retried_ids and status.attempt > final.attempt:
+                final = status if status.state in FINAL_STATES else final
+            elif status.start > final.end + CLOCK_TOLERANCE and status.state != final.state:
                 description = f"the job had been {final.state} {status.start - final.end:.1f} s earlier"
                 yield Violation("final_state_changed", description, status)
                 break

@@ -301,12 +301,14 @@ class ConnectionHandler:
         write = self._writes.get(write_id) or PendingWrite(request.key)
         if write.key != request.key:
             raise ProtocolError(f"write {write_id} belongs to piece {write.key}, not {request.key}")
-        implied_block_count = 0
+        implied_block_count = block_length = 0
         if request.operation != Operation.COMMIT_WRITE:
-            number = request.block_number
+            number, block_length = request.block_number, request.body_length - WRITE_PREFIX.size - TAGS_SIZE
             stripe_index = get_parity_number(0, min(get_parity_index(min(number, -1)), MAX_PARITY_COUNT - 1)) - number
             implied_block_count = 1 + max(number, stripe_index, write.block_count)
-        self._server.authority.check_write_grant(self._outbox.claims, write.key, request.grant, implied_block_count)
+        self._server.authority.check_write_grant(
+            self._outbox.claims, write.key, request.grant, implied_block_count, block_length
+        )
         if write_id not in self._writes and len(self._writes) >= MAX_OPEN_WRITES:
             raise ServerBusyError(f"the connection already has {MAX_OPEN_WRITES} open writes")
         return self._writes.setdefault(write_id, write)
