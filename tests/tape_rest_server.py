@@ -2,6 +2,7 @@
 
 import json
 import re
+import sys
 import threading
 import uuid
 from collections import Counter
@@ -26,6 +27,8 @@ class TapeRestServer(ThreadingHTTPServer):
         self.requests, self.poll_counts, self.pins, self.submissions = {}, Counter(), set(), []
         self.unavailable_paths, self.truncated_paths, self.ranges = set(), set(), []
         self.supports_ranges, self.library, self.pending, self.lock = True, library, set(), threading.Lock()
+        self.intercept = lambda handler: False
+        """Returns True after answering a request in place of the service."""
         self.stage_error, self.offline_status = "", 404
         """The error of every file in a poll's reply, and the status for the download of a file that is not on disk."""
 
@@ -36,6 +39,10 @@ class TapeRestServer(ThreadingHTTPServer):
     def __exit__(self, *exception):
         self.shutdown()
         self.server_close()
+
+    def handle_error(self, request, client_address):
+        if not isinstance(sys.exception(), OSError):  # A client may refuse a download after its headers.
+            super().handle_error(request, client_address)
 
     def describe_file(self, request_id, path):
         if self.stage_error or path not in self.contents:
@@ -124,6 +131,8 @@ class _Handler(BaseHTTPRequestHandler):
 
     def handle_request(self):
         server, body = self.server, self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        if server.intercept(self):
+            return
         if self.path == "/.well-known/wlcg-tape-rest-api":
             endpoints = [{"uri": f"{server.url}/api/v0", "version": "v0.1"}, {"uri": server.endpoint, "version": "v1"}]
             self.send_body(200, json.dumps({"sitename": "mock", "endpoints": endpoints}).encode())

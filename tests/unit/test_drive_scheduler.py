@@ -4,13 +4,14 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
+from costage.model.config import TapeConfig
 from costage.model.records import ClusterMap, FileInfo, RecallCause, ReplicaLocation
 from costage.mover import messages
 from costage.mover.scheduler import MAX_READ_COUNT, MAX_SENDS_PER_SITE, DriveScheduler
 from costage.protocol.mover_api import MoverOrders, RecallOrder
 
 EAST, WEST = ReplicaLocation("east", 1, 1), ReplicaLocation("west", 2, 2)
-CONFIG = SimpleNamespace(recall_window=1000.0, server_lost_timeout=30.0)
+CONFIG = SimpleNamespace(recall_window=1000.0, server_lost_timeout=30.0, tape=TapeConfig("command"))
 
 
 def create_order(name, size=10, destination=EAST):
@@ -332,3 +333,44 @@ def test_a_pass_does_not_scan_the_orders_for_each_file(shell):
         shell.run_drive()
     assert shell.list_read_paths() == names
     assert spy.call_count < 10
+
+
+def interrupt_read(shell, orders, is_stall):
+    """The drive recovers, and the broker assigns the returned orders again."""
+    if is_stall:
+        shell.send_event(messages.DriveStalled("no progress"))
+    shell.send_event(messages.DriveFailed("killed"))
+    shell.exchange_report([])
+    shell.advance_time(2)
+    shell.run_drive(read_count=0)
+    shell.exchange_report(orders)
+    shell.run_drive(read_count=0)
+
+
+@pytest.mark.parametrize("is_stall", [True, False])
+def test_files_that_interrupt_the_drive_go_last(is_stall):
+    shell = Shell(spool_capacity=50)
+    shell.exchange_report(orders := [create_order(f"A{index}") for index in range(5)])
+    shell.run_drive(read_count=0)
+    for _ in range(2 if is_stall else 4):
+        interrupt_read(shell, orders, is_stall)
+    shell.run_drive(read_count=3)
+    assert shell.list_read_paths()[-4:] == ["A2", "A3", "A4", "A0"]
+    assert not shell.scheduler.is_suspect_blocking_drive(shell.now)
+    shell.exchange_report([*orders, create_order("B0")])
+    assert shell.scheduler.is_suspect_blocking_drive(shell.now)
+
+
+@pytest.mark.parametrize("progress", [0, 1])
+def test_partial_files_give_up_their_spool_space_only_if_they_are_stuck(progress):
+    shell, spooled_size = Shell(spool_capacity=20), 1
+    shell.exchange_report([create_order(name) for name in ("A0", "A1", "B0")])
+    for _ in range(8):
+        shell.advance_time(1)
+        shell.run_drive(read_count=0)
+        if isinstance(read := shell.drive_command, messages.ReadFile) and read.entry.file.path != "B0":
+            shell.send_event(
+                messages.ReadDeferred(read.entry.file, "I/O error", spooled_size := spooled_size + progress)
+            )
+    assert ("B0" in shell.list_read_paths()) == (not progress)
+    assert len(shell.list_commands(messages.DeleteSpoolFile)) == (not progress)

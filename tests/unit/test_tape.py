@@ -17,6 +17,7 @@ from costage.tape.drive import (
     TapeReadError,
     open_drive,
 )
+from costage.tape.fault_history import UNCONFIRMED_STOP_COUNT
 from costage.testbed.tape import ArchiveFile, TapeLibrary, build_tape_config
 from costage.testbed.tape_content import generate_content, matches_content
 from costage.testbed.tape_log import summarize_tape_log
@@ -162,6 +163,82 @@ def test_files_of_an_unmounted_archive_are_not_missing(tmp_path, has_mount_point
         root.mkdir()
     with pytest.raises(FileUnavailableError):
         read_file(drive, TapeFile("/a", 1, "", "", 0))
+
+
+def classify_read(drive, path, offset=0, size=SIZE):
+    try:
+        read_file(drive, TapeFile(path, size, "", "A", 0), offset)
+    except (TapeReadError, FileUnavailableError) as error:
+        return "failed" if isinstance(error, TapeReadError) else "deferred"
+    return "delivered"
+
+
+@pytest.mark.parametrize(
+    ("command", "prefix"),
+    [(["cat", "ROOT{path}"], ""), (["cat", "{path}"], "ROOT"), (["dd", "if=ROOT{path}"], "")],
+)
+@pytest.mark.parametrize("has_mount_point", [True, False])
+def test_archive_that_is_unmounted_at_the_start_fails_no_file(tmp_path, command, prefix, has_mount_point):
+    root = tmp_path / "archive"
+    if has_mount_point:
+        root.mkdir()
+    options = {"command": [each.replace("ROOT", str(root)) for each in command], "path_prefix": prefix and str(root)}
+    drive = open_drive(TapeConfig("command", options), "drive-0")
+    assert [classify_read(drive, "/run/a") for _ in range(4)] == ["deferred"] * 4
+    (root / "run").mkdir(parents=True)
+    (root / "run/b").touch()
+    assert [classify_read(drive, path) for path in ("/run/a", "/run/c")] == ["failed"] * 2
+
+
+def open_script_drive(directory, script, *arguments):
+    """The script has the file's path as $1."""
+    command = ["sh", "-c", f'cd "$0"; {script}', str(directory), "{path}", *arguments]
+    return open_drive(TapeConfig("command", {"command": command}), "drive-0")
+
+
+def test_files_that_a_remote_archive_all_calls_missing_wait_until_it_delivers_another(tmp_path):
+    drive = open_script_drive(tmp_path, 'cat ".$1"')
+    paths = ["/absent-a", "/absent-b", "/absent-c"]
+    assert [classify_read(drive, path) for path in paths * 3][1:] == ["deferred"] * 8
+    (tmp_path / "d").write_text("x")
+    assert classify_read(drive, "/d", size=1) == "delivered"
+    assert [classify_read(drive, path) for path in paths] == ["failed"] * 3
+
+
+STOPPING_SCRIPT = f'if [ -e "stop-$(basename $1)" ]; then head -c $(({CHUNK_SIZE} + 9 - $2)) /dev/zero; exit 1; fi; '
+STOPPING_SCRIPT += f"head -c $(({SIZE} - $2)) /dev/zero"
+
+
+@pytest.mark.parametrize("offset_argument", ["0", "{offset}", "{offset:d}"])
+def test_file_that_stops_at_one_byte_fails_while_others_are_delivered(tmp_path, offset_argument):
+    drive = open_script_drive(tmp_path, STOPPING_SCRIPT, offset_argument)
+    (tmp_path / "stop-a").touch()
+    assert [classify_read(drive, path) for path in ("/a", "/b")] == ["deferred", "delivered"]
+    assert [classify_read(drive, "/a", offset) for offset in (CHUNK_SIZE, 0, 0)] == ["failed"] * 3
+
+
+def test_lone_file_that_stops_at_one_byte_fails_later(tmp_path):
+    drive = open_script_drive(tmp_path, STOPPING_SCRIPT, "0")
+    (tmp_path / "stop-a").touch()
+    outcomes = [classify_read(drive, "/a") for _ in range(UNCONFIRMED_STOP_COUNT)]
+    assert outcomes.index("failed") == UNCONFIRMED_STOP_COUNT - 1
+
+
+def test_service_that_stops_every_file_at_one_byte_fails_none(tmp_path):
+    drive = open_script_drive(tmp_path, STOPPING_SCRIPT, "0")
+    for name in "ab":
+        (tmp_path / f"stop-{name}").touch()
+    assert {classify_read(drive, path) for path in ["/a", "/b"] * (UNCONFIRMED_STOP_COUNT + 1)} == {"deferred"}
+    (tmp_path / "stop-b").unlink()
+    assert [classify_read(drive, path) for path in ["/b", "/a", "/b", "/a"]] == ["delivered", "deferred"] * 2
+
+
+@pytest.mark.timeout(30)
+@pytest.mark.parametrize("size", [3, CHUNK_SIZE])
+def test_daemon_that_inherits_the_output_of_a_recall_command_does_not_block_it(tmp_path, size):
+    drive = open_script_drive(tmp_path, f"mkfifo fifo; head -c {size} /dev/zero; cat fifo &")
+    assert classify_read(drive, "/a", size=size) == "delivered"
+    (tmp_path / "fifo").write_text("")
 
 
 def test_aborted_command_ends_with_its_children_and_takes_the_drive_out_of_service():

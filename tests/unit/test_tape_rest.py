@@ -1,6 +1,7 @@
 import hashlib
 import ssl
 import time
+from collections import defaultdict
 
 import pytest
 
@@ -198,3 +199,78 @@ def test_long_outage_cancels_no_request(server, drive, monkeypatch):
     time.sleep(0.1)
     drive.prefetch_files([])  # The mover has returned its orders, and receives them again.
     assert (read_file(drive), len(server.submissions)) == (CONTENT, 1)
+
+
+@pytest.mark.parametrize("error", ["cannot run restore.sh: No such file", f"restore.sh {REMOTE_PATH}: No such file"])
+def test_file_that_the_namespace_lists_is_not_missing(server, drive, error):
+    server.stage_error = error
+    for _ in range(4):
+        with pytest.raises(FileUnavailableError):
+            read_file(drive)
+
+
+def send_unframed_half(handler):
+    handler.wfile.write(b"HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n" + CONTENT[: FILE.size // 2])
+    handler.close_connection = True
+
+
+DOOR_FAULTS = {
+    "empty": lambda handler: handler.send_body(200),
+    "page": lambda handler: handler.send_body(200, b"<html>", **{"Content-Type": "text/html"}),
+    "redirect": lambda handler: handler.send_body(302, Location="/.well-known/wlcg-tape-rest-api"),
+    "invalid redirect": lambda handler: handler.send_body(307, Location="https://[127.0.0.1]:1/"),
+    "unframed": send_unframed_half,
+    "range": lambda handler: handler.send_body(206, CONTENT[9:], **{"Content-Range": f"bytes 9-{FILE.size - 1}/*"}),
+}
+
+
+@pytest.mark.parametrize("fault", DOOR_FAULTS)
+def test_fault_of_the_door_defers_the_file_and_writes_no_wrong_byte(server, drive, fault):
+    server.intercept = lambda handler: handler.path.endswith("?transfer") and not DOOR_FAULTS[fault](handler)
+    wait_until(lambda: drive.prefetch_files([FILE]), interval=0)
+    chunks = []
+    with pytest.raises(FileUnavailableError):
+        drive.read_file(FILE, 0, chunks.append)
+    server.intercept, data = lambda handler: False, b"".join(chunks)
+    assert data + read_file(drive, offset=len(data)) == CONTENT
+
+
+@pytest.mark.parametrize("content", [CONTENT[:-1], CONTENT + b"x"], ids=["shorter", "longer"])
+def test_file_of_another_size_is_a_failed_read(server, drive, content):
+    server.contents[REMOTE_PATH] = content
+    for _ in range(3):
+        with pytest.raises(TapeReadError, match=f"expected {FILE.size} bytes"):
+            read_file(drive)
+
+
+def test_moved_endpoint_is_discovered_again(server, drive):
+    server.endpoint, endpoint = f"{server.url}/old/v1", server.endpoint
+    server.intercept = lambda handler: handler.path.startswith("/old") and not handler.send_body(404)
+    with pytest.raises(DriveFailedError):
+        drive.prefetch_files([FILE])
+    server.endpoint = endpoint
+    assert read_file(drive) == CONTENT
+
+
+def test_renewed_certificate_gets_a_new_connection(server, options, tmp_path):
+    proxy, connections = tmp_path / "proxy", set()
+    text = "".join((tmp_path / "security" / name).read_text() for name in ("service.pem", "service.key"))
+    proxy.write_text(text)
+    server.intercept = lambda handler: connections.add(handler)
+    drive = open_drive(TapeConfig("rest", options | {"certificate_file": str(proxy)}), "stream-0")
+    for suffix, connection_count in (("", 1), ("", 1), ("\n", 2)):
+        proxy.write_text(text + suffix)
+        drive.check_health()
+        assert len(connections) == connection_count
+
+
+def test_restarted_mover_cancels_the_requests_of_its_predecessor(server, options, tmp_path):
+    server.poll_counts = defaultdict(lambda: -(10**9))
+    for _ in range(2):
+        drive = open_drive(TapeConfig("rest", options), "stream-0")
+        drive.load_state(tmp_path)
+        drive.prefetch_files([FILE])
+    assert len(server.pending) == 2
+    drive.cancel_files([FILE])
+    drive.prefetch_files([])
+    assert (server.requests, server.pending) == ({}, set())

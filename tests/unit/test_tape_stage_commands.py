@@ -1,3 +1,5 @@
+import os
+
 import pytest
 
 from costage.model.config import TapeConfig
@@ -55,3 +57,10 @@ def test_outage_fails_the_drive_and_keeps_its_requests(drive, tmp_path, fault, m
     drive.prefetch_files([])
     drive.prefetch_files(FILES)
     assert read_log(tmp_path) == ["stage 0", "stage 1"]
+
+
+def test_stage_command_may_leave_its_recalls_in_the_background(drive, tmp_path):
+    os.mkfifo(tmp_path / "fifo")
+    (tmp_path / "fault").write_text("if [ $1 = stage ]; then cat fifo > /dev/null & fi")
+    drive.prefetch_files(FILES)
+    (tmp_path / "fifo").write_text("")  # This blocks unless the background process is alive.

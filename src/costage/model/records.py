@@ -170,6 +170,7 @@ class FailedRecall(Record, frozen=True):
 
     file_id: int
     failed_at: float
+    cause: RecallCause = RecallCause.READ_FAILED
 
 
 class FileFailure(Record, frozen=True):

@@ -68,12 +68,15 @@ class DriveRunner:
             self._progress_time = None
         return event
 
-    def detect_stall(self) -> None:
+    def detect_stall(self, is_blocking_others: Callable[[], bool]) -> None:
+        """A read for which `is_blocking_others` holds gets no doubled timeout."""
         with self._stall_lock:
             if self._progress_time is None or self._stall_message or not self._events.empty():
                 return
-            if time.monotonic() - self._progress_time > (timeout := self._stall_timeout * 2**self._stall_count):
-                self._stall_count += 1
+            idle_time, timeout = time.monotonic() - self._progress_time, self._stall_timeout * 2**self._stall_count
+            if idle_time > timeout or (idle_time > self._stall_timeout and is_blocking_others()):
+                self._stall_count += idle_time > timeout
+                timeout = min(timeout, idle_time)
                 self._stall_message = f"drive {self._drive.name} has made no progress for {format_duration(timeout)}"
                 self._events.put_nowait(messages.DriveStalled(self._stall_message))
                 self._drive.abort_operation()
@@ -85,24 +88,31 @@ class DriveRunner:
 
     def _run_commands(self, loop: asyncio.AbstractEventLoop) -> None:
         for command in iter(self._commands.get, None):
-            event: messages.DriveEvent | Exception
+            event: messages.DriveEvent | Exception = self._execute_guarded(command)
             try:
-                event = self._execute_command(command)
                 if isinstance(event, messages.ReadSucceeded) and self._end_unless_stalled():
                     if next_read := self._complete_read(event):
                         self.submit_command(next_read)
                     continue
-            except DriveFailedError as error:
-                event = messages.DriveFailed(self._stall_message or str(error))
-            except OSError as error:
-                self._is_spool_suspect = True
-                event = messages.DriveFailed(f"the spool of drive {self._drive.name} is unusable: {error}")
             except Exception as error:
                 event = error
             with contextlib.suppress(RuntimeError):  # The loop is closed if the process is exiting.
                 loop.call_soon_threadsafe(self._events.put_nowait, event)
         self._drive.release_cartridge()
         self._ledger.close()
+
+    def _execute_guarded(self, command: messages.Command) -> messages.DriveEvent:
+        try:
+            return self._execute_command(command)
+        except DriveFailedError as error:
+            return messages.DriveFailed(self._stall_message or str(error))
+        except OSError as error:
+            self._is_spool_suspect = True
+            return messages.DriveFailed(f"the spool of drive {self._drive.name} is unusable: {error}")
+        except Exception as error:
+            # No reply of the tape system, and no defect of a backend, may end the mover.
+            _logger.exception("drive %s raised an unexpected error", self._drive.name)
+            return messages.DriveFailed(f"unexpected error of drive {self._drive.name}: {error!r}")
 
     def _end_unless_stalled(self) -> bool:
         """Return False if the command's result must follow a `DriveStalled` through the event queue."""

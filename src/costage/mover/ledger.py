@@ -1,8 +1,10 @@
 """The durable record of a mover's tape reads and of the highest broker epoch."""
 
+import logging
 import os
 import sqlite3
 import threading
+import zlib
 from collections.abc import Collection
 from pathlib import Path
 
@@ -23,40 +25,94 @@ CREATE INDEX IF NOT EXISTS reads_by_time ON reads (read_at);
 CREATE TABLE IF NOT EXISTS settings (name TEXT PRIMARY KEY, value INTEGER);
 PRAGMA user_version = {FORMAT_VERSION};
 """
+_ACCESS_ERROR_CODES = (
+    sqlite3.SQLITE_BUSY,
+    sqlite3.SQLITE_CANTOPEN,
+    sqlite3.SQLITE_FULL,
+    sqlite3.SQLITE_IOERR,
+    sqlite3.SQLITE_PERM,
+    sqlite3.SQLITE_READONLY,
+    sqlite3.SQLITE_NOMEM,
+)
+"""These say nothing about the ledger's content."""
+
+_logger = logging.getLogger(__name__)
+
+
+def _encode_entry(entry: LedgerEntry) -> bytes:
+    fields = msgspec.to_builtins(entry)
+    return msgspec.msgpack.encode(fields | {"crc32": zlib.crc32(msgspec.msgpack.encode(fields))})
+
+
+def _decode_entry(data: bytes) -> LedgerEntry:
+    """An entry from an earlier release has no checksum."""
+    fields = msgspec.msgpack.decode(data, type=dict[str, object])
+    if (checksum := fields.pop("crc32", None)) not in (None, zlib.crc32(msgspec.msgpack.encode(fields))):
+        raise ValueError(f"an entry does not match its checksum {checksum}")
+    return msgspec.convert(fields, LedgerEntry)
 
 
 class Ledger:
-    """Thread-safe. A write survives a crash of the process at once, and a power loss after `flush`."""
+    """Thread-safe. A write survives a crash of the process at once, and a power loss after `flush`.
+
+    A corrupt ledger is replaced by an empty one. The broker treats every restart as a possible loss of the disk.
+    """
 
     def __init__(self, path: Path) -> None:
         self._lock = threading.Lock()
-        self._log_path = f"{path}-wal"
+        self._path, self._log_path = path, f"{path}-wal"
         self.is_dirty = True  # A killed predecessor may have left unsynced entries.
         try:
-            self._database = sqlite3.connect(path, isolation_level=None, check_same_thread=False)
-            (version,) = self._database.execute("PRAGMA user_version").fetchone()
-            if version not in (0, FORMAT_VERSION):
-                raise UsageError(f"{path} has format version {version}: expected {FORMAT_VERSION}")
-            self._database.executescript(_SCHEMA)
-        except sqlite3.Error as error:
+            self._open_database()
+        except sqlite3.OperationalError as error:
             raise UsageError(f"cannot open the ledger {path}: {error}") from None
+
+    def _connect(self) -> None:
+        self._database = sqlite3.connect(self._path, isolation_level=None, check_same_thread=False)
+        (version,) = self._database.execute("PRAGMA user_version").fetchone()
+        if version not in (0, FORMAT_VERSION):
+            raise UsageError(f"{self._path} has format version {version}: expected {FORMAT_VERSION}")
+        self._database.executescript(_SCHEMA)
+
+    def _open_database(self) -> None:
+        try:
+            self._connect()
+            if (result := self._database.execute("PRAGMA integrity_check(1)").fetchone()[0]) != "ok":
+                raise ValueError(result)
+            self.list_entries()
+            self.get_epoch()
+        except (sqlite3.DatabaseError, msgspec.DecodeError, ValueError, TypeError) as error:
+            if getattr(error, "sqlite_errorcode", 0) & 0xFF in _ACCESS_ERROR_CODES:
+                raise
+            self._replace_database(error)
+
+    def _replace_database(self, error: Exception) -> None:
+        _logger.error("%s is corrupt, and is replaced by an empty ledger: %s", self._path, error)
+        self._database.close()
+        Path(self._log_path).unlink(missing_ok=True)
+        self._path.replace(f"{self._path}.corrupt")
+        self._connect()
 
     def list_entries(self) -> list[LedgerEntry]:
         with self._lock:
             rows = self._database.execute("SELECT entry FROM reads")
-            return [msgspec.msgpack.decode(entry, type=LedgerEntry) for (entry,) in rows]
+            return [_decode_entry(entry) for (entry,) in rows]
 
     def get_epoch(self) -> int:
         with self._lock:
-            row = self._database.execute("SELECT value FROM settings WHERE name = 'epoch'").fetchone()
-        return int(row[0]) if row else 0
+            settings = dict(self._database.execute("SELECT name, value FROM settings"))
+        # With too high an epoch, the mover would ignore every broker.
+        epoch = int(settings.get("epoch", 0))
+        if settings.get("epoch_complement", ~epoch) != ~epoch:
+            raise ValueError(f"the epoch {epoch} does not match its complement")
+        return epoch
 
     def save_epoch(self, epoch: int) -> None:
-        self._execute_statement("REPLACE INTO settings VALUES ('epoch', ?)", epoch)
+        self._execute_statement("REPLACE INTO settings VALUES ('epoch', ?), ('epoch_complement', ?)", epoch, ~epoch)
         self._sync_log()
 
     def save_entry(self, entry: LedgerEntry) -> None:
-        encoded_entry = msgspec.msgpack.encode(entry)
+        encoded_entry = _encode_entry(entry)
         self._execute_statement(
             "REPLACE INTO reads VALUES (?, ?, ?)", entry.file.content_id, entry.read_at, encoded_entry
         )
@@ -81,7 +137,16 @@ class Ledger:
     def _execute_statement(self, statement: str, *parameters: object) -> None:
         try:
             with self._lock:
-                self._database.execute(statement, parameters)
+                try:
+                    self._database.execute(statement, parameters)
+                except sqlite3.DatabaseError as error:
+                    if getattr(error, "sqlite_errorcode", 0) & 0xFF not in (
+                        sqlite3.SQLITE_CORRUPT,
+                        sqlite3.SQLITE_NOTADB,
+                    ):
+                        raise
+                    self._replace_database(error)
+                    self._database.execute(statement, parameters)
                 self.is_dirty = True
         except sqlite3.OperationalError as error:
             raise OSError(f"cannot write the ledger: {error}") from None

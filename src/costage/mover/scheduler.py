@@ -17,9 +17,8 @@ from costage.model.units import format_size
 from costage.mover import messages
 from costage.mover.messages import Command, LedgerEntry
 from costage.protocol.mover_api import MoverOrders, MoverReport, RecallOrder, RecallResult
+from costage.tape.drive import MAX_READ_COUNT
 
-MAX_READ_COUNT = 3
-"""A file fails after this many failed reads."""
 MAX_SWEEP_COUNT = 2
 """While other cartridges wait, a mounted cartridge gets this many passes in position order."""
 DRIVE_CHECK_INTERVAL = 1.0
@@ -28,6 +27,10 @@ MOUNT_RETRY_INTERVAL = 0.2
 SEND_RETRY_INTERVAL = 0.5
 MAX_SENDS_PER_SITE = 64
 """Most of them only wait for their fsync."""
+_MIN_SUSPECT_COUNT = 2
+"""A file is suspect after this many drive failures during its reads, or after one stall."""
+_SUSPECT_DELAY_FACTOR = 10
+"""Other files get the drive for this many stall timeouts before the next read of a suspect file."""
 
 
 @dataclass
@@ -39,6 +42,9 @@ class _SpoolFile:
     """The earliest time of the next send."""
     is_resumable: bool = False
     """A restart interrupted the read, and no read of the file has failed since, so its bytes may not be read again."""
+    deferred_size: int = 0
+    is_stuck: bool = False
+    """The latest read stalled, or added no byte."""
 
 
 class DriveScheduler:
@@ -96,6 +102,11 @@ class DriveScheduler:
         self._deferral_messages: dict[int, str] = {}
         """In the order of each file's latest deferral."""
         self._was_read_deferred = False
+        self._interruption_counts: dict[int, int] = {}
+        """Of the files during whose reads the drive failed, in the order of the latest failure."""
+        self._suspect_retry_time = -math.inf
+        """Until then, a file that has repeatedly interrupted the drive is read only if no other is readable."""
+        self._first_sent_at = 0.0
         self._prefetch_time = -math.inf
         self._prefetched_paths: set[str] = set()
 
@@ -119,6 +130,7 @@ class DriveScheduler:
 
     def build_report(self, now: float) -> MoverReport:
         self._sent_at = max(now + self._clock_offset, math.nextafter(self._sent_at, math.inf))
+        self._first_sent_at = self._first_sent_at or self._sent_at
         return MoverReport(
             mover=self._mover.name,
             mounted_cartridge=self._cartridge,
@@ -131,6 +143,7 @@ class DriveScheduler:
                 order.file.file_id: count for order in self._returned.values() if (count := self._count_failures(order))
             },
             has_new_ledger=self._answered_at == -math.inf,
+            first_sent_at=self._first_sent_at,
             queue_depth=self._queue_depth,
             deferral_messages={
                 self._orders[key].file.file_id: text
@@ -173,8 +186,28 @@ class DriveScheduler:
 
     def _return_withdrawn_orders(self, content_ids: Iterable[int]) -> None:
         for content_id in content_ids:
-            if (order := self._orders.get(content_id)) and order.is_withdrawn and content_id not in self._spool:
+            if (order := self._orders.get(content_id)) and self._may_cancel(order):
                 self._returned[content_id] = order
+
+    def _may_cancel(self, order: RecallOrder) -> bool:
+        """The order of a file that may have an unreported copy keeps that copy until an agent has sealed it."""
+        return order.is_withdrawn and not order.may_have_copy and order.file.content_id not in self._spool
+
+    def _record_interruption(self, content_id: int, count: int) -> None:
+        count = self._interruption_counts[content_id] = self._interruption_counts.pop(content_id, 0) + count
+        if count >= _MIN_SUSPECT_COUNT:
+            self._spool[content_id].is_stuck, self._suspect_retry_time = True, math.inf
+
+    def _list_suspect_ids(self) -> list[int]:
+        return [content_id for content_id, count in self._interruption_counts.items() if count >= _MIN_SUSPECT_COUNT]
+
+    def is_suspect_blocking_drive(self, now: float) -> bool:
+        """Return whether the drive reads a file that has interrupted it before, while other files could be read."""
+        command, suspect_ids = self._drive_command, set(self._list_suspect_ids())
+        if not (isinstance(command, messages.ReadFile) and command.entry.file.content_id in suspect_ids):
+            return False
+        orders = (order for order in self._list_unread() if order.file.content_id not in suspect_ids)
+        return any(self._read_retry_times.get(order.file.content_id, now) <= now for order in orders)
 
     def handle_event(self, now: float, event: messages.Event) -> list[Command]:
         commands: list[Command] = []
@@ -182,8 +215,10 @@ class DriveScheduler:
             command, self._drive_command, self._is_drive_stalled = self._drive_command, None, False
             if isinstance(event, messages.DriveFailed) and isinstance(command, messages.ReadFile):
                 self._spool[command.entry.file.content_id].is_resumable = False
+                self._record_interruption(command.entry.file.content_id, 1)
         if isinstance(event, messages.ReadEvent):
             self._deferral_messages.pop(event.file.content_id, None)
+            self._interruption_counts.pop(event.file.content_id, None)
             self._was_read_deferred = isinstance(event, messages.ReadDeferred)
         if not isinstance(event, messages.ReadSucceeded | messages.SendSucceeded):
             self._sweep.clear()
@@ -201,6 +236,8 @@ class DriveScheduler:
                 self._cartridge, self._holds_cartridge = None, False
             case messages.DriveStalled(message):
                 self._drive_error, self._is_drive_stalled = message, True
+                if isinstance(self._drive_command, messages.ReadFile):
+                    self._record_interruption(self._drive_command.entry.file.content_id, _MIN_SUSPECT_COUNT)
             case messages.FilesPrefetched(ready_paths):
                 self._prefetched_paths, self._prefetch_time = ready_paths, now + PREFETCH_INTERVAL
                 # The library has read the withdrawn files that are ready, so they are recalled like any other.
@@ -210,13 +247,17 @@ class DriveScheduler:
             case messages.ReadDeferred(file, message, spooled_size):
                 self._read_retry_times[file.content_id] = now + max(self._retry_delay, PREFETCH_INTERVAL)
                 self._deferral_messages[file.content_id] = message
-                self._spool[file.content_id].is_complete = False
+                spool_file = self._spool[file.content_id]
+                spool_file.is_complete, spool_file.is_stuck = False, spooled_size <= spool_file.deferred_size
+                spool_file.deferred_size = spooled_size
                 if not spooled_size:
                     # Its reserved spool space would block the files that the tape system can deliver.
                     commands.append(self._delete_spool_file(self._ledger[file.content_id]))
             case messages.ReadSucceeded(file):
                 self._spool[file.content_id] = _SpoolFile(is_complete=True, is_verified=True)
                 self._record_read(replace(self._ledger[file.content_id], read_at=now))
+                if self._suspect_retry_time == math.inf:
+                    self._suspect_retry_time = now + _SUSPECT_DELAY_FACTOR * get_stall_timeout(self._config)
             case messages.ReadFailed(file, message):
                 entry = self._ledger[file.content_id]
                 self._read_retry_times[file.content_id] = now + self._retry_delay
@@ -293,12 +334,6 @@ class DriveScheduler:
     def _is_resumable(self, order: RecallOrder) -> bool:
         return order.file.content_id in self._spool and self._spool[order.file.content_id].is_resumable
 
-    def _list_least_recently_deferred(self, orders: list[RecallOrder]) -> list[RecallOrder]:
-        """Keep the slow failures of some files from occupying the drive while it could read others."""
-        ranks = {content_id: rank for rank, content_id in enumerate(self._deferral_messages, start=1)}
-        min_rank = min((ranks.get(order.file.content_id, 0) for order in orders), default=0)
-        return [order for order in orders if ranks.get(order.file.content_id, 0) == min_rank]
-
     def _may_return(self, order: RecallOrder) -> bool:
         return self._needs_tape(order) and (self._is_drive_stalled or not self._is_resumable(order))
 
@@ -307,11 +342,7 @@ class DriveScheduler:
         has_lease = now < self._lease_end_time
         is_prefetching = self._queue_depth > 0 and not self._drive_error
         if is_prefetching and now >= self._prefetch_time:
-            withdrawn = {
-                order.file.content_id: order.file
-                for order in self._list_unread()
-                if order.is_withdrawn and order.file.content_id not in self._spool
-            }
+            withdrawn = {order.file.content_id: order.file for order in filter(self._may_cancel, self._list_unread())}
             orders = filter(self._needs_tape, self._list_readable(now))
             files = [order.file for order in orders if order.file.content_id not in withdrawn]
             return [messages.PrefetchFiles(files, tuple(withdrawn.values()))]
@@ -364,8 +395,17 @@ class DriveScheduler:
         orders = [order for order in orders if _get_cartridge(order) not in self._mount_retry_times]
         if self._queue_depth:
             orders = [order for order in orders if order.file.path in self._prefetched_paths or self._drive_error]
+        if any(order.file.content_id in self._spool for order in orders):
+            # Only a further read of an incomplete file frees its space, or shows that it is stuck.
+            sizes = self._get_reserved_sizes()
+            free_size = (
+                self._mover.spool_capacity - sum(sizes.values()) + sum(map(sizes.__getitem__, self._list_evictable()))
+            )
+            orders = [order for order in orders if order.file.content_id in sizes or order.file.size <= free_size]
+        if now < self._suspect_retry_time:
+            orders = _list_least_recently_failed(orders, self._list_suspect_ids())
         if self._was_read_deferred:
-            orders = self._list_least_recently_deferred(orders)
+            orders = _list_least_recently_failed(orders, self._deferral_messages)
         # An interrupted read holds spool space, which the other files may be waiting for.
         orders = [order for order in orders if order.file.content_id in self._spool] or orders
         mounted = [order for order in orders if _get_cartridge(order) == self._cartridge]
@@ -376,15 +416,26 @@ class DriveScheduler:
         self._sweep = deque(sorted(candidates, key=lambda order: order.file.position))
         return self._sweep[0] if self._sweep else other
 
+    def _get_reserved_sizes(self) -> dict[int, int]:
+        return {content_id: self._ledger[content_id].file.size for content_id in self._spool}
+
+    def _list_evictable(self) -> list[int]:
+        """Return the spool files without an order, and then the stuck ones unless a delivery will free space."""
+        ordered = {content_id: file for content_id, file in self._spool.items() if content_id in self._orders}
+        has_delivery = any(file.is_verified for file in ordered.values())
+        stuck_ids = [content_id for content_id, file in ordered.items() if file.is_stuck and not has_delivery]
+        stuck_ids.sort(key=lambda content_id: ordered[content_id].deferred_size)
+        return [content_id for content_id in self._spool if content_id not in ordered] + stuck_ids
+
     def _reserve_spool_space(self, order: RecallOrder) -> list[Command] | None:
-        """Return the deletions of spool files without an order that make room for the file, or None if none do."""
-        sizes = {content_id: self._ledger[content_id].file.size for content_id in self._spool}
+        """Return the deletions of spool files that make room for the file, or None if none do."""
+        sizes = self._get_reserved_sizes()
         excess = sum((sizes | {order.file.content_id: order.file.size}).values()) - self._mover.spool_capacity
-        unordered_ids = [content_id for content_id in self._spool if content_id not in self._orders]
-        if order.file.content_id not in self._spool and excess > sum(map(sizes.__getitem__, unordered_ids)):
+        evictable_ids = [content_id for content_id in self._list_evictable() if content_id != order.file.content_id]
+        if order.file.content_id not in self._spool and excess > sum(map(sizes.__getitem__, evictable_ids)):
             return None
         commands: list[Command] = []
-        for content_id in unordered_ids:
+        for content_id in evictable_ids:
             if excess > 0:
                 excess -= sizes[content_id]
                 commands.append(self._delete_spool_file(self._ledger[content_id]))
@@ -404,7 +455,8 @@ class DriveScheduler:
     def _find_cause(self, now: float, order: RecallOrder) -> RecallCause | None:
         entry = self._get_recent_entry(now, order)
         # An incomplete spool file is an interrupted read, or one whose last bytes a power loss has dropped.
-        is_interrupted = order.file.content_id in self._spool or order.file.content_id in self._deferral_messages
+        tables = (self._spool, self._deferral_messages, self._interruption_counts)
+        is_interrupted = any(order.file.content_id in table for table in tables)
         if entry and not entry.is_delivered and (entry.failed_read_count or is_interrupted):
             return RecallCause.READ_FAILED
         return order.cause or (RecallCause.COPIES_LOST if entry else None)
@@ -421,6 +473,7 @@ class DriveScheduler:
                 expired_ids.append(content_id)
         for content_id in expired_ids:
             del self._ledger[content_id]
+            self._interruption_counts.pop(content_id, None)
 
     def _delete_spool_file(self, entry: LedgerEntry) -> Command:
         self._ledger[entry.file.content_id] = entry
@@ -432,6 +485,17 @@ class DriveScheduler:
         self._results[order.file.content_id] = RecallResult(
             order.file.file_id, order.destination, error, order.file.tape_position
         )
+
+
+def get_stall_timeout(config: ClusterConfig) -> float:
+    return config.server_lost_timeout + 3 * (config.tape.mount_time + config.tape.seek_time)
+
+
+def _list_least_recently_failed(orders: list[RecallOrder], failed_ids: Iterable[int]) -> list[RecallOrder]:
+    """Keep the slow failures of some files from occupying the drive while it could read others."""
+    ranks = {content_id: rank for rank, content_id in enumerate(failed_ids, start=1)}
+    min_rank = min((ranks.get(order.file.content_id, 0) for order in orders), default=0)
+    return [order for order in orders if ranks.get(order.file.content_id, 0) == min_rank]
 
 
 def _get_cartridge(order: RecallOrder) -> str:

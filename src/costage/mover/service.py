@@ -19,7 +19,7 @@ from costage.model.records import FileInfo, ReplicaLocation
 from costage.mover import messages
 from costage.mover.drive_runner import DriveRunner
 from costage.mover.ledger import Ledger
-from costage.mover.scheduler import DriveScheduler
+from costage.mover.scheduler import DriveScheduler, get_stall_timeout
 from costage.mover.send_rates import SendRates
 from costage.mover.sender import MIN_STREAMED_SIZE, Sender
 from costage.mover.spool import BlockSource, RecallSpool, SpoolDamagedError
@@ -69,15 +69,16 @@ class Mover:
         drive.recall_window = config.recall_window
         self.spool = RecallSpool(Path(mover.data_directory, "spool"), mover.spool_capacity)
         self._ledger = Ledger(Path(mover.data_directory, "ledger.sqlite"))
+        drive.load_state(Path(mover.data_directory))
         entries, spool_sizes = self._ledger.list_entries(), self.spool.list_sizes()
-        # Only a power loss leaves a spool file without its entry.
+        # Only a power loss or a corrupt ledger leaves a spool file without its entry.
         for content_id in spool_sizes.keys() - {entry.file.content_id for entry in entries}:
             self.spool.delete_file(content_id)
         mover = replace(mover, spool_capacity=self.spool.capacity)
         self._scheduler = DriveScheduler(
             config, mover, self._ledger.get_epoch(), entries, spool_sizes, drive.queue_depth, drive.retry_delay
         )
-        stall_timeout = config.server_lost_timeout + 3 * (config.tape.mount_time + config.tape.seek_time)
+        stall_timeout = get_stall_timeout(config)
         self._sender = Sender(pool, self.spool, send_rates)
         self._drive_runner = DriveRunner(
             drive, self.spool, self._ledger, self._sender, stall_timeout, self._complete_read, fetch_blocks
@@ -109,12 +110,16 @@ class Mover:
                 )
                 self._tasks.create_task(_run_periodically(self.spool.trim_spares, SPARE_TRIM_INTERVAL))
                 while True:
-                    self._drive_runner.detect_stall()
+                    self._drive_runner.detect_stall(self._is_suspect_blocking_drive)
                     self._advance_scheduler(self._scheduler.handle_tick)
                     await asyncio.sleep(TICK_INTERVAL)
         finally:
             self._drive_runner.stop_thread()
             await self._sender.aclose()
+
+    def _is_suspect_blocking_drive(self) -> bool:
+        with self._scheduler_lock:
+            return self._scheduler.is_suspect_blocking_drive(self._get_time())
 
     def _get_time(self) -> float:
         """Return the Unix time, without the steps of the system clock since the process started."""

@@ -59,6 +59,8 @@ class MoverReport(ChangeRequest[MoverOrders], frozen=True):
     """If positive, the mover takes further cartridges until it has this many unread orders."""
     deferral_messages: dict[int, str] = msgspec.field(default_factory=dict)
     """By file id, why the tape service did not deliver the file at the latest attempt."""
+    first_sent_at: float = 0.0
+    """The `sent_at` of the process's first report, which identifies the process."""
 
     def list_subjects(self) -> list[str]:
         return [f"mover {self.mover}"]

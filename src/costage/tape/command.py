@@ -3,11 +3,15 @@
 import contextlib
 import math
 import os
+import re
+import select
 import signal
+import string
 import subprocess
 import tempfile
 import time
 from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
 from typing import Annotated
 
 import msgspec
@@ -16,7 +20,8 @@ from costage.model.config import Duration, TapeConfig
 from costage.model.errors import UsageError
 from costage.tape.drive import (
     CHUNK_SIZE,
-    FILE_FAULT_PATTERN,
+    CORRUPT_FILE_PATTERN,
+    MISSING_FILE_PATTERN,
     DriveFailedError,
     FileUnavailableError,
     TapeDrive,
@@ -24,7 +29,8 @@ from costage.tape.drive import (
     TapeReadError,
     parse_options,
 )
-from costage.tape.stage_commands import CommandStageService
+from costage.tape.fault_history import FaultHistory
+from costage.tape.stage_commands import CommandStageService, kill_process_group
 from costage.tape.staging import LibraryOptions, StageQueue
 
 _ERROR_TYPES = {
@@ -37,6 +43,9 @@ _ERROR_TYPES = {
 }
 """By exit status. After any other, the command's standard error decides."""
 _MAX_ERROR_SIZE = 16384
+"""Less output than this may be an error message, and not the start of the file."""
+_LOCAL_PREFIX = re.compile(r"""(?:^|[\s='"]|file://)(/.*|)$""")
+"""Finds the directory in the text before `{path}`, as in `if=/mnt/hsm`, but not in a remote URL."""
 
 
 class CommandOptions(LibraryOptions, frozen=True):
@@ -56,8 +65,10 @@ class CommandDrive(TapeDrive):
         self._service = CommandStageService(options.stage_command, options.timeout)
         self._queue = StageQueue(self._service, options)
         self.queue_depth = options.queue_depth if options.stage_command else 0
-        self._local_roots = [each.partition("{path}")[0] for each in self._command if "{path}" in each]
-        self._seen_roots = set(filter(os.path.isdir, self._local_roots))
+        self._path_prefix = options.path_prefix.rstrip("/")
+        self._remote_roots: set[str] = set()
+        """Directories that did not exist on this host when the command delivered a file below them."""
+        self._history = FaultHistory()
         self._process: subprocess.Popen[bytes] | None = None
         self._failure, self._failed_at = "", -math.inf
         try:
@@ -67,11 +78,16 @@ class CommandDrive(TapeDrive):
             raise UsageError(
                 f"invalid placeholder in tape.options.command ({error}): expected {names}, or {{{{ and }}}} for braces"
             ) from None
+        self._has_offset = any(part[1] == "offset" for each in self._command for part in string.Formatter().parse(each))
 
-    def _format_command(self, file: TapeFile, offset: int) -> list[str]:
+    def load_state(self, directory: Path) -> None:
+        if self.queue_depth:
+            self._queue.load_requests(directory)
+
+    def _format_command(self, file: TapeFile, offset: int, arguments: list[str] | None = None) -> list[str]:
         values = msgspec.structs.asdict(file) | {"offset": offset, "drive": self.name}
         values["path"] = self._translate_path(file.path)
-        return [argument.format_map(values) for argument in self._command]
+        return [argument.format_map(values) for argument in (self._command if arguments is None else arguments)]
 
     def check_health(self) -> None:
         if time.monotonic() < self._failed_at + self.retry_delay:
@@ -79,9 +95,7 @@ class CommandDrive(TapeDrive):
 
     def abort_operation(self) -> None:
         if (process := self._process) is not None and process.returncode is None:
-            # The whole group, because a script's children would keep the pipe open.
-            with contextlib.suppress(ProcessLookupError):
-                os.killpg(process.pid, signal.SIGKILL)
+            kill_process_group(process)
 
     def prefetch_files(self, files: Sequence[TapeFile]) -> set[str]:
         with self._record_failure():
@@ -121,8 +135,10 @@ class CommandDrive(TapeDrive):
             raise
 
     def _run_command(self, file: TapeFile, offset: int, write: Callable[[bytes], None]) -> None:
-        command = self._format_command(file, offset)
-        position = offset if any("{offset}" in argument for argument in self._command) else 0
+        # Only a command that delivers the bytes before a failure shows that it stops at that byte again.
+        overlap = CHUNK_SIZE if self._history.has_failure(file.path) else 0
+        position = start = max(0, offset - overlap) if self._has_offset else 0
+        command = self._format_command(file, start)
         with tempfile.TemporaryFile() as error_output:
             try:
                 process = self._process = subprocess.Popen(
@@ -131,33 +147,67 @@ class CommandDrive(TapeDrive):
             except OSError as error:
                 raise DriveFailedError(f"cannot run the recall command: {error}") from None
             with process:
-                assert process.stdout is not None
                 try:
-                    while chunk := process.stdout.read(CHUNK_SIZE):
+                    while chunk := _read_chunk(process, file.size - position):
                         # A short chunk before the file's end may be the error message of a failed command.
                         if len(chunk) == CHUNK_SIZE or position + len(chunk) == file.size or not process.wait():
                             write(chunk[max(0, offset - position) :])
-                            position += len(chunk)
+                        position += len(chunk)
                 except BaseException:
                     self.abort_operation()
                     raise
             # The status of a shell pipeline is 0 even if its first command could not reach the service.
-            if process.returncode or position in (0, offset):
+            if process.returncode or position == start:
                 error_output.seek(max(0, error_output.seek(0, os.SEEK_END) - _MAX_ERROR_SIZE))
                 text = error_output.read().decode(errors="replace")
-                error_type = _ERROR_TYPES.get(process.returncode) or self._classify_error(file, text)
+                stop_position = position if position - start > _MAX_ERROR_SIZE else None
+                error_type = _ERROR_TYPES.get(process.returncode) or (
+                    TapeReadError if self._is_file_at_fault(file, text, stop_position) else FileUnavailableError
+                )
                 detail = " ".join(text[-300:].split()) or "no message"
                 raise error_type(f"at byte {position}, {command[0]} exited with status {process.returncode}: {detail}")
+        self._history.record_delivery(file.path)
+        self._remote_roots.update(root for root in self._list_local_paths(file) if not _has_entries(root))
 
-    def _classify_error(self, file: TapeFile, text: str) -> type[TapeReadError | FileUnavailableError]:
+    def _is_file_at_fault(self, file: TapeFile, text: str, stop_position: int | None) -> bool:
         path = self._translate_path(file.path)
-        names_file = any(path in line and FILE_FAULT_PATTERN.search(line) for line in text.splitlines())
-        return TapeReadError if names_file and not self._is_archive_unmounted() else FileUnavailableError
+        lines = [line.replace(path, "") for line in text.splitlines() if path in line]
+        if any(map(CORRUPT_FILE_PATTERN.search, lines)):
+            return self._history.confirm_symptom(file.path, "corrupt")
+        if not any(map(MISSING_FILE_PATTERN.search, lines)):
+            return self._history.confirm_stop(file.path, stop_position)
+        for root, local_path in self._list_local_paths(file).items():
+            if _has_entries(os.path.dirname(local_path)):
+                return not os.path.exists(local_path)
+            if root not in self._remote_roots and not _has_entries(root):
+                return False  # The archive is not mounted.
+        return self._history.confirm_symptom(file.path, "missing")
 
-    def _is_archive_unmounted(self) -> bool:
-        """Return whether a local directory that precedes `{path}` in the command is empty or has disappeared."""
-        self._seen_roots.update(filter(os.path.isdir, self._local_roots))
-        try:
-            return not all(map(os.listdir, self._seen_roots))
-        except OSError:
-            return True
+    def _list_local_paths(self, file: TapeFile) -> dict[str, str]:
+        """Return where the command's arguments may name the file on this host, by the archive's root directory."""
+        arguments = [each.partition("{path}")[0] for each in self._command if re.search("(?<!{){path}", each)]
+        matches = filter(None, map(_LOCAL_PREFIX.search, self._format_command(file, 0, arguments)))
+        roots = {match[1] + self._path_prefix: match[1] for match in matches}
+        return {root: prefix + self._translate_path(file.path) for root, prefix in roots.items() if root}
+
+
+def _has_entries(directory: str) -> bool:
+    try:
+        with os.scandir(directory) as entries:
+            return any(entries)
+    except OSError:
+        return False
+
+
+def _read_chunk(process: subprocess.Popen[bytes], remaining_size: int) -> bytes:
+    """Return the next output. After the file's last byte, a daemon that inherited the pipe may keep it open."""
+    assert process.stdout is not None
+    chunk = process.stdout.read(min(CHUNK_SIZE, max(remaining_size, 0)))
+    if len(chunk) >= remaining_size:
+        os.set_blocking(process.stdout.fileno(), False)
+        while True:
+            has_exited = process.poll() is not None
+            if (excess := process.stdout.read(CHUNK_SIZE - len(chunk))) is not None or has_exited:
+                return chunk + (excess or b"")
+            select.select([process.stdout], [], [], 0.1)
+    return chunk

@@ -4,6 +4,7 @@ import pkgutil
 import re
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
+from pathlib import Path
 from typing import TypeVar
 
 import msgspec
@@ -17,10 +18,12 @@ CHUNK_SIZE = 2**20
 """The unit of transfer from a drive."""
 _BUILT_IN_BACKENDS = {"command": "costage.tape.command:CommandDrive", "rest": "costage.tape.rest:RestDrive"}
 
-FILE_FAULT_PATTERN = re.compile(
-    r"no such file|(file|path) (\S+ )?(does not exist|not found)|checksum mismatch|medi(a|um) error", re.IGNORECASE
-)
-"""Matches the error messages with which a tape system says that a file is missing or corrupt."""
+MAX_READ_COUNT = 3
+"""A file fails after this many failed reads."""
+
+MISSING_FILE_PATTERN = re.compile(r"no such file|(file|path) (\S+ )?(does not exist|not found)", re.IGNORECASE)
+CORRUPT_FILE_PATTERN = re.compile(r"checksum mismatch|medi(a|um) error", re.IGNORECASE)
+"""A fault of the service can have the same words, so a backend confirms a match by other evidence."""
 
 
 class TapeFile(msgspec.Struct, frozen=True):
@@ -65,6 +68,9 @@ class TapeDrive(ABC):
     def __init__(self, config: TapeConfig, name: str) -> None:
         self.config = config
         self.name = name
+
+    def load_state(self, directory: Path) -> None:  # noqa: B027
+        """Continue from the state that an earlier process has saved in `directory`. This is the first call."""
 
     def check_health(self) -> None:  # noqa: B027
         """Raise `DriveFailedError` if the drive is out of service."""

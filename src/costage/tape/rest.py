@@ -2,17 +2,20 @@
 
 from collections.abc import Callable, Sequence
 from http import HTTPStatus
+from pathlib import Path
 
 from costage.model.config import TapeConfig
 from costage.tape.drive import (
-    FILE_FAULT_PATTERN,
+    CORRUPT_FILE_PATTERN,
+    MISSING_FILE_PATTERN,
     FileUnavailableError,
     TapeDrive,
     TapeFile,
     TapeReadError,
     parse_options,
 )
-from costage.tape.rest_client import DownloadRefusedError, RestOptions, TapeRestClient
+from costage.tape.fault_history import FaultHistory
+from costage.tape.rest_client import DownloadRefusedError, RestOptions, SizeMismatchError, TapeRestClient
 from costage.tape.staging import StageQueue
 
 MAX_DOWNLOAD_COUNT = 3
@@ -28,6 +31,10 @@ class RestDrive(TapeDrive):
         self._queue = StageQueue(self._client, self._options)
         self._control_path = ""
         """The latest downloaded file. A service that calls it missing too has lost its namespace, not one file."""
+        self._history = FaultHistory()
+
+    def load_state(self, directory: Path) -> None:
+        self._queue.load_requests(directory)
 
     def check_health(self) -> None:
         self._client.check_service()
@@ -42,15 +49,18 @@ class RestDrive(TapeDrive):
         path, entry = self._options.translate_path(file.path), self._queue.get_staged_entry(file)
         if entry.result and (failure := entry.result.failure):
             entry.is_finished = True
-            error_type = TapeReadError if self._is_file_at_fault(path, failure) else FileUnavailableError
+            error_type = TapeReadError if self._is_file_at_fault(file, path, failure) else FileUnavailableError
             raise error_type(f"{self._options.url} could not stage {path}: {failure}")
         try:
-            for chunk in self._client.iterate_chunks(path, offset):
+            for chunk in self._client.iterate_chunks(path, file.size, offset):
                 write(chunk)
         except TapeReadError:
             entry.is_finished = True
             raise
         except FileUnavailableError as error:
+            if isinstance(error, SizeMismatchError) and self._history.confirm_symptom(path, error.size):
+                entry.is_finished = True
+                raise TapeReadError(str(error)) from None
             status = error.status if isinstance(error, DownloadRefusedError) else HTTPStatus.SERVICE_UNAVAILABLE
             entry.download_count += 1
             if status != HTTPStatus.SERVICE_UNAVAILABLE or entry.download_count >= MAX_DOWNLOAD_COUNT:
@@ -60,18 +70,28 @@ class RestDrive(TapeDrive):
             raise
         entry.is_finished = True
         self._control_path = path
+        self._history.record_delivery(path)
 
-    def _is_file_at_fault(self, path: str, failure: str) -> bool:
+    def _is_file_at_fault(self, file: TapeFile, path: str, failure: str) -> bool:
         """Services report their own faults as errors of each file, so a file's error needs confirmation."""
-        if not FILE_FAULT_PATTERN.search(failure):
+        info = self._client.fetch_archive_info(path)
+        if info.locality == "LOST":
+            return True
+        if CORRUPT_FILE_PATTERN.search(failure):
+            return self._history.confirm_symptom(path, "corrupt")
+        if not MISSING_FILE_PATTERN.search(failure):
             return False
+        if not MISSING_FILE_PATTERN.search(info.error or ""):
+            # The namespace has the file. Its tape copy may be missing, or something that the service needs.
+            return path in failure and self._history.confirm_symptom(path, "no copy", needs_delivery=True)
         if "not accessible" in failure:
             # EOS has one message for a missing file and for an expired token. Its door distinguishes them.
             try:
-                next(self._client.iterate_chunks(path, 0), None)
+                next(self._client.iterate_chunks(path, file.size, 0), None)
                 return False
             except DownloadRefusedError as error:
                 if error.status != HTTPStatus.NOT_FOUND:
                     return False
-        has_control = self._control_path not in ("", path)
-        return not (has_control and FILE_FAULT_PATTERN.search(self._client.fetch_lookup_error(self._control_path)))
+        if self._control_path in ("", path):
+            return self._history.confirm_symptom(path, "missing")
+        return not MISSING_FILE_PATTERN.search(self._client.fetch_archive_info(self._control_path).error or "")

@@ -4,10 +4,17 @@ import contextlib
 import os
 import signal
 import subprocess
+import tempfile
 import uuid
 
 from costage.tape.drive import DriveFailedError
 from costage.tape.staging import StagedFile
+
+
+def kill_process_group(process: subprocess.Popen[bytes]) -> None:
+    """The whole group, because a script's children would continue. A command under `sudo` may refuse the signal."""
+    with contextlib.suppress(ProcessLookupError, PermissionError):
+        os.killpg(process.pid, signal.SIGKILL)
 
 
 class CommandStageService:
@@ -32,21 +39,25 @@ class CommandStageService:
         pass
 
     def _run_action(self, action: str, request_id: str, paths: list[str]) -> bytes:
-        name, pipe = f"{self._command[0]} {action}", subprocess.PIPE
-        try:
-            process = subprocess.Popen(
-                [*self._command, action, request_id], stdin=pipe, stdout=pipe, stderr=pipe, process_group=0
-            )
-        except OSError as error:
-            raise DriveFailedError(f"cannot run tape.options.stage_command: {error}") from None
-        with process:
+        name = f"{self._command[0]} {action}"
+        # Files, not pipes: a recall that the command starts in the background inherits them, and outlives it.
+        with tempfile.TemporaryFile() as stdin, tempfile.TemporaryFile() as stdout, tempfile.TemporaryFile() as stderr:
+            stdin.write(os.fsencode("".join(f"{path}\n" for path in paths)))
+            stdin.seek(0)
             try:
-                output, errors = process.communicate(os.fsencode("".join(f"{path}\n" for path in paths)), self._timeout)
+                process = subprocess.Popen(
+                    [*self._command, action, request_id], stdin=stdin, stdout=stdout, stderr=stderr, process_group=0
+                )
+            except OSError as error:
+                raise DriveFailedError(f"cannot run tape.options.stage_command: {error}") from None
+            try:
+                process.wait(self._timeout)
             except subprocess.TimeoutExpired:
-                with contextlib.suppress(ProcessLookupError):
-                    os.killpg(process.pid, signal.SIGKILL)
+                kill_process_group(process)
                 raise DriveFailedError(f"{name} exceeded tape.options.timeout, {self._timeout:g} s") from None
-        if process.returncode:
-            detail = " ".join(errors[-300:].decode(errors="replace").split()) or "no message"
-            raise DriveFailedError(f"{name} exited with status {process.returncode}: {detail}")
-        return output
+            if process.returncode:
+                stderr.seek(max(0, stderr.seek(0, os.SEEK_END) - 300))
+                detail = " ".join(stderr.read(300).decode(errors="replace").split()) or "no message"
+                raise DriveFailedError(f"{name} exited with status {process.returncode}: {detail}")
+            stdout.seek(0)
+            return stdout.read()

@@ -4,6 +4,7 @@ Such a system mounts a cartridge when enough of it is requested, or when a reque
 all of its files at once, and downloads each when it reaches the system's disk buffer.
 """
 
+import contextlib
 import functools
 import itertools
 import logging
@@ -12,11 +13,13 @@ import re
 import time
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field, replace
+from pathlib import Path
 from typing import Annotated, Protocol
 
 import msgspec
 
 from costage.model.config import Duration, Size
+from costage.model.durable import write_file
 from costage.tape.drive import DriveFailedError, FileUnavailableError, TapeFile
 from costage.tape.paths import PathOptions
 
@@ -25,6 +28,7 @@ WITHDRAWAL_DELAY = 600.0
 """A file stays requested for this long after its order went away, because another mover may have received the order."""
 _MAX_RETRY_DELAY = 600.0
 _MAX_FAILED_POLL_COUNT = 10
+_REQUESTS_FILE_NAME = "stage-requests.json"
 
 _logger = logging.getLogger(__name__)
 
@@ -126,6 +130,38 @@ class StageQueue:
         self._submission_faults: dict[str, _Fault] = {}
         """By remote path. The paths of one batch share a fault."""
         self._succeeded_at = 0.0
+        self._requests_path: Path | None = None
+        self._saved_ids: list[str] = []
+
+    def load_requests(self, directory: Path) -> None:
+        """Adopt the requests of the previous process, so that they are cancelled or released.
+
+        The list may be out of date, so each needed file is requested again unless it is online.
+        """
+        self._requests_path, now = directory / _REQUESTS_FILE_NAME, time.monotonic()
+        try:
+            requests = msgspec.json.decode(self._requests_path.read_bytes(), type=dict[str, dict[str, str]])
+        except FileNotFoundError:
+            return
+        except (OSError, msgspec.DecodeError, ValueError) as error:
+            _logger.warning("cannot read %s, so earlier stage requests must expire: %s", self._requests_path, error)
+            return
+        for request_id, paths in requests.items():
+            self._requests.append(request := _Request(request_id, now, now))
+            for remote_path, path in paths.items():
+                if older_entry := self._latest.get(remote_path):
+                    older_entry.is_finished = True
+                entry = RequestedFile(request_id, path, 0, is_stale=True)
+                request.files[remote_path] = self._latest[remote_path] = entry
+
+    def _save_requests(self) -> None:
+        if self._requests_path and (request_ids := [each.request_id for each in self._requests]) != self._saved_ids:
+            requests = {
+                each.request_id: {key: file.path for key, file in each.files.items()} for each in self._requests
+            }
+            with contextlib.suppress(OSError):  # A full disk must not stop the recalls, and the pins expire.
+                write_file(self._requests_path, msgspec.json.encode(requests))
+                self._saved_ids = request_ids
 
     def update_requests(self, files: Sequence[TapeFile], recall_window: float) -> set[str]:
         """Request `files` in order, up to `buffer_size`, and return the paths of those that are online or failed.
@@ -147,6 +183,8 @@ class StageQueue:
             # A mover gets no orders while it is out of service, and only new requests can show a fault to be isolated.
             if files:
                 raise
+        finally:
+            self._save_requests()
         ready_paths = {file.path for path, file in ordered_files.items() if self._is_ready(path)}
         return ready_paths | {
             entry.path for path, entry in self._latest.items() if entry.is_cancelled and self._has_result(path)

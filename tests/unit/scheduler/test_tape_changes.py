@@ -9,7 +9,7 @@ from costage.broker.registrar import build_removal, build_segment
 from costage.broker.tape.clock import LeaderClock, extend_recall_windows
 from costage.model.errors import UnavailableError
 from costage.model.identity import Identity
-from costage.model.records import FileFailure
+from costage.model.records import FileFailure, RecallCause
 from costage.model.segments import ArchiveFile, CatalogSegment
 from costage.model.state import ClusterState
 from costage.model.tasks import list_unfinished_tasks, split_tasks
@@ -195,3 +195,15 @@ def test_import_changes_exactly_the_given_parts_of_a_tape_position(create_model,
         new_file = convert_row({"path": PATH, "size": str(size), "checksum": file.checksum} | fields, DumpOptions())
         commit_segment(model, build_segment(get_catalog(model), list(SortedFiles([(1, new_file)])))[0])
     assert get_catalog(model).get_file(PATH).tape_position == expected
+
+
+def test_lost_reply_to_the_first_report_of_a_mover_gives_its_orders_no_cause(create_model):
+    model = create_model({"a": 4}, tape=Tape(drives=1))
+    model.unreachable.add("mover-0")
+    model.advance(2)
+    model.call(StageFiles((3,), "east"), ADMIN)
+    for first_sent_at, cause in ((1.0, None), (1.0, None), (2.0, RecallCause.COPIES_LOST)):
+        assert [order.cause for order in send_report(model, has_new_ledger=True, first_sent_at=first_sent_at)] == [
+            cause
+        ]
+        model.step()

@@ -32,6 +32,8 @@ class RecallDispatcher:
         self._recalls = context.state.recalls
         self._report_times: dict[str, float] = {}
         """By mover, `sent_at` of its latest report."""
+        self._process_ids: dict[str, float] = {}
+        """By mover, `first_sent_at` of the latest process that has reported a new ledger."""
         self._sealed_ids = list(self._recalls)
         """Files under recall that may have a sealed replica."""
         self._orders: dict[int, RecallOrder] = {}
@@ -65,11 +67,14 @@ class RecallDispatcher:
         # The shell repeats a long poll's report, by when its returned orders may have been assigned anew.
         is_repeated = report.sent_at == self._report_times.get(report.mover)
         # A report that looks overtaken counts too: the mover's clock may have moved back at its restart.
-        if report.has_new_ledger and not is_repeated:
+        # After a lost reply the same process reports a new ledger again, but it has lost none of the orders since.
+        is_known_process = report.first_sent_at and report.first_sent_at == self._process_ids.get(report.mover)
+        if report.has_new_ledger and not (is_repeated or is_known_process):
+            self._process_ids[report.mover] = report.first_sent_at
             self._record_spool_loss(report.mover)
         if report.sent_at >= self._report_times.setdefault(report.mover, 0):
             if not is_repeated:
-                self._take_back_orders(report)
+                self._take_back_orders(now, report)
             self._report_times[report.mover] = report.sent_at
             if report.drive_error:
                 tape.mounted_cartridges.pop(report.mover, None)
@@ -110,12 +115,16 @@ class RecallDispatcher:
         position = namespace.get_files([result.file_id])[result.file_id].tape_position
         return position if result.tape_position in (None, position) else None
 
-    def _take_back_orders(self, report: MoverReport) -> None:
+    def _take_back_orders(self, now: float, report: MoverReport) -> None:
         spooled_ids = set(report.spooled_file_ids)
         for file_id in report.returned_file_ids:
             if (recall := self._recalls.get(file_id)) and recall.mover == report.mover:
                 count = report.failed_read_counts.get(file_id, recall.failed_read_count)
                 cause = RecallCause.READ_FAILED if count or file_id in spooled_ids else recall.cause
+                if cause and file_id in self._stager.withdrawn_ids:
+                    # The recall can now be removed, and the file's next one inherits the cause.
+                    self._context.apply(FailedRecall(file_id, now, cause))
+                    cause = None
                 self._context.apply(replace(recall, mover=None, cause=cause, failed_read_count=count))
 
     def _record_spool_loss(self, mover: str) -> None:
@@ -187,10 +196,13 @@ class RecallDispatcher:
     def _assign_queue(self, mover: str, queue: CartridgeQueue) -> None:
         recovered_at = self._context.state.recovered_at
         for file_id in list(queue.files):
-            if (recall := self._recalls[file_id]).mover is None and file_id not in self._stager.withdrawn_ids:
+            recall = self._recalls[file_id]
+            if recall.mover is None and (recall.cause or file_id not in self._stager.withdrawn_ids):
                 # The state may lack an earlier recall, of which the recovery has then found no replica.
                 may_repeat = recall.requested_at < recovered_at + self._context.config.recall_window
-                cause = recall.cause or (RecallCause.COPIES_LOST if recovered_at and may_repeat else None)
+                failed_recall = self._context.state.failed_recalls.get(file_id)
+                cause = recall.cause or (failed_recall.cause if failed_recall else None)
+                cause = cause or (RecallCause.COPIES_LOST if recovered_at and may_repeat else None)
                 self._context.apply(replace(recall, mover=mover, cause=cause))
 
     def _build_order(self, recall: Recall, file: FileInfo) -> RecallOrder:
