@@ -170,7 +170,7 @@ def test_every_method_needs_a_token_that_covers_the_path(run_requests):
 
 
 def test_tape_rest_api(testbed, run_requests):
-    paths = [f"/data/tape/{name}" for name in ("staged", "cancelled", "corrupt", "missing")]
+    paths = [f"/data/tape/{name}" for name in ("staged", "cancelled", "corrupt", "missing", "removed", "../invalid")]
 
     def post_paths(send, endpoint, selected_paths):
         return send("POST", f"/api/v1/{endpoint}", json.dumps({"paths": selected_paths}))
@@ -180,7 +180,7 @@ def test_tape_rest_api(testbed, run_requests):
         return reply if "completedAt" in reply else None
 
     def start_request(send):
-        for body in ("", "[]", '{"files": []}', '{"files": [{"path": "relative"}]}', "[" * 10**5):
+        for body in ("", "[]", '{"files": []}', '{"files": [{"path": 7}]}', "[" * 10**5):
             assert send("POST", "/api/v1/stage", body).status == 400
         files = [{"path": "/" + path, "diskLifetime": "PT1H"} for path in paths]
         status, headers, body = send("POST", "/api/v1/stage", json.dumps({"files": files}))
@@ -193,22 +193,23 @@ def test_tape_rest_api(testbed, run_requests):
     def finish_request(send):
         files = wait_until(lambda: poll_request(send), timeout=90)["files"]
         localities = [item.get("locality") for item in json.loads(post_paths(send, "archiveinfo", paths).body)]
-        assert localities[::2] + localities[3:] == ["DISK_AND_TAPE", "TAPE", None]
+        assert localities[:3:2] + localities[3:] == ["DISK_AND_TAPE", "TAPE", None, None, None]
         partial_reply = post_paths(send, "archiveinfo", paths[:1] * 10_000 + paths)
         assert [item["path"] for item in json.loads(partial_reply.body)] == paths[:1]
         assert post_paths(send, f"release/{request_id}", paths[:1]).status == 200
         assert [send(method, f"/api/v1/stage/{request_id}").status for method in ("DELETE", "GET")] == [200, 404]
         return [(file["state"], file["path"] in file.get("error", "")) for file in files]
 
-    testbed.archive_files(ArchiveFile(path, 1000) for path in paths[:3])
+    testbed.archive_files(ArchiveFile(path, 1000) for path in [*paths[:3], paths[4]])
     testbed.faults.corrupt_tape(paths[2])
     with pause_processes(testbed, testbed.config.movers):
         request_id = run_requests(start_request)
+        testbed.run_command("east", ["costage", "admin", "catalog", "remove", paths[4]], user="admin", check=True)
     testbed.faults.kill_process("gateway-east")
     testbed.faults.restart_process("gateway-east")
     testbed.wait_until_ready()
     assert run_requests(lambda send: send("DELETE", f"/api/v1/stage/{request_id}").status, user="other") == 404
-    expected = [("COMPLETED", False), ("CANCELLED", False), ("FAILED", True), ("FAILED", True)]
+    expected = [("COMPLETED", False), ("CANCELLED", False), *[("FAILED", True)] * 4]
     assert run_requests(finish_request) == expected
 
 

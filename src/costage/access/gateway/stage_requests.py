@@ -21,11 +21,14 @@ from costage.model.errors import (
 )
 from costage.model.identity import Identity
 from costage.model.jobs import JobState
+from costage.model.paths import normalize_path
 from costage.protocol.user_api import Entry, StatPath
 
 RETENTION_TIME = 7 * 86400.0
 """How long a request is kept after its last poll."""
 JOB_LABEL = "tape-rest-api"
+_TRANSIENT_REASON_CODES = ("input_removed", "start_deadline")
+"""After such a failure, a new job can stage the files that still exist."""
 
 
 def fetch_locality(client: Client, path: str) -> Entry:
@@ -51,6 +54,8 @@ class StageRequest(msgspec.Struct):
     files: list[StageRequestFile]
     job_id: int | None = None
     version: Literal[1] = 1
+    job_paths: list[str] | None = None
+    """The files of the job, if the pending files do not fit in one. The others get the next job."""
 
     def list_pending_files(self) -> list[StageRequestFile]:
         return [file for file in self.files if file.finished_at is None]
@@ -64,15 +69,43 @@ class StageRequest(msgspec.Struct):
 
     def replace_job(self, client: Client) -> None:
         """Stage the pending files with a new job. It starts before the old one ends, so their recalls continue."""
-        old_job_id, self.job_id = self.job_id, None
-        if files := self.list_pending_files():
-            try:
-                self.job_id = client.stage([file.path for file in files], label=JOB_LABEL).id
-            except JobRefusedError as error:
-                for file in files:
-                    file.finish_staging("FAILED", str(error))
+        old_job_id, self.job_id, self.job_paths = self.job_id, None, None
+        if self._submit_job(client, self.list_pending_files()):
+            self._fail_refused_files(client)
+            self._submit_largest_prefix(client)
         if old_job_id is not None:
             client.get_job(old_job_id).cancel()
+
+    def _submit_job(self, client: Client, files: list[StageRequestFile], dry_run: bool = False) -> str:
+        """Return the reason for a refusal, or an empty string."""
+        try:
+            job = client.stage([file.path for file in files], label=JOB_LABEL, dry_run=dry_run) if files else None
+        except (JobRefusedError, PathNotFoundError) as error:
+            return str(error)
+        if job and not dry_run:
+            self.job_id = job.id
+        return ""
+
+    def _fail_refused_files(self, client: Client) -> None:
+        """Fail the files that have been removed, and those that are too large by themselves."""
+        sizes = {}
+        for file in self.list_pending_files():
+            try:
+                sizes[file.path] = client.stat(file.path).size
+            except PathNotFoundError as error:
+                file.finish_staging("FAILED", str(error))
+        for file in sorted(self.list_pending_files(), key=lambda file: -sizes[file.path]):
+            if not (refusal := self._submit_job(client, [file], dry_run=True)):
+                return
+            file.finish_staging("FAILED", refusal)
+
+    def _submit_largest_prefix(self, client: Client) -> None:
+        files = self.list_pending_files()
+        while refusal := self._submit_job(client, files):
+            if len(files) == 1:
+                files[0].finish_staging("FAILED", refusal)
+            files = files[: len(files) // 2] or self.list_pending_files()
+        self.job_paths = [file.path for file in files]
 
     def cancel_files(self, client: Client, files: list[StageRequestFile]) -> None:
         if files := [file for file in files if file.finished_at is None]:
@@ -84,19 +117,32 @@ class StageRequest(msgspec.Struct):
         if self.job_id is None or not self.list_pending_files():
             return
         status = client.get_job(self.job_id).last_status
+        job_paths = set(self.job_paths or (file.path for file in self.files))
         for file in self.list_pending_files():
-            if status.state is JobState.COMPLETED or fetch_locality(client, file.path).sites:
+            try:
+                is_staged = file.path in job_paths and status.state is JobState.COMPLETED
+                is_staged = is_staged or bool(fetch_locality(client, file.path).sites)
+            except PathNotFoundError as error:
+                file.finish_staging("FAILED", str(error))
+                continue
+            if is_staged:
                 file.finish_staging("COMPLETED")
             elif status.state is JobState.CANCELLED:
                 file.finish_staging("CANCELLED")
             else:
-                file.state = "SUBMITTED" if status.state is JobState.QUEUED else "STARTED"
-        if status.state.is_final and (files := self.list_pending_files()):
-            # One corrupt file fails the whole job. Its reason names that file, and the others are staged again.
-            pattern = r"(?:^|\s){}(?:$|[\s:,;])"
-            named_files = [file for file in files if re.search(pattern.format(re.escape(file.path)), status.reason)]
-            for file in named_files or files:
-                file.finish_staging("FAILED", status.reason)
+                file.state = (
+                    "STARTED" if file.path in job_paths and status.state is not JobState.QUEUED else "SUBMITTED"
+                )
+        if status.state.is_final and self.list_pending_files():
+            if status.state is JobState.FAILED and status.reason_code not in _TRANSIENT_REASON_CODES:
+                # One corrupt file fails the whole job. Its reason names that file, and the others are staged again.
+                pattern = r"(?:^|\s){}(?:$|[\s:,;])"
+                paths = [path for path in job_paths if path in status.reason]
+                paths = [path for path in paths if re.search(pattern.format(re.escape(path)), status.reason)]
+                failed_paths = {max(paths, key=len)} if paths else job_paths
+                for file in self.list_pending_files():
+                    if file.path in failed_paths:
+                        file.finish_staging("FAILED", status.reason)
             self.replace_job(client)
 
 
@@ -104,12 +150,12 @@ def start_request(client: Client, identity: Identity, paths: list[str]) -> Stage
     files = [StageRequestFile(path, "SUBMITTED") for path in paths]
     for file in files:
         try:
-            identity.require_stage(file.path)
+            identity.require_stage(normalize_path(file.path))
             if (entry := client.stat(file.path)).is_directory:
                 file.finish_staging("FAILED", f"{file.path}: is a directory")
             elif not entry.is_on_tape:
                 file.finish_staging("COMPLETED")
-        except (AccessDeniedError, PathNotFoundError) as error:
+        except (AccessDeniedError, PathNotFoundError, UsageError) as error:
             file.finish_staging("FAILED", str(error))
     request = StageRequest(secrets.token_hex(16), identity.user, int(time.time()), files)
     request.replace_job(client)

@@ -1,6 +1,7 @@
 """Version 1 of the WLCG Tape REST API."""
 
 import asyncio
+import contextlib
 from collections.abc import Callable, Iterable
 from typing import Annotated, Any, TypeVar
 
@@ -46,7 +47,13 @@ async def _read_body(request: web.Request, body_type: type[_BodyT]) -> _BodyT:
 
 
 def _normalize_paths(paths: Iterable[str]) -> list[str]:
-    return list(dict.fromkeys(map(normalize_path, paths)))
+    """An invalid path keeps its spelling, so that it can fail alone."""
+    normalized_paths: dict[str, None] = {}
+    for path in paths:
+        with contextlib.suppress(UsageError):
+            path = normalize_path(path)
+        normalized_paths[path] = None
+    return list(normalized_paths)
 
 
 async def _read_paths(request: web.Request) -> list[str]:
@@ -59,8 +66,8 @@ def _build_response(value: object, **options: Any) -> web.Response:
 
 def _describe_locality(client: Client, path: str) -> dict[str, str]:
     try:
-        entry = fetch_locality(client, path)
-    except (AccessDeniedError, PathNotFoundError) as error:
+        entry = fetch_locality(client, normalize_path(path))
+    except (AccessDeniedError, PathNotFoundError, UsageError) as error:
         return {"path": path, "error": str(error)}
     if entry.is_directory:
         return {"path": path, "error": f"{path}: is a directory"}
