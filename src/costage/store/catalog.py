@@ -220,6 +220,10 @@ class Catalog:
         query = "SELECT file_id FROM removed_files WHERE rowid > ? ORDER BY rowid LIMIT ?"
         return [file_id for (file_id,) in self._run_query(query, start_index, limit)]
 
+    def find_removed_paths(self, file_ids: Iterable[int]) -> dict[int, str]:
+        query = f"SELECT file_id, path FROM removed_files WHERE file_id {_IN_LIST}"
+        return dict(self._run_query(query, _encode_list(file_ids)))
+
     def find_replacement_ids(self, file_ids: Iterable[int]) -> dict[int, int]:
         """Return, for those of `file_ids` that were removed, the id of the file that now has the same path."""
         tables = "removed_files AS old JOIN files AS new USING (path)"

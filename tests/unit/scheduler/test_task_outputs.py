@@ -3,6 +3,7 @@
 import itertools
 
 import pytest
+from msgspec.structs import replace
 
 from costage.model.errors import (
     AuthenticationError,
@@ -191,3 +192,22 @@ def test_status_records_the_attempt_that_counts_for_each_task(model):
 def test_report_of_another_retry_with_the_same_attempt_number_is_ignored(model):
     Attempt(model).retry_tasks(0, 1).report_state(JobState.COMPLETED, retry_id="before a restore")
     assert model.get_job(1).state == "running"
+
+
+def append_as_tasks(attempt, name, *task_indexes):
+    for index in task_indexes:
+        base = attempt.model.state.outputs.get(f"{ROOT}/{name}")
+        attempt.save_file(name, overwrite=True, task_index=index, expected_content_id=base and base.content_id)
+
+
+@pytest.mark.parametrize(("name", "expected_count"), [("1/rows-{index}", 1), ("1/rows", 0)])
+def test_retry_after_a_restore_reruns_the_tasks_that_have_shared_a_file_since(model, name, expected_count):
+    attempt = Attempt(model)
+    append_as_tasks(attempt, name.format(index=0), 0)
+    attempt.call(FinishTask(0, ()))
+    saved_status = model.state.job_statuses[1]
+    append_as_tasks(attempt, name.format(index=1), 1)
+    model.sites["east"].runs.clear()
+    attempt.report_state(JobState.FAILED, failed_worker_indexes=(1,))
+    model.core.context.apply(replace(saved_status, state=JobState.FAILED, reason_code="restored", ended_at=model.now))
+    assert model.call(RetryJob("1"), USER).completed_task_count == expected_count

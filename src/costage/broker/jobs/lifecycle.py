@@ -1,5 +1,6 @@
 """Job state transitions. Nothing else changes the state of a job after its submission."""
 
+import itertools
 from collections.abc import Callable, Iterable
 
 from msgspec.structs import replace
@@ -26,13 +27,22 @@ from costage.model.jobs import (
     RevokePolicy,
     find_stop_notice,
 )
+from costage.model.paths import get_job_output_directory
 from costage.model.state import Change
-from costage.model.tasks import assign_reruns, count_tasks, list_unfinished_tasks, reopen_coupled_tasks
+from costage.model.tasks import (
+    assign_reruns,
+    count_tasks,
+    encode_task_set,
+    list_unfinished_tasks,
+    reopen_coupled_tasks,
+)
 from costage.protocol.service_api import JobReport
+from costage.store.namespace import MAX_SCANNED_ENTRY_COUNT
 
 MAX_ATTEMPT_COUNT = 10
 """A revoked job is not requeued after this many attempts."""
 MAX_NOTICE_COUNT = 32
+_MAX_NAMED_FILE_COUNT = 10
 _NO_REASON = Reason("", "")
 
 
@@ -112,7 +122,7 @@ class JobLifecycle:
     def requeue_job(self, job_id: int, reason: Reason, **fields: object) -> None:
         """Begin the next attempt, which runs only the unfinished tasks."""
         job, status = self._context.state.jobs[job_id], self._statuses[job_id]
-        if (reopened := reopen_coupled_tasks(job, status)) is not status:
+        if (reopened := reopen_coupled_tasks(job, self._couple_restored_tasks(job, status))) is not status:
             self._context.apply(status := reopened)
         indexes = tuple(list_unfinished_tasks(job, status))
         fields |= {
@@ -122,6 +132,15 @@ class JobLifecycle:
         }
         fields |= {"site": None, "started_at": None, "ended_at": None, "is_launched": False}
         self._set_state(job_id, JobState.QUEUED, reason, failed_worker_indexes=(), **fields)
+
+    def _couple_restored_tasks(self, job: Job, status: JobStatus) -> JobStatus:
+        """A restore loses the record of which tasks have shared a file since the backup, so all of them may have."""
+        if status.reason_code != "restored":
+            return status
+        outputs = self._context.namespace.iterate_outputs(get_job_output_directory(job.user, job.job_id))
+        if not any(output.has_several_writers for output in itertools.islice(outputs, MAX_SCANNED_ENTRY_COUNT)):
+            return status
+        return replace(status, coupled_tasks=encode_task_set(set(range(count_tasks(job))) - set(job.excluded_tasks)))
 
     def get_revocation(self, job_id: int) -> Notice | None:
         notices = reversed(self._statuses[job_id].notices)
@@ -225,11 +244,16 @@ class JobLifecycle:
         """Return why the job's input can never be staged."""
         if missing_count := len(job_input.job.file_ids) - len(job_input.file_ids):
             return Reason("input_removed", f"{missing_count} of its input files were removed or overwritten")
-        for file_id, failure in self._context.state.file_failures.items():
-            if (
-                file_id in job_input.file_ids
-                and not self._index.sealed[file_id]
-                and file_id in job_input.file_ids[self.table.find_needed_files(job_input)]
-            ):
-                return Reason("recall_failed", f"{failure.message}; `costage retry --exclude` runs the job without it")
-        return None
+        failures = (
+            failure.message
+            for file_id, failure in self._context.state.file_failures.items()
+            if file_id in job_input.file_ids
+            and not self._index.sealed[file_id]
+            and file_id in job_input.file_ids[self.table.find_needed_files(job_input)]
+        )
+        if not (messages := list(itertools.islice(failures, _MAX_NAMED_FILE_COUNT + 1))):
+            return None
+        text = "; ".join(messages[:_MAX_NAMED_FILE_COUNT])
+        text += "; further files have failed" * (len(messages) > _MAX_NAMED_FILE_COUNT)
+        pronoun = "it" if len(messages) == 1 else "them"
+        return Reason("recall_failed", f"{text}; `costage retry --exclude` runs the job without {pronoun}")

@@ -1,12 +1,16 @@
 """What a retry may change about a job: its resources, and the files of its unfinished tasks."""
 
+import contextlib
+
 from msgspec.structs import asdict, replace
 
 from costage.broker.context import BrokerContext
 from costage.broker.jobs.specs import count_worker_slots, validate_spec
+from costage.broker.tape.catalog_changes import get_file_sizes
 from costage.model.errors import ConflictError, PathNotFoundError, UsageError
 from costage.model.identity import Identity
 from costage.model.jobs import ANY_SITE, ExcludedFile, Job, JobKind, JobStatus
+from costage.model.patterns import may_select_path
 from costage.model.tasks import (
     count_tasks,
     encode_task_set,
@@ -43,13 +47,34 @@ def change_resources(context: BrokerContext, job: Job, resources: ResourceChange
     )
 
 
+def _resolve_exclusion(namespace: Namespace, identity: Identity, job: Job, dataset: tuple[str, ...]) -> dict[int, str]:
+    """Return the paths that `dataset` selects, by file id, also those of the job's files that left the catalog."""
+    removed_paths = namespace.catalog.find_removed_paths(
+        [*job.file_ids, *(file.file_id for file in job.excluded_files)]
+    )
+    paths: dict[int, str] = {}
+    for pattern in dataset:
+        matches = {file_id: path for file_id, path in removed_paths.items() if may_select_path(pattern, path)}
+        paths |= matches
+        with contextlib.suppress(PathNotFoundError) if matches else contextlib.nullcontext():
+            files = namespace.resolve_dataset([pattern], identity, allow_incomplete=True)
+            paths |= {file.file_id: file.path for file in files}
+    return paths
+
+
 def exclude_files(
     namespace: Namespace, identity: Identity, job: Job, status: JobStatus, dataset: tuple[str, ...]
 ) -> tuple[Job, JobStatus]:
     """Remove the files of `dataset` from the job. Every other file stays in its task."""
-    if len(sizes := namespace.get_columns(job.file_ids).rows["size"].tolist()) < len(job.file_ids):
-        raise ConflictError(f"{len(job.file_ids) - len(sizes)} input files of job {job.job_id} were removed")
-    paths = {file.file_id: file.path for file in namespace.resolve_dataset(dataset, identity, allow_incomplete=True)}
+    paths, size_table = _resolve_exclusion(namespace, identity, job, dataset), get_file_sizes(namespace, job.file_ids)
+    removed_ids = set(job.file_ids) - size_table.keys()
+    if remaining_count := len(removed_ids - paths.keys()):
+        raise ConflictError(f"{remaining_count} input files of job {job.job_id} were removed, and are not excluded")
+    removed_size = (job.total_size - sum(size_table.values())) // max(len(removed_ids), 1)
+    sizes = [size_table.get(file_id, removed_size) for file_id in job.file_ids]
+    if len(removed_ids) > 1 and not job.spec.files_per_task:
+        # The shares depend on the sizes, of which only the sum is known.
+        status = replace(status, finished_tasks=b"", worker_indexes=None, failed_worker_indexes=())
     indexes = {index for index, file_id in enumerate(job.file_ids) if file_id in paths}
     if not indexes and not any(file.file_id in paths for file in job.excluded_files):
         raise PathNotFoundError(f"--exclude {dataset[0]} matches no input file of job {job.job_id}")
@@ -67,7 +92,7 @@ def exclude_files(
     job = replace(
         job,
         file_ids=tuple(file_id for file_id in job.file_ids if file_id not in paths),
-        total_size=job.total_size - sum(file.size for file in excluded),
+        total_size=sum(sizes) - sum(file.size for file in excluded),
         secondary_count=job.secondary_count - sum(index >= job.primary_count for index in indexes),
         excluded_files=(*job.excluded_files, *excluded),
     )

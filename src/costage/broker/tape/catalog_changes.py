@@ -73,13 +73,20 @@ class CatalogChanges:
             self._handled_segments = catalog.segments
 
 
+def get_file_sizes(namespace: Namespace, file_ids: tuple[int, ...]) -> dict[int, int]:
+    """Return the sizes of the files that still exist, by id."""
+    rows = namespace.get_columns(file_ids).rows
+    return dict(zip(rows["file_id"].tolist(), rows["size"].tolist(), strict=True))
+
+
 def update_replaced_inputs(namespace: Namespace, job: Job, status: JobStatus) -> tuple[Job, JobStatus]:
     """Give a retried job the present version of each archive file. If one differs, all tasks must run again."""
     namespace.require_segments(SegmentKind.FILES)
     if not (new_ids := namespace.catalog.find_replacement_ids(job.file_ids)):
         return job, status
     file_ids = tuple(new_ids.get(file_id, file_id) for file_id in job.file_ids)
-    sizes = namespace.get_columns(file_ids).rows["size"].tolist()
+    size_table = get_file_sizes(namespace, file_ids)
+    sizes = [size_table.get(file_id, 0) for file_id in file_ids]
     job = update_excluded_tasks(replace(job, file_ids=file_ids, total_size=sum(sizes)), sizes)
     return job, replace(
         status, finished_tasks=encode_task_set(job.excluded_tasks), worker_indexes=None, failed_worker_indexes=()

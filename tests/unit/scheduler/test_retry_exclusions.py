@@ -1,0 +1,38 @@
+"""Files that a job cannot read: its reason, and their exclusion in a retry."""
+
+import pytest
+
+from costage.model.errors import ConflictError
+from costage.model.identity import Identity
+from costage.model.records import FileFailure
+from costage.model.segments import Segment
+from costage.model.tasks import list_unfinished_tasks, split_tasks
+from costage.protocol.job_api import CancelJob, RetryJob
+from tests.unit.scheduler.test_tape_changes import commit_segment
+
+
+@pytest.mark.parametrize("files_per_task", [None, 1])
+@pytest.mark.parametrize("removed_ids", [(2,), (2, 3)])
+def test_files_that_left_the_catalog_can_be_excluded(create_model, files_per_task, removed_ids):
+    model, user = create_model({"a": 4}), Identity("demo")
+    job_id = model.submit("/data/a", worker_count=2, files_per_task=files_per_task)
+    model.call(CancelJob(str(job_id)), user)
+    commit_segment(model, Segment(removed_file_ids=removed_ids))
+    with pytest.raises(ConflictError, match="are not excluded"):
+        model.call(RetryJob(str(job_id), exclude=("/data/a/0000",)), user)
+    view = model.call(RetryJob(str(job_id), exclude=(f"/data/a/000[2-{max(removed_ids)}]",)), user)
+    assert (view.state, view.excluded_file_count) == ("queued", len(removed_ids))
+    job = model.state.jobs[job_id]
+    sizes = model.core.context.namespace.get_columns(job.file_ids).rows["size"].tolist()
+    tasks, task_indexes = split_tasks(job, sizes), list_unfinished_tasks(job, model.state.job_statuses[job_id])
+    file_ids = {job.file_ids[index] for task_index in task_indexes for index in tasks[task_index]}
+    assert (file_ids, job.total_size) == (set(range(4)).difference(removed_ids), sum(sizes))
+
+
+def test_reason_names_all_files_that_cannot_be_recalled(create_model):
+    model = create_model({"a": 4})
+    job_id = model.submit("/data/a", files_per_task=1)
+    for file_id, file in model.core.context.namespace.get_files([1, 3]).items():
+        model.core.context.apply(FileFailure(file_id, f"{file.path} is corrupt", model.now))
+    reason = model.wait_for_state(job_id, "failed").reason
+    assert "/data/a/0001" in reason and "/data/a/0003" in reason
