@@ -60,6 +60,8 @@ class MirroredDatabase:
         self._schema = schema
         self._handle_corruption = handle_corruption
         self._connections: dict[tuple[int, Path | None], sqlite3.Connection] = {}
+        self._inodes: dict[Path, int] = {}
+        """Of the files that the connections have open."""
         self._commit_lock = threading.Lock()
         self._has_partial_commit = False
         self._user_count = 0
@@ -105,6 +107,7 @@ class MirroredDatabase:
                 self._connections.popitem()[1].close()
             for path in filter(None, self._paths):
                 remove_database(path)
+            self._inodes.clear()
             self.is_corrupt = self._has_partial_commit = False
 
     @contextlib.contextmanager
@@ -123,9 +126,14 @@ class MirroredDatabase:
     def _run_on_copies(self, operation: Callable[[sqlite3.Connection], Any]) -> list[Any]:
         results, errors = [], []
         for path in self._paths:
+            # A new connection to a removed file would create another, which the open connections never see.
+            if path and (threading.get_ident(), path) not in self._connections and self._is_replaced(path):
+                self._report_corruption(f"{path.name} was removed or replaced while it was open")
             try:
                 if (key := (threading.get_ident(), path)) not in self._connections:
                     self._connections[key] = open_database(path, self._schema)
+                    if path:
+                        self._inodes.setdefault(path, path.stat().st_ino)
                 results.append(operation(self._connections[key]))
             except Exception as error:  # A damaged value can have any type, and so cause any error in `operation`.
                 if is_resource_error(error):
@@ -137,6 +145,12 @@ class MirroredDatabase:
         if results or any(type(error) is sqlite3.DatabaseError for error in errors):
             self._report_corruption(str(errors[0]))
         raise errors[0]
+
+    def _is_replaced(self, path: Path) -> bool:
+        try:
+            return path in self._inodes and path.stat().st_ino != self._inodes[path]
+        except FileNotFoundError:
+            return True
 
     def _report_corruption(self, cause: str) -> NoReturn:
         _logger.error("%s", message := f"{self._paths[0]} is corrupt, and will be rebuilt: {cause}")
