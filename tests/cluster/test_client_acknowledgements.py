@@ -1,7 +1,12 @@
 """A client call that returns has done all of its work, once."""
 
+import os
+import pickle
+import resource
+import subprocess
 from unittest.mock import patch
 
+import fsspec
 import pytest
 
 import costage
@@ -76,3 +81,69 @@ def test_repeated_close_of_an_append_saves_each_byte_once(testbed, path):
         return read_output(path)
 
     assert testbed.run_function("east", close_repeatedly) == b"1ab2c"
+
+
+def test_compressed_output_is_saved_only_by_its_close(testbed, path):
+    def write_outputs():
+        filesystem = fsspec.filesystem("costage")
+        for name in ("gzip", "bz2", "xz", "zip"):
+            with filesystem.open(path, "wt", compression=name) as file:
+                file.write(name)
+            with pytest.raises(KeyError), filesystem.open(path, "wt", compression=name):
+                raise KeyError
+            with pytest.warns(RuntimeWarning):
+                filesystem.open(path, "wt", compression=name).write("unclosed")
+            assert filesystem.open(path, "rt", compression=name).read() == name
+
+    testbed.run_function("east", write_outputs)
+
+
+def test_close_raises_after_a_failed_write(testbed, path):
+    def write_output():
+        file = costage.open(path, "wb")
+        resource.setrlimit(resource.RLIMIT_FSIZE, (2**25, 2**25))
+        for operation in (lambda: file.write(bytes(2**26)), file.close, file.close):
+            with pytest.raises(OSError):
+                operation()
+
+    testbed.run_function("east", write_output)
+
+
+def test_commands_transfer_every_byte_through_non_blocking_pipes(testbed, path):
+    def copy_output():
+        save_output(path, content := os.urandom(5_000_000))
+        read_end, write_end = os.pipe2(os.O_NONBLOCK)
+        cat = subprocess.Popen(["costage", "cat", path], stdout=write_end, env=os.environ | {"PYTHONUNBUFFERED": "1"})
+        os.close(write_end)
+        subprocess.run(["costage", "put", "-", f"{path}.copy"], stdin=read_end, check=True)
+        return cat.wait(60), read_output(f"{path}.copy") == content
+
+    assert testbed.run_function("east", copy_output) == (0, True)
+
+
+def test_glob_is_refused_by_a_failed_job_without_a_match(testbed, path, tmp_path):
+    def expand_globs():
+        client, filesystem = costage.Client(), fsspec.filesystem("costage")
+        save_output(f"{path}/0/count", b"1")
+        command = ["sh", "-c", "echo | costage put - $COSTAGE_OUTPUT_DIRECTORY/log; exit 1"]
+        assert client.submit(path, command, directory=tmp_path).wait(90).state == "failed"
+        for expand in (filesystem.glob, client.stage):
+            with pytest.raises(costage.ConflictError):
+                expand("/outputs/demo/*/*/count")
+        assert filesystem.glob("/outputs/demo/[!0-9]*/*/count") == [f"{path}/0/count"]
+
+    testbed.run_function("east", expand_globs)
+
+
+def test_fsspec_checks_versions_after_pickling_and_refuses_pipe_in_a_transaction(testbed, path):
+    def use_filesystem():
+        filesystem = fsspec.filesystem("costage")
+        save_output(path, b"old")
+        filesystem.cat_file(path, 0, 1)
+        save_output(path, b"new")
+        with pytest.raises(costage.ConflictError):
+            pickle.loads(pickle.dumps(filesystem)).cat_file(path, 1, 2)
+        with pytest.raises(costage.UsageError), filesystem.transaction:
+            filesystem.pipe(path, b"")
+
+    testbed.run_function("east", use_filesystem)

@@ -391,7 +391,11 @@ def test_glob_on_the_mount_fails_instead_of_skipping_an_unfinished_job(testbed, 
             [Path(path).read_bytes() for path in glob.glob(pattern)]
         root = f"{mount}/outputs/demo/{jobs[1].id}"
         assert Path(root, "0/part-0.txt").read_text() == "0\n"
-        subprocess.run(f"rm -r {root}/*", shell=True, check=True)
+        # These globs match only the invented names.
+        for command in (f"rm {root}/*.*/part-0.txt", f"rm -r {root}/*.*", f"mv {root}/*.* {root}-moved"):
+            assert subprocess.run(command, shell=True, capture_output=True).returncode
+            assert Path(root, "0/part-0.txt").exists()
+        subprocess.run(f"rm -r {root}", shell=True, check=True)
         assert not Path(root, "0/part-0.txt").exists()
 
     testbed.run_function("east", run_jobs)

@@ -1,7 +1,9 @@
 """The fsspec file system for `costage://` URLs."""
 
 import contextlib
+import fnmatch
 import glob
+import io
 import os
 import posixpath
 import re
@@ -15,6 +17,8 @@ from typing import Any, NamedTuple
 
 from fsspec import AbstractFileSystem
 from fsspec.callbacks import DEFAULT_CALLBACK, Callback
+from fsspec.compression import compr
+from fsspec.core import get_compression
 from fsspec.implementations.local import LocalFileSystem
 from fsspec.utils import isfilelike, stringify_path
 
@@ -30,7 +34,7 @@ from costage.client.transfers import (
     map_in_threads,
     run_transfers,
 )
-from costage.client.write.output import upload_file
+from costage.client.write.output import OutputFile, upload_file
 from costage.model.errors import (
     AccessDeniedError,
     ConflictError,
@@ -53,6 +57,14 @@ class _GlobSearch(NamedTuple):
     pattern: str
     entries: dict[str, Entry]
 
+    def may_match_below(self, directory: str) -> bool:
+        names, components = directory.split("/"), self.pattern.split("/")
+        if "**" in components:
+            components = components[: components.index("**")]
+        elif len(names) >= len(components):
+            return False
+        return all(map(fnmatch.fnmatchcase, names, components))
+
     def build_request(self, directory: str) -> ListDirectory:
         """Return a listing of `directory` that may omit the entries which neither match nor lead to a match."""
         components, depth = self.pattern.split("/"), directory.rstrip("/").count("/") + 1
@@ -61,6 +73,35 @@ class _GlobSearch(NamedTuple):
         return ListDirectory(
             directory, name_prefix=name_prefix, file_pattern=components[-1] * bool(components[-1].strip("*"))
         )
+
+
+class _CompressedOutput(io.BufferedIOBase):
+    """fsspec's compressors do not close the file that they wrap, and only its `close` saves an output."""
+
+    def __init__(self, file: OutputFile, compressor: Any) -> None:
+        self._file, self._compressor, self.name = file, compressor, file.name
+
+    def writable(self) -> bool:
+        return True
+
+    def write(self, data: Any) -> int:
+        return int(self._compressor.write(data))
+
+    def tell(self) -> int:
+        return int(self._compressor.tell())
+
+    def close(self) -> None:
+        self._compressor.close()
+        self._file.close()
+        super().close()
+
+    def _dealloc_warn(self, source: object) -> None:
+        self._file._dealloc_warn(source)
+        with contextlib.suppress(ValueError):  # The discarded file refuses the compressor's last bytes.
+            self._compressor.close()
+
+    def __del__(self) -> None:
+        self._dealloc_warn(self)
 
 
 def _convert_entry(entry: Entry) -> dict[str, Any]:
@@ -156,6 +197,9 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
         self._content_ids: OrderedDict[str, int] = OrderedDict()
         """The version of each file that this instance has read a range of."""
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        return *super().__reduce__(), {"_content_ids": self._content_ids.copy()}
+
     def _copy_allowing_incomplete(self) -> "CostageFileSystem":
         return type(self)(*self.storage_args, **self.storage_options | {"allow_incomplete": True})
 
@@ -201,6 +245,20 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
             return str(self.info(path)["type"])
         except PathNotFoundError:
             return None
+
+    def open(
+        self,
+        path: Any,
+        mode: str = "rb",
+        block_size: int | None = None,
+        cache_options: Any = None,
+        compression: str | None = None,
+        **options: Any,
+    ) -> Any:
+        if "b" not in mode or "r" in mode or not (name := get_compression(self._strip_protocol(path), compression)):
+            return super().open(path, mode, block_size, cache_options, compression, **options)
+        file = super().open(path, mode, block_size, cache_options, **options)
+        return _CompressedOutput(file, compr[name](file, mode=mode[0]))
 
     def _open(self, path: str, mode: str = "rb", autocommit: bool = True, **options: Any) -> Any:
         if mode != "rb":
@@ -295,7 +353,12 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
             glob.escape(prefix) + pattern.removeprefix(prefix), {} if listed_entries is None else listed_entries
         )
         matches = super().glob(search.pattern + "/" * path.endswith("/"), maxdepth, search=search, **options)
-        # fsspec also searches directories that cannot match, so only those with a match may refuse the glob.
+        # fsspec also searches directories that cannot match.
+        job_entries = [each for each in search.entries.values() if each.partial_result and each.partial_result.job_id]
+        self._client.check_selection(
+            prefix, (each for each in job_entries if search.may_match_below(posixpath.dirname(each.path)))
+        )
+        # Earlier attempts are missing from no result, so they refuse only a glob that matches them.
         partial_entries = {
             each.partial_result.directory: each for each in search.entries.values() if each.partial_result
         }
@@ -404,7 +467,7 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
         )
 
     def pipe_file(self, path: str, value: bytes, mode: str = "overwrite", **options: Any) -> None:
-        with self._open(path, "wb" if mode == "overwrite" else "xb") as file:
+        with self.open(path, "wb" if mode == "overwrite" else "xb") as file:
             file.write(value)
 
     def cp_file(self, path1: str, path2: str, pairs: _Pairs | None = None, **options: Any) -> None:

@@ -8,6 +8,7 @@ import sys
 import click
 
 import costage.cli
+from costage.cli._streams import replace_standard_streams
 from costage.model.errors import CostageError, UsageError
 
 EXIT_FAILURE = 1
@@ -67,4 +68,5 @@ def run_command_line(arguments: list[str] | None = None) -> int:
 
 
 def main() -> None:
+    replace_standard_streams()
     sys.exit(run_command_line())

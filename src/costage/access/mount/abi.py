@@ -58,6 +58,7 @@ FOPEN_NOFLUSH = 1 << 5
 FATTR_SIZE = 1 << 3
 FATTR_FH = 1 << 6
 RENAME_NOREPLACE = 1
+NOTIFY_INVAL_INODE = 2
 
 IN_HEADER = Struct("=4xIQQ8xI4x")  # opcode, unique, nodeid, pid
 OUT_HEADER = Struct("=IiQ")  # len, error, unique
@@ -84,4 +85,5 @@ LOCK_IN = Struct("=4Q3I")  # fh, owner, start, end, type, pid, lk_flags
 LOCK_OUT = Struct("=QQII")  # start, end, type, pid
 GETXATTR_IN = SIZE_OUT = Struct("=I4x")  # size
 DIRENT = Struct("=QQII")  # ino, off, namelen, type
+INVAL_INODE_OUT = Struct("=Q16x")  # ino; the zero offset and length cover all pages
 STATFS_OUT = Struct("=5Q3I28x")  # blocks, bfree, bavail, files, ffree, bsize, namelen, frsize

@@ -42,11 +42,16 @@ class Callers:
     def wrap_handlers(self, handlers: Mapping[int, Handler]) -> dict[int, Handler]:
         wrappers = dict.fromkeys(_READ_OPCODES + _NAMING_OPCODES, self._run_handler)
         wrappers |= dict.fromkeys(_WRITE_OPCODES, self._run_write_handler)
+        wrappers |= dict.fromkeys((Opcode.SETLK, Opcode.SETLKW), self._run_lock_handler)
         return {**handlers, **{opcode: functools.partial(wrappers[opcode], handlers[opcode]) for opcode in wrappers}}
 
     def _run_write_handler(self, handler: Handler, request: FuseRequest) -> Reply | None:
         self._set_current_worker(request)
         self._monitor.record_caller(request.thread_id, CallerState.WRITING)
+        return handler(request)
+
+    def _run_lock_handler(self, handler: Handler, request: FuseRequest) -> Reply | None:
+        self._set_current_worker(request)
         return handler(request)
 
     def _set_current_worker(self, request: FuseRequest) -> None:

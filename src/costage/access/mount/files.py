@@ -1,10 +1,14 @@
-"""The handlers of requests about open files."""
+"""The handlers of requests about open files.
+
+The handles of one node share the kernel's pages, and so their content. A node's first writer therefore never joins its
+readers: its open fails with ESTALE, and the kernel repeats it, once, on a new node.
+"""
 
 import contextlib
 import errno
 import fcntl
 import os
-from typing import NamedTuple
+from dataclasses import dataclass
 
 from costage.access.mount import abi
 from costage.access.mount.cache_policy import CachePolicy
@@ -21,18 +25,25 @@ from costage.client.worker_share import WorkerId, current_worker, get_task_index
 from costage.model.errors import CostageError, PathNotFoundError
 from costage.model.paths import is_output_path
 from costage.protocol.incidents import record_incident
-from costage.protocol.user_api import Entry
+from costage.protocol.user_api import ABSENT_CONTENT_ID, Entry
 
 _REQUESTER_HANDLE_ID = 0
 
 
-class _Handle(NamedTuple):
+@dataclass(slots=True)
+class _Handle:
     node: Node
     source: InputFile | None
     """None if the node had a spool when it was opened."""
     is_writable: bool
     is_direct: bool
     worker_id: WorkerId | int
+    spool: OutputSpool | None = None
+    """Set once the handle counts as one of its writers."""
+    has_read: bool = False
+    has_locked: bool = False
+    is_stale: bool = False
+    """It has acquired a lock, but cannot get the content that the previous holder left."""
 
 
 class OpenFiles:
@@ -42,8 +53,8 @@ class OpenFiles:
         self, session: Session, nodes: NodeTable, tree: Tree, cache_policy: CachePolicy, page_cache: PageCache
     ) -> None:
         self.cache_policy = cache_policy
-        self.device_id = 0
-        """The `st_dev` of the mount, which is known once it exists."""
+        self.device_id = self.device_descriptor = 0
+        """The `st_dev` of the mount and its /dev/fuse descriptor, which are known once it exists."""
         self._page_cache = page_cache
         self._monitor = get_monitor(session)
         self._session = session
@@ -57,6 +68,8 @@ class OpenFiles:
         """By the id of a writable handle. One that ends without a FLUSH belongs to an interrupted open."""
         self._stale_paths: dict[int, str] = {}
         """By thread id, the path whose open for reading the kernel is about to repeat."""
+        self._repeating_writer_ids: set[int] = set()
+        """The threads whose open for writing the kernel is about to repeat."""
         self._reopened_sources: dict[int, InputFile] = {}
         self._incomplete_sources: dict[int, int] = {}
         """By thread id: the handle of the file that the thread last opened for reading, if that file is incomplete."""
@@ -73,26 +86,28 @@ class OpenFiles:
         worker_id = get_worker_id()
         is_direct = self.cache_policy.should_bypass_cache(request.thread_id, is_reserved=bool(self._monitor.rate))
         is_direct |= bool(flags & os.O_DIRECT) and self.cache_policy.can_map_direct_files
+        handle = self._handles[request.id] = _Handle(node, None, is_writable, is_direct, worker_id)
         with node.lock:
             node.handle_count += 1
-        handle = self._handles[request.id] = _Handle(node, None, is_writable, is_direct, worker_id)
         try:
             if is_writable:
-                self._prepare_spool(node, flags).writers.record_open(request.thread_id)
+                self._open_for_writing(request, handle, flags)
                 self._unflushed_nodes[request.id] = node
                 self._record_copy(request.thread_id, node)
             else:
-                if node.spool is None:
-                    self._handles[request.id] = handle._replace(
-                        source=(source := self._open_for_reading(request.thread_id, node))
-                    )
+                if node.spool:
+                    self._check_spool(request.thread_id, node, node.spool)
+                else:
+                    source = handle.source = self._open_for_reading(request.thread_id, node)
                     # A writer may change the pages of an output.
                     if source.content_id is not None and not is_direct and not is_output_path(node.path):
                         source.attach_sink(PageCacheSink(self._page_cache, node.path, source.content_id, source.size))
                 self._incomplete_sources.pop(request.thread_id, None)
                 if not node.is_complete:
                     self._incomplete_sources[request.thread_id] = request.id
-        except Exception:
+        except Exception as error:
+            if is_writable and isinstance(error, OSError) and error.errno == errno.ESTALE:
+                self._repeating_writer_ids.add(request.thread_id)
             self.close_handle(request.id)
             raise
         cache_flags = abi.FOPEN_DIRECT_IO * is_direct | abi.FOPEN_KEEP_CACHE * (not is_output_path(node.path))
@@ -103,6 +118,23 @@ class OpenFiles:
         source = self._handles.get(self._incomplete_sources.get(thread_id, 0))
         if source and source.node is not node and node.spool:
             node.spool.incomplete_source_size = source.node.get_size()
+
+    def _check_spool(self, thread_id: int, node: Node, spool: OutputSpool) -> None:
+        """Send a reader to the saved version if `spool` lacks an acknowledged change."""
+        if self._stale_paths.pop(thread_id, None) == node.path:
+            self._reopened_sources.pop(thread_id, None)
+            return
+        is_stale = node.is_outdated or spool.has_diverged
+        if not is_stale and node.is_being_written and (base_id := spool.get_append_base()) is not None:
+            try:
+                content_id = self._tree.fetch_entry(node.path).content_id
+            except PathNotFoundError:
+                content_id = ABSENT_CONTENT_ID
+            is_stale = content_id != base_id and not spool.has_saved_version(content_id)
+        if is_stale and not node.is_unlinked:
+            self._nodes.supersede_node(node, keep_inode_number=False)
+            self._stale_paths[thread_id] = node.path
+            raise OSError(errno.ESTALE, f"another writer has saved {node.path}")
 
     def _open_for_reading(self, thread_id: int, node: Node) -> InputFile:
         self._stale_paths.pop(thread_id, None)
@@ -141,26 +173,52 @@ class OpenFiles:
         node.listing_id = None
         raise OSError(errno.ESTALE, f"{node.path} was removed or replaced after its lookup")
 
-    def _prepare_spool(self, node: Node, flags: int) -> OutputSpool:
+    def _open_for_writing(self, request: FuseRequest, handle: _Handle, flags: int) -> None:
+        node = handle.node
         require_output_path(node.path)
-        with node.lock:
-            if (spool := node.spool) is None:
-                may_only_read = flags & (os.O_ACCMODE | os.O_CREAT | os.O_TRUNC | os.O_APPEND) == os.O_RDWR
-                spool = OutputSpool(self._session, node.path, not flags & os.O_EXCL, node.record_save, may_only_read)
-                is_placeholder = node.entry.checksum and not node.entry.size
-                # The kernel passes O_CREAT only if its lookup found no file.
-                if flags & os.O_CREAT and not node.entry.checksum:
-                    spool.create_content()
-                elif flags & os.O_APPEND and not flags & os.O_TRUNC:
-                    spool.load_latest_content()
-                elif (is_placeholder and node.is_complete) or not flags & os.O_TRUNC:
-                    with self._open_source(node) as source:
-                        spool.load_content(source)
-                if is_placeholder:
-                    spool.adopt_placeholder()
-            if flags & os.O_TRUNC:
-                spool.replace_content()
-            node.spool = spool
+        is_final = request.thread_id in self._repeating_writer_ids or request.opcode == abi.Opcode.CREATE
+        self._repeating_writer_ids.discard(request.thread_id)
+        while handle.spool is None:
+            with self._nodes.lock_paths(path := node.path), node.lock:
+                if node.path != path:
+                    continue
+                has_readers = any(not each.is_writable for each in self._list_handles(node))
+                if not is_final and (not self._nodes.is_current(node) or (has_readers and not node.has_writers)):
+                    # Editors and SQLite check that the file which they update in place is the one that they examined.
+                    self._nodes.supersede_node(node, keep_inode_number=not flags & (os.O_TRUNC | os.O_APPEND))
+                    raise OSError(errno.ESTALE, f"the inode of {path} belongs to its readers")
+                spool = node.spool or self._create_spool(node, flags, is_final=is_final)
+                if flags & os.O_TRUNC:
+                    spool.replace_content()
+                spool.writers.record_open(request.thread_id, flags)
+                spool.writer_count += 1
+                node.spool = handle.spool = spool
+                if not spool.is_unlinked:
+                    self._nodes.restore_node(node)
+
+    def _list_handles(self, node: Node) -> list[_Handle]:
+        return [handle for handle in list(self._handles.values()) if handle.node is node]
+
+    def _create_spool(self, node: Node, flags: int, *, is_final: bool) -> OutputSpool:
+        """With `is_final` the kernel would not repeat a stale open."""
+        may_only_read = flags & (os.O_ACCMODE | os.O_CREAT | os.O_TRUNC | os.O_APPEND) == os.O_RDWR
+        spool = OutputSpool(self._session, node.path, not flags & os.O_EXCL, node.record_save, may_only_read)
+        is_placeholder = node.entry.checksum and not node.entry.size
+        # The kernel passes O_CREAT only if its lookup found no file.
+        if flags & os.O_CREAT and not node.entry.checksum:
+            spool.create_content()
+        elif not flags & os.O_TRUNC and (flags & os.O_APPEND or is_final):
+            spool.load_latest_content(is_append=bool(flags & os.O_APPEND))
+        elif (is_placeholder and node.is_complete) or not flags & os.O_TRUNC:
+            try:
+                with self._open_source(node) as source:
+                    spool.load_content(source)
+            except OSError as error:
+                if error.errno != errno.ESTALE or not flags & os.O_TRUNC:
+                    raise
+                return spool
+        if is_placeholder and not spool.get_size():
+            spool.adopt_placeholder()
         return spool
 
     def read_file(self, request: FuseRequest) -> Reply:
@@ -168,19 +226,23 @@ class OpenFiles:
         if handle_id == _REQUESTER_HANDLE_ID:
             entry = self._nodes.get_node(request.node_id).entry
             return [self._page_cache.read_pages(entry.content_id, offset, min(length, entry.size - offset))]
-        node, source, _, is_direct, worker_id = self._handles[handle_id]
-        if node.spool:
-            return [node.spool.read_data(offset, length)]
+        handle = self._handles[handle_id]
+        node, handle.has_read = handle.node, True
+        if handle.is_stale:
+            raise OSError(errno.ESTALE, f"{node.path} changed between its open and its lock")
+        if spool := node.spool:
+            return [spool.read_data(offset, length)]
+        source = node.locked_source or handle.source
         assert source is not None
-        self.cache_policy.record_read(request.thread_id, is_direct, offset, length, node.entry.size)
-        current_worker.set(worker_id)
+        self.cache_policy.record_read(request.thread_id, handle.is_direct, offset, length, node.entry.size)
+        current_worker.set(handle.worker_id)
         return source.pread_chunks(offset, length)
 
     def _find_spool(self, request: FuseRequest) -> OutputSpool | None:
         """Return the spool of the request's handle, if that is writable."""
         # Kernels before 5.16 ignore FOPEN_NOFLUSH, and so flush `_REQUESTER_HANDLE_ID`.
         handle = self._handles.get(abi.UINT64_IN.unpack_from(request.body)[0])
-        return handle.node.spool if handle and handle.is_writable else None
+        return handle.spool if handle else None
 
     def write_file(self, request: FuseRequest) -> Reply:
         _, offset, length = abi.TRANSFER_IN.unpack_from(request.body)
@@ -201,7 +263,7 @@ class OpenFiles:
             node.spool.writers.record_write(request.thread_id)
             node.spool.truncate_data(size)
             if not has_handle:
-                node.spool.handle_close(request.thread_id, (self.device_id, request.node_id))
+                node.spool.handle_close(request.thread_id, (self.device_id, node.inode_number))
 
     def fsync_file(self, request: FuseRequest) -> Reply:
         # fsync(2) covers the writes of all descriptors, also when it is called on a read-only one.
@@ -215,7 +277,7 @@ class OpenFiles:
         self._unflushed_nodes.pop(handle_id, None)
         try:
             if spool := self._find_spool(request):
-                spool.handle_close(request.thread_id, (self.device_id, request.node_id))
+                spool.handle_close(request.thread_id, (self.device_id, self._handles[handle_id].node.inode_number))
         except CostageError as error:
             # Shells ignore the result of `close`, and an exiting process cannot receive it.
             record_incident("output_failed", str(error), get_task_index(self._handles[handle_id].worker_id))
@@ -232,13 +294,40 @@ class OpenFiles:
     def set_lock(self, request: FuseRequest) -> Reply:
         lock = decode_lock(request, node := self._nodes.get_node(request.node_id))
         self._locks.set_lock(lock, is_blocking=request.opcode == abi.Opcode.SETLKW)
-        if lock.lock_type != fcntl.F_UNLCK and (spool := node.spool):
-            spool.was_locked = True
-            if self._exclusive_task_indexes.get(node.path, node.task_index) != node.task_index:
-                spool.reload_unused_content()
-        if lock.lock_type == fcntl.F_WRLCK and is_output_path(node.path):
+        if lock.lock_type == fcntl.F_UNLCK or not is_output_path(node.path):
+            return []
+        handle = self._handles[lock.handle_id]
+        handle.has_locked = True
+        if node.spool:
+            node.spool.was_locked = True
+        follows_other_task = self._exclusive_task_indexes.get(node.path, node.task_index) != node.task_index
+        if (follows_other_task or not self._nodes.is_current(node)) and not node.is_unlinked:
+            if spools := [each.spool for each in self._list_handles(node) if each.spool]:
+                spools[0].reload_unused_content()
+            else:
+                handle.is_stale = not self._refresh_readers(node)
+                body = abi.INVAL_INODE_OUT.pack(node.id)
+                header = abi.OUT_HEADER.pack(abi.OUT_HEADER.size + len(body), abi.NOTIFY_INVAL_INODE, 0)
+                os.write(self.device_descriptor, header + body)
+        if lock.lock_type == fcntl.F_WRLCK:
             self._exclusive_task_indexes[node.path] = node.task_index
         return []
+
+    def _refresh_readers(self, node: Node) -> bool:
+        """Move `node` to the latest content, unless that would change it under a reader that uses no lock."""
+        is_pinned = any(each.has_read and not each.has_locked for each in self._list_handles(node))
+        if (current_node := self._nodes.find_node(node.path)) and current_node.is_being_written:
+            node.spool = node.spool if is_pinned else current_node.spool
+            return not is_pinned
+        with contextlib.suppress(PathNotFoundError):
+            while (entry := self._tree.fetch_entry(node.path)).content_id != node.entry.content_id or node.spool:
+                if is_pinned or not (entry.is_complete or self._session.allow_incomplete):
+                    return False
+                if (source := open_input(self._session, node.path)).content_id == entry.content_id:
+                    node.entry, node.locked_source, node.spool = entry, source, None
+                    break
+            return True
+        return False
 
     def release_file(self, request: FuseRequest) -> Reply:
         self.close_handle(*abi.UINT64_IN.unpack_from(request.body))
@@ -250,16 +339,17 @@ class OpenFiles:
         self._locks.release_locks(handle.node, handle_id=handle_id)
         if handle.source:
             handle.source.close()
-        with handle.node.lock:
-            handle.node.handle_count -= 1
-            spool, node = handle.node.spool, self._unflushed_nodes.pop(handle_id, None)
-            if spool and node and not any(each.is_writable and each.node is node for each in [*self._handles.values()]):
-                spool.is_discarded |= spool.is_unfinished
-            if handle.node.handle_count or spool is None:
-                return
+        with (node := handle.node).lock:
+            spool, was_flushed = handle.spool, self._unflushed_nodes.pop(handle_id, None) is None
             try:
-                # A shared mapping can write after its descriptor is closed. Nothing reports how that writer ended.
-                if handle.node.is_being_written:
-                    spool.save_checkpoint()
+                if spool and spool.writer_count == 1:
+                    spool.is_discarded |= spool.is_unfinished and not was_flushed
+                    # A shared mapping can write after its descriptor is closed. Nothing reports how that writer ended.
+                    if node.is_being_written:
+                        spool.save_checkpoint()
             finally:
-                handle.node.spool = None
+                if spool:
+                    spool.writer_count -= 1
+                node.handle_count -= 1
+                if not node.handle_count:
+                    node.spool = node.locked_source = None

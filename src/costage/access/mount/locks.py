@@ -1,4 +1,4 @@
-"""`flock` and `fcntl` locks between tasks. The kernel's own apply to one inode, and each task has its own."""
+"""`flock` and `fcntl` locks by path. The kernel's own apply to one inode, and each version and task has its own."""
 
 import errno
 import fcntl

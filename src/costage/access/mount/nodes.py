@@ -5,9 +5,13 @@ Each task of a job has its own inode for an output, as if it had its own mount. 
 
 import errno
 import itertools
+import math
 import os
 import stat
 import threading
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -15,6 +19,7 @@ from msgspec.structs import replace
 from costage.access.entries import get_modification_time, get_version
 from costage.access.mount import abi
 from costage.access.mount.spool import OutputSpool
+from costage.client.read.file import InputFile
 from costage.client.worker_share import UNKNOWN_CALLER_ID, get_task_index, get_worker_id
 from costage.model.paths import is_output_path, is_within
 from costage.model.records import Output
@@ -32,6 +37,9 @@ class Node:
     entry: Entry
     task_index: int | None = None
     """None if all tasks share the node."""
+    inherited_inode_number: int = 0
+    confirmed_at: float = 0.0
+    """A monotonic time at which `entry` was the latest one."""
     lookup_count: int = 0
     handle_count: int = 0
     is_unlinked: bool = False
@@ -39,6 +47,8 @@ class Node:
     """The directory handle that last listed the node."""
     spool: OutputSpool | None = None
     """Holds the content from the first open for writing until the last handle is released."""
+    locked_source: InputFile | None = None
+    """The later version that the readers have moved to by acquiring a lock."""
     lock: threading.Lock = field(default_factory=threading.Lock)
     """Guards `handle_count` and `spool`."""
 
@@ -48,7 +58,23 @@ class Node:
 
     @property
     def is_being_written(self) -> bool:
-        return (spool := self.spool) is not None and spool.is_unfinished and not spool.is_discarded
+        spool = self.spool
+        return spool is not None and spool.is_unfinished and spool.writer_count > 0 and not spool.is_discarded
+
+    @property
+    def has_writers(self) -> bool:
+        return (spool := self.spool) is not None and spool.writer_count > 0
+
+    @property
+    def is_outdated(self) -> bool:
+        """Whether the spool is left over from earlier writers, and is no copy of a complete version."""
+        if (spool := self.spool) is None or self.is_being_written:
+            return False
+        return spool.is_discarded or spool.is_unfinished or spool.has_diverged or not self.entry.is_complete
+
+    @property
+    def inode_number(self) -> int:
+        return self.inherited_inode_number or self.id
 
     @property
     def is_discarded(self) -> bool:
@@ -64,6 +90,7 @@ class Node:
     def record_save(self, output: Output) -> None:
         fields = ("size", "checksum", "saved_at", "is_complete", "content_id")
         self.entry = replace(self.entry, **{name: getattr(output, name) for name in fields})
+        self.confirmed_at = time.monotonic()
 
     def get_cache_time(self) -> int:
         if not is_output_path(self.path):
@@ -78,8 +105,9 @@ class Node:
         size = self.get_size()
         seconds, nanoseconds = divmod(int(get_modification_time(self.entry) * 1e9), 10**9)
         times = [seconds] * 3 + [nanoseconds] * 3
+        owner = os.getuid(), os.getgid()
         return abi.ATTRIBUTES.pack(
-            self.id, size, -(-size // 512), *times, self.get_mode(), 1, os.getuid(), os.getgid(), _PREFERRED_IO_SIZE
+            self.inode_number, size, -(-size // 512), *times, self.get_mode(), 1, *owner, _PREFERRED_IO_SIZE
         )
 
     def encode_entry(self) -> bytes:
@@ -100,6 +128,23 @@ class NodeTable:
         self._ids = itertools.count(root.id + 1)
         self._nodes_by_id = {root.id: root}
         self._nodes_by_path = {(root.task_index, root.path): root}
+        self._superseded_nodes: set[Node] = set()
+        """Earlier versions that the kernel still knows. They follow the renames and the removal of their path."""
+        self._has_unlocked_path = threading.Condition()
+        self._locked_paths: set[str] = set()
+
+    @contextmanager
+    def lock_paths(self, *paths: str) -> Iterator[None]:
+        """Serialize the name changes and the opens for writing of `paths`."""
+        with self._has_unlocked_path:
+            self._has_unlocked_path.wait_for(lambda: self._locked_paths.isdisjoint(paths))
+            self._locked_paths.update(paths)
+        try:
+            yield
+        finally:
+            with self._has_unlocked_path:
+                self._locked_paths.difference_update(paths)
+                self._has_unlocked_path.notify_all()
 
     def get_node(self, node_id: int) -> Node:
         if node := self._nodes_by_id.get(node_id):
@@ -114,19 +159,59 @@ class NodeTable:
         task_indexes, nodes = (None, _get_caller_index()), list(self._nodes_by_path.values())
         return [node for node in nodes if node.task_index in task_indexes and is_within(node.path, directory)]
 
-    def record_lookup(self, entry: Entry) -> Node:
-        """Return the node of `entry`, for a reply that the kernel will count."""
+    def list_versions(self, path: str) -> list[Node]:
+        """Return the calling task's nodes of `path`, the superseded ones included."""
+        key = _get_caller_index(), path
+        nodes = [node for node in list(self._superseded_nodes) if (node.task_index, node.path) == key]
+        return [*nodes, node] if (node := self.find_node(path)) else nodes
+
+    def is_current(self, node: Node) -> bool:
+        return self._nodes_by_path.get((node.task_index, node.path)) is node and not node.is_outdated
+
+    def record_lookup(self, entry: Entry, fetched_at: float = math.inf) -> Node:
+        """Return the node of `entry`, for a reply that the kernel will count.
+
+        `fetched_at` is the monotonic time before `entry` was requested. A late entry never replaces a newer one.
+        """
         with self._lock:
             node = self.find_node(entry.path)
-            if node and not node.is_discarded and get_version(node.entry) == get_version(entry):
+            if node is None or node.is_outdated:
+                node = self._add_node(entry)
+            elif get_version(node.entry) == get_version(entry):
                 node.entry = entry
-            elif not (node and node.is_being_written):
-                self._pop_node(entry.path)
-                is_shared = entry.is_directory or not is_output_path(entry.path)
-                node = Node(next(self._ids), entry, None if is_shared else _get_caller_index())
-                self._nodes_by_id[node.id] = self._nodes_by_path[node.task_index, entry.path] = node
+            else:
+                is_late = fetched_at < node.confirmed_at and (entry.saved_at or 0) <= (node.entry.saved_at or 0)
+                node = node if is_late or node.is_being_written else self._add_node(entry)
+            node.confirmed_at = max(node.confirmed_at, min(fetched_at, time.monotonic()))
             node.lookup_count += 1
             return node
+
+    def _add_node(self, entry: Entry) -> Node:
+        is_shared = entry.is_directory or not is_output_path(entry.path)
+        node = Node(next(self._ids), entry, None if is_shared else _get_caller_index())
+        self._nodes_by_id[node.id] = node
+        self._publish_node(node)
+        return node
+
+    def _publish_node(self, node: Node) -> None:
+        if previous_node := self._pop_node(node.path):
+            self._superseded_nodes.add(previous_node)
+        self._superseded_nodes.discard(node)
+        self._nodes_by_path[node.task_index, node.path], node.is_unlinked = node, False
+
+    def supersede_node(self, node: Node, *, keep_inode_number: bool) -> None:
+        """Leave `node` and its cached pages to its readers. Later lookups get another node of the same version."""
+        with self._lock:
+            if self.is_current(node):
+                successor = self._add_node(node.entry)
+                successor.confirmed_at = node.confirmed_at
+                successor.inherited_inode_number = node.inode_number * keep_inode_number
+
+    def restore_node(self, node: Node) -> None:
+        """Let lookups find a node that has got a writer, unless they find another one with writers."""
+        with self._lock:
+            if not ((current_node := self.find_node(node.path)) and current_node.has_writers):
+                self._publish_node(node)
 
     def forget_lookups(self, node_id: int, count: int) -> None:
         with self._lock:
@@ -134,6 +219,7 @@ class NodeTable:
             node.lookup_count -= count
             if node.lookup_count <= 0:
                 del self._nodes_by_id[node_id]
+                self._superseded_nodes.discard(node)
                 if self._nodes_by_path.get((node.task_index, node.path)) is node:
                     del self._nodes_by_path[node.task_index, node.path]
 
@@ -142,8 +228,10 @@ class NodeTable:
         return node and self._nodes_by_path.pop((node.task_index, path))
 
     def _unlink_node(self, path: str) -> None:
-        if node := self._pop_node(path):
+        for node in self.list_versions(path):
             node.is_unlinked = True
+            self._superseded_nodes.discard(node)
+        self._pop_node(path)
 
     def remove_path(self, path: str) -> None:
         with self._lock:
@@ -152,6 +240,8 @@ class NodeTable:
     def move_path(self, path: str, new_path: str) -> None:
         with self._lock:
             self._unlink_node(new_path)
-            if node := self._pop_node(path):
+            nodes = self.list_versions(path)
+            if current_node := self._pop_node(path):
+                self._nodes_by_path[current_node.task_index, new_path] = current_node
+            for node in nodes:
                 node.entry = replace(node.entry, path=new_path)
-                self._nodes_by_path[node.task_index, new_path] = node

@@ -45,6 +45,7 @@ class _Listing(NamedTuple):
     """The thread whose lookups `entries` may answer."""
     refusal: ConflictError | None
     """Raised after the last entry."""
+    fetched_at: float
 
 
 def serve_mount(
@@ -71,10 +72,10 @@ def serve_mount(
     if has_tasks:
         follow_task_starts(client.session, tree, page_cache)
     files = OpenFiles(client.session, nodes, tree, CachePolicy(direct_io), page_cache)
-    operations = _Operations(nodes, tree, files, has_concurrent_tasks=len(shares) > 1)
+    operations = _Operations(nodes, tree, files)
     with open_device(directory) as descriptor:
         page_cache.start()
-        files.device_id, _ = get_cached_file_identity(directory)
+        files.device_id, files.device_descriptor = get_cached_file_identity(directory)[0], descriptor
         handlers = Callers(shares, monitor, page_cache.requester_id).wrap_handlers(operations.handlers)
         FuseChannel(descriptor, handlers, operations.undo_open, page_cache.requester_id).serve_requests()
 
@@ -84,8 +85,7 @@ def _decode_names(data: memoryview) -> list[str]:
 
 
 class _Operations:
-    def __init__(self, nodes: NodeTable, tree: Tree, files: OpenFiles, *, has_concurrent_tasks: bool) -> None:
-        self._has_concurrent_tasks = has_concurrent_tasks
+    def __init__(self, nodes: NodeTable, tree: Tree, files: OpenFiles) -> None:
         self._nodes = nodes
         self._tree = tree
         self._files = files
@@ -125,8 +125,6 @@ class _Operations:
     def _negotiate_features(self, request: FuseRequest) -> Reply:
         max_readahead, features = abi.INIT_IN.unpack_from(bytes(request.body).ljust(abi.INIT_IN.size, b"\0"))
         features &= sum(Feature)
-        if not self._has_concurrent_tasks:
-            features -= features & (Feature.POSIX_LOCKS | Feature.FLOCK_LOCKS)  # The kernel's own locks suffice.
         self._files.cache_policy.can_map_direct_files = bool(features & Feature.DIRECT_IO_ALLOW_MMAP)
         high_flags, low_flags = divmod(features, 2**32)
         queue_limits = [_MAX_BACKGROUND_REQUEST_COUNT] * 2
@@ -146,15 +144,15 @@ class _Operations:
         return self._join_path(request.node_id, _decode_names(request.body[name_offset:])[0])
 
     def _look_up_name(self, request: FuseRequest) -> Reply:
-        path = self._get_child_path(request)
+        path, fetched_at = self._get_child_path(request), time.monotonic()
         entry = self._files.reopen_stale_path(request.thread_id, path)
         entry = entry or self._find_listed_entry(request.thread_id, path) or self._tree.stat_path(path)
-        return [self._nodes.record_lookup(entry).encode_entry()]
+        return [self._nodes.record_lookup(entry, fetched_at).encode_entry()]
 
     def _find_listed_entry(self, thread_id: int, path: str) -> Entry | None:
         """Answer a thread from the listing that it has open. `ls -l` would otherwise consult etcd for each output."""
         node = self._nodes.find_node(path)
-        if node and not node.is_discarded and (listing := self._listings.get(node.listing_id)):
+        if node and not node.is_outdated and (listing := self._listings.get(node.listing_id)):
             return node.entry if listing.thread_id == thread_id else None
         return None
 
@@ -193,10 +191,12 @@ class _Operations:
         if first_index == 0 or handle_id not in self._listings:
             is_listing_program = (program := get_program_name(request.thread_id)) in _LISTING_PROGRAMS
             allow_incomplete = is_listing_program or program == "rm"
+            fetched_at = time.monotonic()
             children, refusal = self._tree.list_with_aliases(directory.path, allow_incomplete=allow_incomplete)
             entries = [Entry("."), Entry(".."), *children]
-            self._listings[handle_id] = _Listing(entries, request.thread_id if is_listing_program else None, refusal)
-        (entries, _, refusal), records = self._listings[handle_id], []
+            thread_id = request.thread_id if is_listing_program else None
+            self._listings[handle_id] = _Listing(entries, thread_id, refusal, fetched_at)
+        (entries, _, refusal, fetched_at), records = self._listings[handle_id], []
         if refusal and first_index >= len(entries):
             raise refusal
         for index in range(first_index, len(entries)):
@@ -208,9 +208,9 @@ class _Operations:
             # The kernel counts no lookup for these two names.
             node = directory
             if name not in (b".", b".."):
-                node = self._nodes.record_lookup(entries[index])
+                node = self._nodes.record_lookup(entries[index], fetched_at)
                 node.listing_id = handle_id
-            header = abi.DIRENT.pack(node.id, index + 1, len(name), stat.S_IFMT(node.get_mode()) >> 12)
+            header = abi.DIRENT.pack(node.inode_number, index + 1, len(name), stat.S_IFMT(node.get_mode()) >> 12)
             records.append(node.encode_entry() + header + padded_name)
         return [b"".join(records)]
 

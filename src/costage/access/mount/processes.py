@@ -9,7 +9,6 @@ from collections.abc import Iterable
 
 from costage.model.linux import get_cached_file_identity
 from costage.model.processes import (
-    is_write_descriptor,
     iterate_process_tree,
     list_process_directory,
     read_named_fields,
@@ -43,8 +42,13 @@ def get_exit_status(thread_id: int) -> int | None:
     return os.waitstatus_to_exitcode(int(fields[52]))
 
 
-def _list_write_descriptors(process_id: int, file_identity: tuple[int, int]) -> list[int]:
-    numbers = []
+def list_ancestors(process_id: int) -> list[int]:
+    parent_id = int(read_stat_fields(process_id).get(4, 0))
+    return [parent_id, *list_ancestors(parent_id)] if parent_id else []
+
+
+def _list_write_descriptors(process_id: int, file_identity: tuple[int, int]) -> dict[int, int]:
+    numbers = {}
     with contextlib.ExitStack() as stack:
         # Concurrent scans would switch threads at each system call. Another file system may block one.
         if _scan_lock.acquire(timeout=_SCAN_LOCK_TIMEOUT):
@@ -53,14 +57,15 @@ def _list_write_descriptors(process_id: int, file_identity: tuple[int, int]) -> 
             # A bind mount gives the file another path, and a plain `stat` would be a request to this same process.
             with contextlib.suppress(OSError):
                 is_match = get_cached_file_identity(f"/proc/{process_id}/fd/{name}") == file_identity
-                if is_match and is_write_descriptor(process_id, name):
-                    numbers.append(int(name))
+                flags = int(read_named_fields(process_id, f"fdinfo/{name}").get(b"flags", b"0"), 8) if is_match else 0
+                if flags & os.O_ACCMODE:
+                    numbers[int(name)] = flags
     return numbers
 
 
-def find_write_descriptors(process_ids: Iterable[int], file_identity: tuple[int, int]) -> dict[int, list[int]]:
-    """Return the descriptors that write to the file with that device and inode, for the processes' whole trees."""
-    descriptors: dict[int, list[int]] = {}
+def find_write_descriptors(process_ids: Iterable[int], file_identity: tuple[int, int]) -> dict[int, dict[int, int]]:
+    """Return the flags of the descriptors that write to that device and inode, for the processes' whole trees."""
+    descriptors: dict[int, dict[int, int]] = {}
     visited_ids = set()
     for process_id in itertools.chain.from_iterable(map(iterate_process_tree, process_ids)):
         if process_id not in visited_ids and (numbers := _list_write_descriptors(process_id, file_identity)):

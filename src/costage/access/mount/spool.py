@@ -5,6 +5,7 @@ import os
 import shutil
 import tempfile
 import threading
+from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
@@ -13,11 +14,12 @@ from costage.client.read.file import InputFile
 from costage.client.session import Session
 from costage.client.worker_share import current_worker
 from costage.client.write.updates import UpdateUploader
-from costage.model.errors import PathNotFoundError
 from costage.model.records import Output
 from costage.model.striping.geometry import BLOCK_SIZE
 from costage.protocol.unfinished_outputs import mark_output, unmark_output
 from costage.protocol.user_api import ABSENT_CONTENT_ID
+
+_RECENT_SAVE_COUNT = 16
 
 
 class OutputSpool:
@@ -32,6 +34,10 @@ class OutputSpool:
         may_only_read: bool = False,
     ) -> None:
         self.writers = Writers()
+        self.writer_count = 0
+        """The number of writable handles."""
+        self.is_replacement = False
+        """No saved version is an earlier stage of this content."""
         self.is_unfinished = False
         """The content has changed, and the last writer has not closed the file yet."""
         self.is_discarded = False
@@ -48,6 +54,7 @@ class OutputSpool:
         self._uploader.prepare_upload(may_only_read=may_only_read)
         self._file = tempfile.TemporaryFile(prefix="costage-")  # noqa: SIM115
         self._lock = threading.Lock()
+        self._saved_content_ids: deque[int] = deque(maxlen=_RECENT_SAVE_COUNT)
         self._has_unsaved_changes = False
         self._looks_complete = False
         """The saved version is marked complete, but is only an earlier stage of this content if writing goes on."""
@@ -57,9 +64,23 @@ class OutputSpool:
         self._file.flush()
         self._uploader.set_base(source.content_id, source.size)
 
-    def load_latest_content(self) -> None:
-        """An append does not depend on the version that the kernel has looked up."""
-        self._uploader.load_base(self._file, is_append=True)
+    def load_latest_content(self, *, is_append: bool = True) -> None:
+        """Load the latest version, whichever the kernel has looked up."""
+        self._uploader.load_base(self._file, is_append=is_append)
+
+    @property
+    def has_diverged(self) -> bool:
+        """Whether the version that was last saved has another writer's bytes."""
+        return self._uploader.has_diverged
+
+    def get_append_base(self) -> int | None:
+        """Return the content id of the version that this spool only appends to, if there is one."""
+        return self._uploader.expected_content_id if self._uploader.is_append_only else None
+
+    def has_saved_version(self, content_id: int | None) -> bool:
+        """Return whether this spool has all bytes of that version because it saved them. Waits for a running save."""
+        with self._lock:
+            return content_id in self._saved_content_ids and not self.has_diverged
 
     def reload_unused_content(self) -> None:
         """Another task may have saved a version between this spool's open and its lock."""
@@ -99,7 +120,7 @@ class OutputSpool:
 
     def write_data(self, offset: int, data: memoryview, flags: int) -> None:
         is_append = bool(flags & os.O_APPEND)
-        with self._change_content():
+        with self._change_content(is_append=is_append):
             # An append under a lock may derive from what was read, so it must not move to the end of a newer version.
             is_update = self.was_locked and (self._was_read or flags & os.O_RDWR)
             self._uploader.is_append_only &= is_append and not is_update
@@ -117,13 +138,14 @@ class OutputSpool:
                 self._uploader.set_base(None)  # The new content does not derive from the saved version.
             self._uploader.record_truncation(size)
             self._uploader.is_append_only = False
+            self.is_replacement |= size == 0
             os.ftruncate(self._file.fileno(), size)
 
     @contextmanager
-    def _change_content(self) -> Iterator[None]:
+    def _change_content(self, *, is_append: bool = False) -> Iterator[None]:
         with self._lock, self._discard_on_error():
             if self._looks_complete:
-                self._save_version(is_complete=False)
+                self._save_version(is_complete=False, accepts_appends=is_append)
             self._record_change()
             self._was_written = True
             yield
@@ -141,25 +163,30 @@ class OutputSpool:
         if self.is_discarded:
             raise OSError(errno.EIO, f"{self._uploader.path}: an earlier write failed, or its writer was killed")
 
-    def _save_version(self, *, is_complete: bool) -> None:
+    def _save_version(self, *, is_complete: bool, accepts_appends: bool = False) -> None:
         if not self.is_unlinked:
             current_worker.set(self._worker_id)  # A refused save fails that worker's task.
-            self._on_save(self._uploader.save_file(self._file.fileno(), is_complete=is_complete))
-        self._has_unsaved_changes, self._looks_complete = False, is_complete
+            self._uploader.accepts_appends = accepts_appends
+            self._on_save(output := self._uploader.save_file(self._file.fileno(), is_complete=is_complete))
+            self._saved_content_ids.append(output.content_id)
+            # A replacement or an update has ended, so later changes derive from its result.
+            if (is_complete or accepts_appends) and not self.has_diverged:
+                self._uploader.set_base(output.content_id, output.size)
+        self._has_unsaved_changes, self._looks_complete, self.is_replacement = False, is_complete, False
 
-    def save_checkpoint(self) -> None:
+    def save_checkpoint(self, *, accepts_appends: bool = False) -> None:
         with self._lock:
             self._check_intact()
             if self._has_unsaved_changes:
-                self._save_version(is_complete=False)
+                self._save_version(is_complete=False, accepts_appends=accepts_appends)
 
     def handle_close(self, thread_id: int, file_identity: tuple[int, int]) -> None:
         # A killed process must not wait for the lock, which a save holds for as long as the site is isolated.
-        match action := self.writers.classify_close(thread_id, file_identity):
+        match action := self.writers.classify_close(thread_id, file_identity, is_shared=self.writer_count > 1):
             case CloseAction.DISCARD:
                 self.is_discarded |= self.is_unfinished
-            case CloseAction.CHECKPOINT:
-                self.save_checkpoint()
+            case CloseAction.CHECKPOINT | CloseAction.SHARED_CHECKPOINT:
+                self.save_checkpoint(accepts_appends=action is CloseAction.SHARED_CHECKPOINT)
             case CloseAction.COMPLETE | CloseAction.LEAVE_INCOMPLETE:
                 with self._lock, self._discard_on_error():
                     if self.is_unfinished:
@@ -169,21 +196,22 @@ class OutputSpool:
                         if action is CloseAction.COMPLETE and is_copy:
                             unmark_output(self._uploader.path, self._uploader.marker_index)
 
-    def change_name(self, new_path: str | None, change_saved_name: Callable[[], None], overwrite: bool = True) -> None:
-        """Rename or, without `new_path`, unlink the output. `change_saved_name` does so for its saved version."""
+    @contextmanager
+    def change_name(self, new_path: str | None) -> Iterator[None]:
+        """Rename or, without `new_path`, unlink the spool. The block does so for the saved version."""
         with self._lock:
-            uploader = self._uploader
-            try:
-                change_saved_name()
-            except PathNotFoundError:
-                if not self.is_unfinished:
-                    raise
-                if new_path:
-                    uploader = UpdateUploader(self._session, new_path, overwrite=overwrite)
-                    uploader.prepare_upload()
+            path = self._uploader.path
+            yield
             if self.is_unfinished:
-                unmark_output(self._uploader.path, self._uploader.marker_index)
+                unmark_output(path, self._uploader.marker_index)
                 if new_path:
-                    mark_output(new_path, uploader.marker_index)
-            uploader.path = new_path or uploader.path
-            self._uploader, self.is_unlinked = uploader, new_path is None
+                    mark_output(new_path, self._uploader.marker_index)
+            self._uploader.path, self.is_unlinked = new_path or path, new_path is None
+
+    @contextmanager
+    def replace_target(self, new_path: str, overwrite: bool) -> Iterator[None]:
+        """Within `change_name`, make the content a replacement of `new_path`, since no saved version moves there."""
+        uploader = UpdateUploader(self._session, new_path, overwrite=overwrite)
+        uploader.prepare_upload()
+        yield
+        self._uploader, self.is_replacement, self._has_unsaved_changes = uploader, True, True

@@ -4,8 +4,7 @@ import contextlib
 import errno
 import logging
 import posixpath
-from collections.abc import Callable
-from functools import partial
+from collections.abc import Iterator
 from typing import TypeVar
 
 from msgspec.structs import replace
@@ -13,6 +12,7 @@ from msgspec.structs import replace
 from costage.access.mount.aliases import Aliases
 from costage.access.mount.nodes import NodeTable
 from costage.access.mount.recall_ahead import RecallPredictor
+from costage.access.mount.spool import OutputSpool
 from costage.client.client import Client
 from costage.client.queries import run_query
 from costage.client.session import LOOKUP_ATTEMPT_TIMEOUT
@@ -114,13 +114,19 @@ class Tree:
             self._local_directories.add(path)
             path = posixpath.dirname(path)
 
-    def make_directory(self, path: str) -> None:
+    def _require_changeable(self, path: str) -> None:
         require_output_path(path)
+        true_path, refusal = self.aliases.resolve_path(path)
+        if refusal:  # A glob that matches the alias may not match the true name.
+            raise ConflictError(f"cannot change {path}: use its true name {true_path}, because {refusal}")
+
+    def make_directory(self, path: str) -> None:
+        self._require_changeable(path)
         self._send_request(CheckOutputName(path, overwrite=False))
         self.keep_directory(path)
 
     def remove_directory(self, path: str) -> None:
-        require_output_path(path)
+        self._require_changeable(path)
         self._require_empty(path)
         self._local_directories.discard(path)
         self.keep_directory(posixpath.dirname(path))
@@ -131,15 +137,17 @@ class Tree:
             raise OSError(errno.ENOTEMPTY, f"{path} is not empty")
 
     def remove_file(self, path: str) -> None:
-        require_output_path(path)
-        request = RemoveOutput(self.aliases.resolve_path(path)[0], task_index=self._client.session.get_task_index())
-        self._change_name(path, None, partial(self._send_request, request))
-        unmark_output(path, request.task_index)
-        self._nodes.remove_path(path)
+        self._require_changeable(path)
+        request = RemoveOutput(path, task_index=self._client.session.get_task_index())
+        with self._nodes.lock_paths(path), self._change_name(path, None) as spool:
+            with contextlib.suppress(*[PathNotFoundError] if spool else []):
+                self._send_request(request)
+            unmark_output(path, request.task_index)
+            self._nodes.remove_path(path)
 
     def rename_path(self, path: str, new_path: str, overwrite: bool) -> None:
-        require_output_path(path)
-        require_output_path(new_path)
+        self._require_changeable(path)
+        self._require_changeable(new_path)
         if is_within(new_path, path):
             raise OSError(errno.EINVAL, f"{new_path} is inside {path}")
         node = self._nodes.find_node(path)
@@ -154,18 +162,34 @@ class Tree:
             for child in self.list_directory(entry.path):
                 self._move_entry(child, f"{new_path}/{posixpath.basename(child.path)}", overwrite=False)
             self._local_directories.discard(entry.path)
-        else:
-            request = RenameOutput(entry.path, new_path, overwrite, task_index=self._client.session.get_task_index())
-            rename = partial(self._send_request, request)
-            # A replaced file that is still open is unlinked, so that closing it does not undo the rename.
-            self._change_name(new_path, None, partial(self._change_name, entry.path, new_path, rename, overwrite))
-        self._nodes.move_path(entry.path, new_path)
+            self._nodes.move_path(entry.path, new_path)
+            return
+        request = RenameOutput(entry.path, new_path, overwrite, task_index=self._client.session.get_task_index())
+        with (
+            self._nodes.lock_paths(entry.path, new_path),
+            self._change_name(new_path, None),  # Closing a replaced file must not undo the rename.
+            self._change_name(entry.path, new_path) as spool,
+        ):
+            self._rename_saved_version(request, spool)
+            self._nodes.move_path(entry.path, new_path)
 
-    def _change_name(
-        self, path: str, new_path: str | None, change_saved_name: Callable[[], None], overwrite: bool = True
-    ) -> None:
-        if (node := self._nodes.find_node(path)) and (spool := node.spool):
-            spool.change_name(new_path, change_saved_name, overwrite)
-        else:
-            change_saved_name()
+    def _rename_saved_version(self, request: RenameOutput, spool: OutputSpool | None) -> None:
+        if spool is None:
+            return self._send_request(request)
+        if not spool.is_replacement:
+            with contextlib.suppress(PathNotFoundError):
+                return self._send_request(request)
+        # The saved version, if there is one, is not the file that the caller renames.
+        with spool.replace_target(request.new_path, request.overwrite), contextlib.suppress(PathNotFoundError):
+            if spool.is_replacement:
+                self._send_request(RemoveOutput(request.path, task_index=request.task_index))
+
+    @contextlib.contextmanager
+    def _change_name(self, path: str, new_path: str | None) -> Iterator[OutputSpool | None]:
+        """Rename or unlink the spools of `path` if the block succeeds. Yield the one that is being written."""
+        with contextlib.ExitStack() as stack:
+            for spool in filter(None, {node.spool for node in self._nodes.list_versions(path)}):
+                stack.enter_context(spool.change_name(new_path))
+            node = self._nodes.find_node(path)
+            yield node.spool if node and node.is_being_written else None
         self.keep_directory(posixpath.dirname(path))

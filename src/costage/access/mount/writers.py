@@ -5,15 +5,18 @@ copy, and those of a killed process. Only the last close of processes that all s
 """
 
 import enum
+import os
 import threading
 
-from costage.access.mount.processes import find_write_descriptors, get_exit_status, get_process_id
+from costage.access.mount.processes import find_write_descriptors, get_exit_status, get_process_id, list_ancestors
 
 
 class CloseAction(enum.Enum):
     IGNORE = enum.auto()
     CHECKPOINT = enum.auto()
     """A writer waits for its acknowledgement, but other descriptors are open: save an incomplete version."""
+    SHARED_CHECKPOINT = enum.auto()
+    """The other descriptors only append, so other clients may append to the incomplete version too."""
     COMPLETE = enum.auto()
     LEAVE_INCOMPLETE = enum.auto()
     DISCARD = enum.auto()
@@ -33,21 +36,34 @@ class Writers:
         """The process id of each thread that has written."""
         self._is_redirection = False
         self._has_failed = False
+        self._truncator_ids: set[int] = set()
+        self._unhandled_failures: list[list[int]] = []
+        """The ancestors of each failed process that only inherited the file. One of them may go on, and succeed."""
 
-    def record_open(self, thread_id: int) -> None:
+    def _dismiss_failures(self, ancestor_id: int) -> None:
+        self._unhandled_failures = [ids for ids in self._unhandled_failures if ancestor_id not in ids]
+
+    def record_open(self, thread_id: int, flags: int) -> None:
         with self._lock:
             if not self._holder_ids:
                 self._reset_history()
             self._opener_ids.add(process_id := get_process_id(thread_id))
             self._holder_ids.add(process_id)
+            if flags & os.O_TRUNC:
+                self._truncator_ids.add(process_id)
 
     def record_write(self, thread_id: int) -> None:
         with self._lock:
             if thread_id not in self._writer_ids:
                 self._writer_ids[thread_id] = get_process_id(thread_id)
+                if self._unhandled_failures:  # The parent of a failed process may have started the next command.
+                    ancestor_ids = list_ancestors(thread_id)
+                    self._unhandled_failures = [ids for ids in self._unhandled_failures if ids[0] not in ancestor_ids]
             self._holder_ids.add(self._writer_ids[thread_id])
+            self._dismiss_failures(self._writer_ids[thread_id])
 
-    def classify_close(self, thread_id: int, file_identity: tuple[int, int]) -> CloseAction:
+    def classify_close(self, thread_id: int, file_identity: tuple[int, int], *, is_shared: bool) -> CloseAction:
+        """`is_shared` tells that the output has been opened for writing more than once."""
         with self._lock:
             closer_id, exit_status = get_process_id(thread_id), get_exit_status(thread_id)
             writer_ids = set(self._writer_ids.values())
@@ -60,11 +76,23 @@ class Writers:
             # Another holder may be exiting now, with its FLUSH still to come.
             statuses = {holder_id: get_exit_status(holder_id) for holder_id in self._holder_ids - descriptors.keys()}
             for process_id, status in (statuses | {closer_id: exit_status}).items():
-                if status and (process_id in author_ids or (status < 0 and is_for_children)):
+                if status and process_id in author_ids:
                     self._has_failed = True
+                elif status and (self._is_redirection or (status < 0 and is_for_children)):
+                    ancestor_ids = list_ancestors(process_id)
+                    self._unhandled_failures += [ancestor_ids] if ancestor_ids else []
+            if exit_status == 0:
+                self._dismiss_failures(closer_id)
             self._holder_ids = set(descriptors)
             if self._holder_ids if is_for_children or self._has_failed else self._holder_ids & author_ids:
-                return CloseAction.CHECKPOINT if exit_status is None and closer_id in writer_ids else CloseAction.IGNORE
-            if not self._has_failed:
+                only_appends = all(flags & os.O_APPEND for each in descriptors.values() for flags in each.values())
+                # Another opener may be killed, or close much later, so a finished change cannot wait for it.
+                has_finished = is_shared and not exit_status and (only_appends or closer_id not in descriptors)
+                has_changed = closer_id in writer_ids or closer_id in self._truncator_ids
+                if (has_finished and has_changed) or (exit_status is None and closer_id in writer_ids):
+                    is_appendable = only_appends and not self._has_failed
+                    return CloseAction.SHARED_CHECKPOINT if is_appendable else CloseAction.CHECKPOINT
+                return CloseAction.IGNORE
+            if not (self._has_failed or self._unhandled_failures):
                 return CloseAction.COMPLETE
             return CloseAction.DISCARD if exit_status and exit_status < 0 else CloseAction.LEAVE_INCOMPLETE

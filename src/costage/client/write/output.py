@@ -51,6 +51,7 @@ class OutputFile(io.BufferedIOBase):
         self.name = uploader.path
         self.mode = mode
         self._is_marked = False
+        self._write_error: OSError | None = None
         self._error_at_open = _find_unwinding_error()
 
     def readable(self) -> bool:
@@ -93,7 +94,8 @@ class OutputFile(io.BufferedIOBase):
         self._uploader.record_change()
         try:
             return operation(argument)
-        except OSError:
+        except OSError as error:
+            self._write_error = error
             # After a partial write, such as on a full scratch disk, a `close` in a `finally` must save nothing.
             self._discard_spool()
             raise
@@ -111,6 +113,8 @@ class OutputFile(io.BufferedIOBase):
         self._complete_output()
 
     def _complete_output(self) -> None:
+        if error := self._write_error:
+            raise OSError(error.errno, f"{self.name} was not saved, because a write to its spool failed: {error}")
         if not self.closed:
             self._save_version(is_complete=True)
             self._discard_spool()

@@ -2,20 +2,24 @@
 
 import contextlib
 import copy
+import functools
 import heapq
 import io
 import os
+import secrets
 import shutil
 import tempfile
 import time
 
 from costage.client.write.upload import Uploader
 from costage.model.errors import PathNotFoundError, VersionConflictError
-from costage.model.records import Output
+from costage.model.records import OpenWriters, Output
 from costage.model.striping.geometry import BLOCK_SIZE
 from costage.protocol.unfinished_outputs import is_output_marked, unmark_output
 from costage.protocol.upload_api import CheckOutputName
-from costage.protocol.user_api import ABSENT_CONTENT_ID
+from costage.protocol.user_api import ABSENT_CONTENT_ID, StatPath
+
+_UNKNOWN_WRITERS = OpenWriters((0,))
 
 
 class UpdateUploader(Uploader):
@@ -28,17 +32,23 @@ class UpdateUploader(Uploader):
     is_append_only = True
     _saved_size = _unconfirmed_size = 0
     """How much of the local file is saved, and how much is if the pending commit succeeds."""
-    _has_saved_incomplete = False
-    _has_diverged = False
+    accepts_appends = False
+    """Whether other writers may append to the incomplete versions that this one saves."""
+    has_diverged = False
     """The output has bytes that the local file lacks."""
     was_read = False
     _base_size = _replaced_size = 0
     """The size of the base version, and that of its prefix which writes have replaced."""
 
+    @functools.cached_property
+    def _own_ids(self) -> set[int]:
+        """The id of this writer, and those of the writers whose incomplete version it continues."""
+        return {secrets.randbits(63)}
+
     def set_base(self, content_id: int | None, size: int = 0) -> None:
         """Declare the local file to be a copy of that version. None makes the saves unconditional again."""
         self.expected_content_id, self._saved_size = content_id, size
-        self.is_append_only, self._has_diverged = True, False
+        self.is_append_only, self.has_diverged = True, False
         self._base_size, self._replaced_size = size, 0
         self._written_extents: list[tuple[int, int]] = []
 
@@ -62,18 +72,25 @@ class UpdateUploader(Uploader):
 
         A task may append to an output that another task of its attempt has open: that task fails unless it closes it.
         """
-        may_share = is_append and self._task_index is not None and not is_output_marked(self.path, self.marker_index)
-        content_id, is_complete = self._copy_saved_version(target, allow_incomplete=may_share)
+        self._started_at = time.monotonic()
+        may_share = is_append and not is_output_marked(self.path, self.marker_index)
+        content_id, writers = self._copy_saved_version(target, allow_incomplete=may_share)
         target.flush()
         self.set_base(content_id, target.tell())
-        if not (is_complete or self._session.allow_incomplete):
-            self._started_at = time.monotonic()
-            if not self._send_request(CheckOutputName(self.path, overwrite=True)):
+        if writers and self._session.allow_incomplete:
+            self._own_ids.update(writers.ids)
+        elif writers:
+            if not (writers.accepts_appends or self._was_saved_by_own_attempt()):
                 return self.load_base(target, is_append=False)  # Raises, unless the output is complete by now.
-            self._has_diverged = True
+            self.has_diverged = True
 
-    def _copy_saved_version(self, target: io.BufferedIOBase, *, allow_incomplete: bool) -> tuple[int | None, bool]:
-        """Fill `target` with the latest version. Return its id or `ABSENT_CONTENT_ID`, and whether it is complete."""
+    def _was_saved_by_own_attempt(self) -> bool:
+        return self._send_request(CheckOutputName(self.path, overwrite=True)) and self._task_index is not None
+
+    def _copy_saved_version(
+        self, target: io.BufferedIOBase, *, allow_incomplete: bool
+    ) -> tuple[int | None, OpenWriters | None]:
+        """Fill `target` with the latest version. Return its id or `ABSENT_CONTENT_ID`, and its unfinished writers."""
         # Deferred: the read path would double the CPU time of a job's supervisor, which only saves.
         from costage.client.read.context import expects_replacement
         from costage.client.read.file import open_input
@@ -87,10 +104,13 @@ class UpdateUploader(Uploader):
                 try:
                     source = open_input(session, self.path, timeout=self.timeout)
                 except PathNotFoundError:
-                    return ABSENT_CONTENT_ID, True
-                with source, contextlib.suppress(VersionConflictError):
+                    return ABSENT_CONTENT_ID, None
+                with source, contextlib.suppress(VersionConflictError, PathNotFoundError):
                     shutil.copyfileobj(source, target, BLOCK_SIZE)
-                    return source.content_id, source.is_complete
+                    if source.is_complete:
+                        return source.content_id, None
+                    if (entry := self._send_request(StatPath(self.path))).content_id == source.content_id:
+                        return source.content_id, entry.open_writers or _UNKNOWN_WRITERS
 
     def _resolve_earlier_commit(self) -> None:
         # The save that follows meets the same conflict, and merges an append.
@@ -98,35 +118,38 @@ class UpdateUploader(Uploader):
             self._resolve_commit()
 
     def _save_content(self, descriptor: int, is_complete: bool) -> Output:
-        if self._has_diverged and not self.is_append_only:
+        if self.has_diverged and not self.is_append_only:
             raise VersionConflictError(f"{self.path}: another writer has changed the output, so only appends are saved")
         self._unconfirmed_size = os.fstat(descriptor).st_size
         while True:
             try:
-                if not self._has_diverged:
-                    return super()._save_content(descriptor, is_complete)
+                if not self.has_diverged:
+                    return self._save_with_writers(descriptor, is_complete, None)
                 return self._append_to_saved_version(descriptor, is_complete)
             except VersionConflictError as error:
                 if not self.is_append_only:
                     raise
-                self._has_diverged = True
+                self.has_diverged = True
                 self._check_deadline(error)
+
+    def _save_with_writers(self, descriptor: int, is_complete: bool, writers: OpenWriters | None) -> Output:
+        """Save content that extends a version with the unfinished `writers`, which only they can complete."""
+        other_ids = set(writers.ids if writers else ()) - self._own_ids
+        is_accepted_by_others = not (writers and other_ids) or writers.accepts_appends
+        ids = other_ids if is_complete else other_ids | self._own_ids
+        self._open_writers = OpenWriters(tuple(ids), is_accepted_by_others and (is_complete or self.accepts_appends))
+        return super()._save_content(descriptor, not ids)
 
     def _record_commit(self, output: Output) -> None:
         super()._record_commit(output)
-        self._has_saved_incomplete = not output.is_complete
         self._saved_size = self._unconfirmed_size
+        if self._requested_completeness:
+            unmark_output(self.path, self.marker_index)
 
     def _append_to_saved_version(self, descriptor: int, is_complete: bool) -> Output:
         with tempfile.TemporaryFile(prefix="costage-") as merged:
-            self.expected_content_id, was_complete = self._copy_saved_version(merged, allow_incomplete=True)
-            # This writer's `close` must not complete what another has left unfinished.
-            may_complete = was_complete or self._has_saved_incomplete
+            self.expected_content_id, writers = self._copy_saved_version(merged, allow_incomplete=True)
             for offset in range(self._saved_size, self._unconfirmed_size, BLOCK_SIZE):
                 merged.write(os.pread(descriptor, BLOCK_SIZE, offset))
             merged.flush()
-            output = super()._save_content(merged.fileno(), is_complete and may_complete)
-        self._has_saved_incomplete &= may_complete
-        if is_complete:
-            unmark_output(self.path, self.marker_index)
-        return output
+            return self._save_with_writers(merged.fileno(), is_complete, writers)

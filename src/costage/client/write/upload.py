@@ -31,7 +31,7 @@ from costage.model.errors import (
     UnavailableError,
     UploadExpiredError,
 )
-from costage.model.records import Output, ReplicaLocation, ServerState
+from costage.model.records import OpenWriters, Output, ReplicaLocation, ServerState
 from costage.model.striping.geometry import count_blocks, get_block_extent
 from costage.model.striping.tags import TaggedBlock, tag_block
 from costage.protocol.block import PieceKey
@@ -128,6 +128,7 @@ class Uploader:
         self._has_warned = False
         self._pending_commit: CommitUpload | None = None
         """A commit whose result is unknown. It is resolved first, so that it cannot overtake a later version."""
+        self._open_writers: OpenWriters | None = None
         self._requested_completeness: bool | None = None
         """`is_complete` of the latest `save_file`, or None if the local file has changed since."""
         self._committed_output: Output | None = None
@@ -181,7 +182,9 @@ class Uploader:
             )
             try:
                 replicas = self._write_replicas(OpenUpload(ReserveUpload(spec), source.checksum, is_complete), source)
-                self._pending_commit = CommitUpload(spec, source.checksum, is_complete, replicas)
+                self._pending_commit = CommitUpload(
+                    spec, source.checksum, is_complete, replicas, open_writers=self._open_writers
+                )
                 if output := self._resolve_commit():
                     self._report_progress(source.size)
                     return output
