@@ -1,7 +1,7 @@
 """The handlers of requests about open files.
 
-The handles of one node share the kernel's pages, and so their content. A node's first writer therefore never joins its
-readers: its open fails with ESTALE, and the kernel repeats it, once, on a new node.
+The handles of one node share the kernel's pages, and so their content. A node's first writer, or one that
+truncates it, therefore never joins its readers: its open fails with ESTALE, and the kernel repeats it on a new node.
 """
 
 import contextlib
@@ -183,7 +183,8 @@ class OpenFiles:
                 if node.path != path:
                     continue
                 has_readers = any(not each.is_writable for each in self._list_handles(node))
-                if not is_final and (not self._nodes.is_current(node) or (has_readers and not node.has_writers)):
+                disturbs_readers = has_readers and (not node.has_writers or flags & os.O_TRUNC)
+                if not is_final and (disturbs_readers or not self._nodes.is_current(node)):
                     # Editors and SQLite check that the file which they update in place is the one that they examined.
                     self._nodes.supersede_node(node, keep_inode_number=not flags & (os.O_TRUNC | os.O_APPEND))
                     raise OSError(errno.ESTALE, f"the inode of {path} belongs to its readers")

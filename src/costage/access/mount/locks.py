@@ -1,10 +1,12 @@
 """`flock` and `fcntl` locks by path. The kernel's own apply to one inode, and each version and task has its own."""
 
+import contextlib
 import errno
 import fcntl
 import math
 import threading
 import time
+from collections.abc import Iterator
 from typing import NamedTuple
 
 from costage.access.mount import abi
@@ -38,25 +40,43 @@ def decode_lock(request: FuseRequest, node: Node) -> FileLock:
 
 
 class LockTable:
-    """Thread-safe. It detects no deadlock."""
+    """Thread-safe."""
 
     def __init__(self) -> None:
         self._has_changed = threading.Condition()
         self._locks: list[FileLock] = []
+        self._blocked_locks: list[FileLock] = []
+        """The blocking `fcntl` requests that wait. Linux detects no deadlock between `flock` locks either."""
+
+    def _iterate_conflicts(self, lock: FileLock) -> Iterator[FileLock]:
+        for other in self._locks if lock.lock_type != fcntl.F_UNLCK else ():
+            is_exclusive = fcntl.F_WRLCK in (lock.lock_type, other.lock_type)
+            if is_exclusive and other.owner_id != lock.owner_id and other.overlaps(lock):
+                yield other
 
     def find_conflict(self, lock: FileLock) -> FileLock | None:
         with self._has_changed:
-            for other in self._locks if lock.lock_type != fcntl.F_UNLCK else ():
-                is_exclusive = fcntl.F_WRLCK in (lock.lock_type, other.lock_type)
-                if is_exclusive and other.owner_id != lock.owner_id and other.overlaps(lock):
-                    return other
-        return None
+            return next(self._iterate_conflicts(lock), None)
+
+    def _would_deadlock(self, lock: FileLock) -> bool:
+        """Return whether a holder of a conflicting lock waits, directly or not, for the owner of `lock`."""
+        requests, owner_ids = [lock], set()
+        for request in requests:
+            new_ids = {other.owner_id for other in self._iterate_conflicts(request)} - owner_ids
+            owner_ids |= new_ids
+            requests += [each for each in self._blocked_locks if each.owner_id in new_ids]
+        return lock.owner_id in owner_ids
 
     def set_lock(self, lock: FileLock, *, is_blocking: bool) -> None:
         deadline = math.inf if is_blocking else time.monotonic() + _RELEASE_TIMEOUT
-        with self._has_changed:
+        with self._has_changed, contextlib.ExitStack() as stack:
             if lock.is_flock:
                 self._remove_range(lock)  # Otherwise two upgrades of shared locks would deadlock.
+            elif is_blocking:
+                if self._would_deadlock(lock):
+                    raise OSError(errno.EDEADLK, f"the lock on {lock.node.path} would cause a deadlock")
+                self._blocked_locks.append(lock)
+                stack.callback(self._blocked_locks.remove, lock)
             while other := self.find_conflict(lock):
                 if time.monotonic() > deadline:
                     raise OSError(errno.EAGAIN, f"process {other.process_id} has locked {lock.node.path}")
