@@ -7,7 +7,9 @@ names.
 
 **Cause.** Only directories with a match were checked.
 
-**Fix.** fsspec and the dataset resolver check each job directory that the pattern can lead into.
+**Fix.** fsspec and the dataset resolver check each job directory that the pattern can lead into. On the mount, a
+missing name below an alias is a placeholder whose open is refused, so a shell's `*/*/count.txt` fails too. Outside a job, a
+shell's wildcard that matches no alias still skips the directory: the shell ignores the error of `readdir`.
 
 **Test.** `tests/cluster/test_client_acknowledgements.py`, `test_glob_is_refused_by_a_failed_job_without_a_match`.
 

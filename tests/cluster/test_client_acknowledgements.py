@@ -1,5 +1,6 @@
 """A client call that returns has done all of its work, once."""
 
+import gc
 import os
 import pickle
 import resource
@@ -7,9 +8,11 @@ import subprocess
 from unittest.mock import patch
 
 import fsspec
+import pyarrow.parquet
 import pytest
 
 import costage
+from costage.client.copying import copy_file
 from costage.client.session import Session
 from costage.protocol.upload_api import CommitUpload
 from tests.programs import INTERFACE_TOPOLOGY
@@ -147,3 +150,65 @@ def test_fsspec_checks_versions_after_pickling_and_refuses_pipe_in_a_transaction
             filesystem.pipe(path, b"")
 
     testbed.run_function("east", use_filesystem)
+
+
+def test_close_by_a_finalizer_saves_only_what_that_finalizer_opened(testbed, path):
+    class Logger:
+        def __del__(self):
+            file = costage.open(f"{path}.log", "wb")
+            file.write(b"ended")
+            file.close()
+
+    def collect_writers():
+        save_output(path, b"old")
+        table = pyarrow.table({"x": [1]})
+        with pytest.warns(RuntimeWarning, match="garbage collection"):
+            pyarrow.parquet.ParquetWriter(path, table.schema, fsspec.filesystem("costage")).write_table(table)
+            gc.collect()
+        Logger()
+        return read_output(path), read_output(f"{path}.log")
+
+    assert testbed.run_function("east", collect_writers) == (b"old", b"ended")
+
+
+def test_flushed_bytes_of_a_forked_child_are_saved(testbed, path):
+    def write_from_child():
+        with costage.open(path, "wb") as file:
+            file.write(b"header ")
+            file.fsync()
+            if not (child_id := os.fork()):
+                file.write(b"child")
+                file.flush()
+                os._exit(0)
+            os.waitpid(child_id, 0)
+            file.fsync()
+            assert costage.Client().stat(path).size == 12
+        return read_output(path)
+
+    assert testbed.run_function("east", write_from_child) == b"header child"
+
+
+def test_caching_file_system_saves_nothing_after_an_exception(testbed, path):
+    def write_through_caches():
+        for name in ("simplecache", "filecache"):
+            with fsspec.open(url := f"{name}::costage://{path}", "wb") as file:
+                file.write(name.encode())
+            for opener in (fsspec.open(url, "wb"), fsspec.open(url, "wt"), fsspec.open_files([url], "wb")):
+                with pytest.raises(KeyError), opener:
+                    raise KeyError
+                assert read_output(path) == name.encode()
+
+    testbed.run_function("east", write_through_caches)
+
+
+def test_conditional_copy_refuses_a_replaced_source(testbed, path):
+    def copy_versions():
+        save_output(path, b"old")
+        content_id = (client := costage.Client()).stat(path).content_id
+        copy_file(client, path, f"{path}.copy", overwrite=True, content_id=content_id)
+        save_output(path, b"new")
+        with pytest.raises(costage.ConflictError):
+            copy_file(client, path, f"{path}.copy", overwrite=True, content_id=content_id)
+        return read_output(f"{path}.copy")
+
+    assert testbed.run_function("east", copy_versions) == b"old"

@@ -152,12 +152,14 @@ def test_writer_that_is_killed_inside_its_open_saves_nothing(testbed, tmp_path):
         assert testbed.run_function("west", read_file, path) == b"1"
 
 
-def test_gateway_detects_a_client_that_closed_behind_a_partition(testbed, tmp_path):
+@pytest.mark.parametrize("version", ["HTTP/1.1", "HTTP/1.0"])
+def test_gateway_detects_a_client_that_closed_behind_a_partition(testbed, tmp_path, version):
     def send_and_close(gateway_id):
         os.environ["COSTAGE_SITE"] = "east"
         with contextlib.closing(GatewayConnection()) as connection:
             connection.fetch_reply("OPTIONS", "/")
             os.kill(gateway_id, signal.SIGSTOP)
+            connection._http_vsn_str = version
             connection.request("PUT", path, b"1", {"Authorization": connection.authorization})
             time.sleep(0.2)
             (tmp_path / "sent").touch()
@@ -179,6 +181,19 @@ def test_gateway_detects_a_client_that_closed_behind_a_partition(testbed, tmp_pa
         os.kill(gateway_id, signal.SIGCONT)
     time.sleep(DELIVERY_TIME)
     assert testbed.run_function("west", read_file, path) == b"2"
+
+
+def test_gateway_commits_for_a_silent_http_1_0_client(testbed):
+    def send_slow_request(gateway_id):
+        with contextlib.closing(GatewayConnection()) as connection:
+            connection.fetch_reply("OPTIONS", "/")
+            connection._http_vsn_str = "HTTP/1.0"
+            with pause_process(gateway_id):
+                connection.request("PUT", "/outputs/demo/silent", b"1", {"Authorization": connection.authorization})
+                time.sleep(1.5)
+            return connection.getresponse().status
+
+    assert testbed.run_function("east", send_slow_request, get_process_id(testbed, "gateway")) == 201
 
 
 def append_lines(open_file, name):

@@ -1,17 +1,25 @@
 """Several descriptors, processes and clients that use one output on a mount."""
 
+import contextlib
+import errno
 import fcntl
 import os
 import random
+import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
 
 import costage
-from costage.testbed.interfaces import run_mount
-from tests.programs import INTERFACE_TOPOLOGY, require_programs
+from costage.model.segments import ArchiveFile
+from costage.protocol.tape_api import ARCHIVE_LOOKUP_LIFETIME
+from costage.testbed import wait_until
+from costage.testbed.archiving import register_entries
+from costage.testbed.interfaces import GatewayConnection, run_mount
+from tests.programs import INTERFACE_TOPOLOGY, pause_processes, require_programs
 
 pytestmark = require_programs("fusermount3")
 
@@ -172,3 +180,120 @@ def test_killed_child_does_not_fail_a_parent_that_writes_afterwards(run_scenario
     def run_program(path, mounted):
         subprocess.run([sys.executable, "-c", program, mounted], check=True)
         assert read_version(path) == (b"whole", True)
+
+
+def test_reader_keeps_its_version_when_an_appenders_output_is_replaced(run_scenario):
+    @run_scenario
+    def replace_output(path, mounted):
+        with mounted.open("ab") as appender, mounted.open("rb") as reader:
+            mounted.write_bytes(b"replaced")
+            assert reader.read() == b"old"
+            appender.write(b"+")
+        assert read_version(path) == (b"replaced+", True)
+
+
+@pytest.mark.parametrize("lock_suffix", ["", ".lock"])
+@pytest.mark.parametrize("change", ['printf new > "$0"', 'printf new >> "$0"', 'printf new > "$0~"; mv "$0~" "$0"'])
+def test_update_under_a_lock_is_refused_after_another_mount_has_saved(run_scenario, mounts, change, lock_suffix):
+    @run_scenario
+    def update_output(path, mounted):
+        def run_locked(script):
+            command = ["flock", f"{mounted}{lock_suffix}", "sh", "-ec", script, mounted, f"{mounts[1]}{path}"]
+            return subprocess.run(command, capture_output=True, timeout=60).returncode
+
+        assert run_locked(f'cat "$0"; printf other > "$1"; {change}')
+        assert read_version(path) == (b"other", True)
+        assert not run_locked(f'cat "$0"; {change}; {change}; printf other > "$1"; cat "$0"; {change}')
+        assert read_version(path)[0].endswith(b"new")
+
+
+def test_append_under_a_lock_without_a_read_is_merged(run_scenario, mounts):
+    @run_scenario
+    def append_line(path, mounted):
+        script = 'printf 1 >> "$1"; printf 2 >> "$0"'
+        subprocess.run(["flock", mounted, "sh", "-ec", script, mounted, f"{mounts[1]}{path}"], check=True)
+        assert read_version(path) == (b"old12", True)
+
+
+def test_one_of_two_deadlocking_lock_requests_fails(run_scenario):
+    program = """if True:
+        import fcntl, sys
+        file, offset = open(sys.argv[1], "r+b"), int(sys.argv[2])
+        fcntl.lockf(file, fcntl.LOCK_EX, 1, offset)
+        print(flush=True), input()
+        try:
+            fcntl.lockf(file, fcntl.LOCK_EX, 1, 1 - offset)
+        except OSError as error:
+            sys.exit(error.errno)
+    """
+
+    @run_scenario
+    def run_lockers(path, mounted):
+        options = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
+        lockers = [subprocess.Popen([sys.executable, "-c", program, mounted, offset], **options) for offset in "01"]
+        assert [locker.stdout.readline() for locker in lockers] == [b"\n"] * 2
+        for locker in lockers:
+            locker.stdin.write(b"\n")
+        assert sorted(locker.wait(30) for locker in lockers) == [0, errno.EDEADLK]
+
+
+@pytest.mark.parametrize(
+    ("command", "is_complete"),
+    [
+        ('cp partial "$0"', False),
+        ('cat partial > "$0"', False),
+        ('mv partial "$0"', False),
+        ('mv partial output; tar c output | tar xpC "$(dirname "$0")"', False),
+        ('chmod --reference=partial "$0"', False),
+        ('costage put --overwrite - "$1" < partial', False),
+        ('exec > "$0"; echo script; chmod +x "$0"; chmod g+w "$0"', True),
+    ],
+)
+def test_copy_of_a_local_file_with_the_sticky_bit_is_incomplete(run_scenario, tmp_path, command, is_complete):
+    (tmp_path / "partial").write_bytes(b"part")
+    (tmp_path / "partial").chmod(0o1644)
+
+    @run_scenario
+    def copy_file(path, mounted):
+        subprocess.run(["sh", "-ec", command, mounted, path], cwd=tmp_path, check=True)
+        assert read_version(path)[1] == is_complete
+
+
+def test_handled_signal_does_not_fail_a_lookup(testbed, mounts):
+    program = """if True:
+        import ctypes, signal, sys
+        signal.signal(signal.SIGTERM, lambda *_: None)
+        print(flush=True), input()
+        sys.exit(ctypes.CDLL(None).access(sys.argv[1].encode(), 0))
+    """
+    testbed.run_function("east", save_output, "/outputs/demo/signalled", b"")
+    command = [sys.executable, "-c", program, f"{mounts[0]}/outputs/demo/signalled"]
+    process = testbed.start_command("east", command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    process.stdout.readline()
+    with pause_processes(testbed, testbed.list_processes("agent")):
+        print(file=process.stdin, flush=True)
+        for _ in range(5):
+            process.send_signal(signal.SIGTERM)
+            with pytest.raises(subprocess.TimeoutExpired):
+                process.wait(0.1)
+    assert process.wait(60) == 0
+
+
+def test_archive_entries_are_verified_and_follow_the_catalog(testbed, mounts):
+    def read_entry():
+        with pytest.raises(OSError, match="Input/output"):
+            Path(mounts[0], "data/wrong").read_bytes()
+        with contextlib.closing(GatewayConnection()) as connection:
+            assert b"size 0" in connection.fetch_reply("GET", "/data/wrong").body
+
+    def check_entry():
+        return testbed.run_function("east", os.path.exists, mounts[0] / "data/wrong")
+
+    entries = [ArchiveFile("/data/wrong", 0, "adler32:024d0127")]
+    testbed.run_function("east", register_entries, testbed.config, entries, user="admin")
+    testbed.run_function("east", read_entry)
+    with pause_processes(testbed, testbed.list_processes("agent")):
+        time.sleep(ARCHIVE_LOOKUP_LIFETIME)
+        assert check_entry()
+    testbed.run_command("east", ["costage", "admin", "catalog", "remove", "/data/wrong"], user="admin", check=True)
+    wait_until(lambda: not check_entry(), 30)

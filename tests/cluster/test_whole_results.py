@@ -71,10 +71,12 @@ def run_admin_command(testbed, *arguments):
     "program",
     [
         OPEN_OUTPUT + "file.write(b'all')",
+        OPEN_OUTPUT + "import io; text = io.TextIOWrapper(file); text.write('buffered')",
+        OPEN_OUTPUT + "\nwith file: file.write(b'all'); raise SystemExit(0)",
         OPEN_OUTPUT + "file.write(b'half'); file.fsync(); file.write(b'rest'); os._exit(0)",
         OPEN_OUTPUT + "file.write(b'all'); os._exit(0)",
     ],
-    ids=["exit", "checkpoint", "immediate exit"],
+    ids=["exit", "text buffer", "exit in block", "checkpoint", "immediate exit"],
 )
 def test_output_that_a_worker_never_closes_fails_its_job(testbed, tmp_path, program):
     def run_job():
@@ -390,11 +392,16 @@ def test_glob_on_the_mount_fails_instead_of_skipping_an_unfinished_job(testbed, 
         with pytest.raises(OSError):
             [Path(path).read_bytes() for path in glob.glob(pattern)]
         root = f"{mount}/outputs/demo/{jobs[1].id}"
+        save_output(f"/outputs/demo/{jobs[0].id}/0/count")
+        assert subprocess.run(f"cat {mount}/outputs/demo/*/*/count", shell=True, capture_output=True).returncode
         assert Path(root, "0/part-0.txt").read_text() == "0\n"
         # These globs match only the invented names.
         for command in (f"rm {root}/*.*/part-0.txt", f"rm -r {root}/*.*", f"mv {root}/*.* {root}-moved"):
             assert subprocess.run(command, shell=True, capture_output=True).returncode
             assert Path(root, "0/part-0.txt").exists()
+        save_output(f"/outputs/demo/{jobs[1].id}/0.unfinished", b"real")
+        wait_until(Path(root, "0.unfinished").is_file)
+        assert Path(root, "0.unfinished").read_bytes() == b"real"
         subprocess.run(f"rm -r {root}", shell=True, check=True)
         assert not Path(root, "0/part-0.txt").exists()
 

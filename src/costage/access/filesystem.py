@@ -9,7 +9,7 @@ import posixpath
 import re
 import warnings
 from collections import OrderedDict, defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from datetime import UTC, datetime
 from functools import partial
 from pathlib import Path
@@ -34,6 +34,7 @@ from costage.client.transfers import (
     map_in_threads,
     run_transfers,
 )
+from costage.client.write.close_context import find_calling_frame, find_unwinding_error
 from costage.client.write.output import OutputFile, upload_file
 from costage.model.errors import (
     AccessDeniedError,
@@ -159,6 +160,14 @@ def _transfer_files(
     thread_count = PARALLEL_TRANSFER_COUNT if len(pairs) == len({target for _, target in pairs}) else 1
     transfers = [partial(transfer_pair, *pair) for pair in pairs]
     run_transfers(transfers, thread_count, lambda file_count, _: callback.absolute_update(file_count), cancel_timeout)
+
+
+def _refuse_interrupted_commit(local_paths: Iterable[str]) -> None:
+    """`simplecache::` and `filecache::` upload their copies also when an exception has ended the `with` block."""
+    if (error := find_unwinding_error()) and find_calling_frame("LocalTempFile.commit", ".commit_many"):
+        for path in local_paths:
+            Path(path).unlink(missing_ok=True)  # The cache would serve the partial content to readers.
+        raise error
 
 
 def _check_collisions(moves: _Pairs) -> None:
@@ -417,6 +426,7 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
         maxdepth: int | None = None,
         **options: Any,
     ) -> None:
+        _refuse_interrupted_commit(lpath)
         lpath, rpath = _resolve_target(local := LocalFileSystem(), lpath, self, rpath)
 
         def escape_name(path: Any) -> Any:

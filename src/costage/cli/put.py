@@ -1,6 +1,8 @@
 """`costage put`"""
 
+import os
 import shutil
+import stat
 from pathlib import Path
 
 import click
@@ -27,6 +29,9 @@ def command(sources: tuple[Path, ...], path: str, recursive: bool, overwrite: bo
     if len(sources) == 1 and (str(local) == "-" or local.is_fifo() or local.is_char_device()):
         with click.open_file(local, "rb") as source, client.open(path, "wb" if overwrite else "xb") as output:
             shutil.copyfileobj(source, output, COPY_BUFFER_SIZE)
+            if os.fstat(source.fileno()).st_mode & stat.S_ISVTX:
+                output.fsync()
+                output.abort()
         return
     run_copies(
         plan_upload(client, sources, path, recursive=recursive, overwrite=overwrite),

@@ -22,6 +22,7 @@ from costage.model.errors import (
     PathNotFoundError,
     UnavailableError,
     UsageError,
+    VersionConflictError,
 )
 from costage.model.paths import is_output_path, normalize_path
 from costage.protocol.unfinished_outputs import mark_until_saved
@@ -73,11 +74,24 @@ def _open_entry(client: Client, entry: Entry, timeout: float | None) -> "tuple[I
         entry = client.stat(entry.path)
 
 
-def copy_file(client: Client, path: str, new_path: str, *, overwrite: bool, timeout: float | None = None) -> None:
-    """Save the content of `path` as the output `new_path`. The copy of an incomplete output is incomplete."""
+def copy_file(
+    client: Client,
+    path: str,
+    new_path: str,
+    *,
+    overwrite: bool,
+    timeout: float | None = None,
+    content_id: int | None = None,
+) -> None:
+    """Save the content of `path` as the output `new_path`. The copy of an incomplete output is incomplete.
+
+    With `content_id`, raise VersionConflictError unless `path` has that version.
+    """
     with client.open(new_path, "wb" if overwrite else "xb", timeout=timeout) as target:
         source, entry = _open_entry(client, client.stat(path), timeout)
         with source:
+            if content_id not in (None, source.content_id):
+                raise VersionConflictError(f"{path} was replaced after the request's precondition was checked")
             shutil.copyfileobj(source, target, COPY_BUFFER_SIZE)
         if not entry.is_complete:
             target.fsync()

@@ -123,6 +123,9 @@ class ReservationMonitor:
     def is_stopped(self) -> bool:
         return self._error is not None
 
+    def is_revoked(self) -> bool:
+        return self._error is not None
+
     def check_revocation(self) -> None:
         if (error := self._error) is not None:
             if isinstance(error, ReservationRevokedError):

@@ -13,9 +13,9 @@ _FALLOC_FL_KEEP_SIZE = 1
 _MADV_POPULATE_READ, _MADV_POPULATE_WRITE = 22, 23
 _AT_FDCWD = -100
 _AT_STATX_DONT_SYNC = 0x4000
-_STATX_INO = 0x100
-_STATX = struct.Struct("=32xQ96xII112x")
-"""`stx_ino`, `stx_dev_major` and `stx_dev_minor`"""
+_STATX_BASIC_STATS = 0x7FF
+_STATX = struct.Struct("=28xH2xQQ88xII112x")
+"""`stx_mode`, `stx_ino`, `stx_size`, `stx_dev_major` and `stx_dev_minor`"""
 
 _libc = ctypes.CDLL(None, use_errno=True)
 _libc.mmap.restype = ctypes.c_ssize_t
@@ -42,12 +42,22 @@ def set_parent_death_signal(signal_number: int) -> None:
     call_libc("prctl", _PR_SET_PDEATHSIG, ctypes.c_ulong(signal_number))
 
 
-def get_cached_file_identity(path: str) -> tuple[int, int]:
-    """Return the device and the inode number of `path`, without a request to a FUSE or NFS server."""
+def _get_cached_status(path: str) -> tuple[int, ...]:
+    """Return the fields of `_STATX`, without a request to a FUSE or NFS server."""
     buffer = ctypes.create_string_buffer(_STATX.size)
-    call_libc("statx", _AT_FDCWD, os.fsencode(path), _AT_STATX_DONT_SYNC, _STATX_INO, buffer)
-    inode_number, major, minor = _STATX.unpack(buffer)
+    call_libc("statx", _AT_FDCWD, os.fsencode(path), _AT_STATX_DONT_SYNC, _STATX_BASIC_STATS, buffer)
+    return _STATX.unpack(buffer)
+
+
+def get_cached_file_identity(path: str) -> tuple[int, int]:
+    """Return the device and the inode number of `path`."""
+    _, inode_number, _, major, minor = _get_cached_status(path)
     return os.makedev(major, minor), inode_number
+
+
+def get_cached_mode_and_size(path: str) -> tuple[int, int]:
+    mode, _, size, _, _ = _get_cached_status(path)
+    return mode, size
 
 
 def allocate_range(descriptor: int, offset: int, length: int) -> None:

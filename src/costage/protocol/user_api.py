@@ -188,6 +188,8 @@ class RenameOutput(ChangeRequest[None], frozen=True):
     overwrite: bool
     expected_content_id: int | None = None
     task_index: int | None = None
+    expected_target_id: int | None = None
+    """The content id that `new_path` must have."""
 
     def list_subjects(self) -> list[str]:
         return [get_output_subject(self.path), get_output_subject(self.new_path)]

@@ -1,12 +1,14 @@
 """Makes a change conditional on its HTTP client, which may have given up and saved a later version elsewhere."""
 
 import asyncio
+import contextlib
 import fcntl
 import select
 import socket
 import struct
 import termios
 import time
+from collections.abc import Callable
 
 from aiohttp import HttpVersion11, web
 from aiohttp.typedefs import Handler
@@ -20,8 +22,13 @@ _PROBE = b"HTTP/1.1 100 Continue\r\n\r\n"
 """Every HTTP/1.1 client skips it. The client's kernel acknowledges it, or resets a connection that was closed."""
 _PROBE_TIMEOUT = 3.0
 _POLL_INTERVAL = 0.002
-_LAST_DATA_RECEIVED = struct.Struct("52xI")
-"""`tcpi_last_data_recv` in `struct tcp_info`, in milliseconds."""
+_TCP_INFO = struct.Struct("52xII")
+"""`tcpi_last_data_recv` and `tcpi_last_ack_recv` in `struct tcp_info`, in milliseconds."""
+_KEEPALIVE_OPTIONS = (
+    (socket.SOL_SOCKET, socket.SO_KEEPALIVE),
+    (socket.IPPROTO_TCP, socket.TCP_KEEPINTVL),
+    (socket.IPPROTO_TCP, socket.TCP_KEEPIDLE),
+)
 
 
 class _Caller:
@@ -46,15 +53,31 @@ class _Caller:
     def _get_unacknowledged_size(self) -> int:
         return int(struct.unpack("i", fcntl.ioctl(self._get_open_socket(), termios.TIOCOUTQ, bytes(4)))[0])
 
+    def _get_idle_times(self) -> list[float]:
+        """Return the seconds since the client last sent data, and since it last sent an acknowledgement."""
+        info = self._get_open_socket().getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+        return [milliseconds / 1000 for milliseconds in _TCP_INFO.unpack(info)]
+
     async def _check_connection(self, may_probe: bool) -> None:
-        info = self._get_open_socket().getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA_RECEIVED.size)
-        silence = _LAST_DATA_RECEIVED.unpack(info)[0] / 1000
-        if not may_probe or silence < _MAX_SILENCE or self._request.version < HttpVersion11:
+        if self._get_idle_times()[0] < _MAX_SILENCE or not may_probe:
             return
+        if self._request.version < HttpVersion11:
+            return await self._probe_with_keepalive()
         if self._request.transport and not self._get_unacknowledged_size():
             self._request.transport.write(_PROBE)
+        await self._wait_for_acknowledgement(lambda: not self._get_unacknowledged_size())
+
+    async def _probe_with_keepalive(self) -> None:
+        """HTTP/1.0 has no interim replies, so an empty TCP segment asks for the acknowledgement."""
+        with self._get_open_socket().dup() as connection, contextlib.ExitStack() as stack:
+            for level, name in _KEEPALIVE_OPTIONS:
+                stack.callback(connection.setsockopt, level, name, connection.getsockopt(level, name))
+                connection.setsockopt(level, name, 1)
+            await self._wait_for_acknowledgement(lambda: self._get_idle_times()[1] < _MAX_SILENCE)
+
+    async def _wait_for_acknowledgement(self, is_acknowledged: Callable[[], bool]) -> None:
         deadline = time.monotonic() + _PROBE_TIMEOUT
-        while self._get_unacknowledged_size():
+        while not is_acknowledged():
             if time.monotonic() > deadline:
                 raise UnavailableError(f"the HTTP client acknowledged no data for {_PROBE_TIMEOUT:g} s")
             await asyncio.sleep(_POLL_INTERVAL)

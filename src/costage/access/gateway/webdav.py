@@ -109,7 +109,9 @@ async def handle_move_or_copy(request: web.Request) -> web.Response:
                 rename = RenameOutput(entry.path, target, overwrite, content_id, client.session.get_task_index())
                 await asyncio.to_thread(client.session.call, rename)
             else:
-                await asyncio.to_thread(copy_file, client, entry.path, target, overwrite=overwrite)
+                await asyncio.to_thread(
+                    copy_file, client, entry.path, target, overwrite=overwrite, content_id=content_id
+                )
     except PathExistsError as error:
         raise web.HTTPPreconditionFailed(text=f"{error}\n") from None
     return web.Response(status=201)

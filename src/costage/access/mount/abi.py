@@ -55,6 +55,7 @@ class Feature(enum.IntFlag):
 FOPEN_DIRECT_IO = 1 << 0
 FOPEN_KEEP_CACHE = 1 << 1
 FOPEN_NOFLUSH = 1 << 5
+FATTR_MODE = 1 << 0
 FATTR_SIZE = 1 << 3
 FATTR_FH = 1 << 6
 RENAME_NOREPLACE = 1
@@ -69,9 +70,9 @@ UINT64_IN = Struct("=Q")  # The leading fh, nlookup or unique of a request.
 BATCH_FORGET_IN = Struct("=8x")
 FORGET_ONE = Struct("=QQ")  # nodeid, nlookup
 ATTRIBUTES = Struct("=6Q7I4xI4x")  # ino, size, blocks, three times, their nanoseconds, mode, nlink, uid, gid, blksize
-ENTRY_OUT = Struct("=Q8xQQ8x")  # nodeid, entry_valid, attr_valid
+ENTRY_OUT = Struct("=Q8xQQI4x")  # nodeid, entry_valid, attr_valid, entry_valid_nsec
 ATTR_OUT = Struct("=Q8x")  # attr_valid
-SETATTR_IN = Struct("=I12xQ")  # valid, size
+SETATTR_IN = Struct("=I12xQ44xI")  # valid, size, mode
 MKDIR_IN = Struct("=8x")
 RENAME2_IN = Struct("=QI4x")  # newdir, flags
 OPEN_IN = Struct("=I")  # flags

@@ -17,10 +17,23 @@ class Aliases:
         self._targets: dict[str, tuple[str, str]] = {}
         """By alias, the true path and the message of the refusal."""
 
-    def add_alias(self, entry: Entry, refusal: ConflictError) -> Entry:
-        alias = ".unfinished".join(posixpath.splitext(entry.path))
-        self._targets[alias] = entry.path, str(refusal)
-        return replace(entry, path=alias)
+    def add_aliases(self, entries: list[Entry], refusal: ConflictError) -> list[Entry]:
+        """An alias outlasts its refusal: a program that opens it late could take a missing file for an empty result."""
+        used_paths, aliased_entries = {entry.path for entry in entries}, []
+        for entry in entries:
+            alias = entry.path
+            while alias in used_paths:
+                alias = ".unfinished".join(posixpath.splitext(alias))
+            used_paths.add(alias)
+            self._targets[alias] = entry.path, str(refusal)
+            aliased_entries.append(replace(entry, path=alias))
+        return aliased_entries
+
+    def is_alias(self, path: str) -> bool:
+        return path in self._targets
+
+    def remove_alias(self, path: str) -> None:
+        self._targets.pop(path, None)
 
     def resolve_path(self, path: str) -> tuple[str, ConflictError | None]:
         """Return the true path and, if `path` is at or below an alias, the refusal."""

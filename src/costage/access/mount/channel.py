@@ -30,6 +30,8 @@ _MAX_POLL_TIME = 0.0003
 _MAX_DEFERRAL_TIME = 0.5
 """A thread that yields to a pending request blocks in `readv` if that request's caller is killed first."""
 _SIGNAL_POLL_INTERVAL = 0.1
+_CAUGHT_SIGNAL_DELAY = 2.0
+"""A signal that its receiver handles interrupts only a read or an open that stays blocked for this long."""
 _RESTARTABLE_OPCODES = (Opcode.LOOKUP, Opcode.OPEN, Opcode.READ, Opcode.READDIRPLUS)
 _ERROR_NUMBERS: dict[type[Exception], int] = {
     errors.AuthenticationError: errno.EACCES,
@@ -95,15 +97,19 @@ class FuseChannel:
         handlers: Mapping[int, Handler],
         on_lost_reply: Callable[[FuseRequest], None],
         requester_id: int,
+        is_revoked: Callable[[], bool] = lambda: False,
     ) -> None:
         """The process `requester_id` fills the page cache, so its reads yield to all other requests."""
         self._requester_id = requester_id
         self._descriptor = descriptor
+        self._is_revoked = is_revoked
         self._handlers = {**handlers, Opcode.INTERRUPT: self._handle_interrupt}
         self._on_lost_reply = on_lost_reply
         self._active_requests: dict[int, FuseRequest] = {}
         self._abandoned_request_ids: dict[int, int] = {}
         """By thread, like `_active_requests`: its latest request whose caller was interrupted."""
+        self._interrupt_times: dict[int, float] = {}
+        """By thread: when the caller of its active request got the first signal."""
         self._deferred_requests: deque[FuseRequest] = deque()
         self._lock = threading.Lock()
         self._thread_count = 0
@@ -175,6 +181,7 @@ class FuseChannel:
             self._answer_request(request)
             with self._lock:
                 del self._active_requests[threading.get_ident()]
+                self._interrupt_times.pop(threading.get_ident(), None)
                 max_count = 1 if has_sole_caller else _MAX_IDLE_THREAD_COUNT
                 if self._count_listeners() > max_count and not self._deferred_requests:
                     self._thread_count -= 1
@@ -225,9 +232,7 @@ class FuseChannel:
                 # Any signal ends the wait for a lock. Only its handler knows whether it was acquired first.
                 self._abandoned_request_ids[thread] = request_id
                 return
-            # An exiting caller stays blocked, or /proc would lose its exit status before its FLUSH is handled.
-            caller = request.thread_id
-            if request.id == request_id and has_termination_signal(caller) and get_exit_status(caller) is None:
+            if request.id == request_id and self._should_free_caller(thread, request):
                 self._abandoned_request_ids[thread] = request_id
                 # Python takes EINTR from `close` for success, which would be an acknowledgement.
                 self._send_reply(request_id, errno.EINTR if request.opcode in _RESTARTABLE_OPCODES else errno.EIO)
@@ -235,6 +240,18 @@ class FuseChannel:
         # The kernel reports only a request's first signal, but EAGAIN makes it send the interrupt again.
         time.sleep(_SIGNAL_POLL_INTERVAL)
         self._send_reply(interrupt.id, errno.EAGAIN)
+
+    def _should_free_caller(self, thread: int, request: FuseRequest) -> bool:
+        """A caller that survives its signal would take a failed lookup for a missing file, and would lose its save."""
+        with self._lock:
+            if self._active_requests.get(thread) is not request:
+                return False
+            delay = time.monotonic() - self._interrupt_times.setdefault(thread, time.monotonic())
+        is_blocked_read = request.opcode in (Opcode.OPEN, Opcode.READ) and delay > _CAUGHT_SIGNAL_DELAY
+        include_caught = is_blocked_read or (request.opcode in _RESTARTABLE_OPCODES and self._is_revoked())
+        # An exiting caller stays blocked, or /proc would lose its exit status before its FLUSH is handled.
+        caller = request.thread_id
+        return has_termination_signal(caller, include_caught=include_caught) and get_exit_status(caller) is None
 
 
 def _report_error(error: Exception) -> int:

@@ -13,9 +13,11 @@ from dataclasses import dataclass
 from costage.access.mount import abi
 from costage.access.mount.cache_policy import CachePolicy
 from costage.access.mount.channel import FuseRequest, Reply
+from costage.access.mount.critical_sections import CriticalSections
 from costage.access.mount.locks import LockTable, decode_lock
 from costage.access.mount.nodes import Node, NodeTable
 from costage.access.mount.page_cache import PageCache, PageCacheSink
+from costage.access.mount.processes import list_sticky_input_sizes
 from costage.access.mount.spool import OutputSpool
 from costage.access.mount.tree import Tree, require_output_path
 from costage.client.read.file import InputFile, open_input
@@ -24,6 +26,7 @@ from costage.client.session import Session
 from costage.client.worker_share import WorkerId, current_worker, get_task_index, get_worker_id
 from costage.model.errors import CostageError, PathNotFoundError
 from costage.model.paths import is_output_path
+from costage.model.records import Output
 from costage.protocol.incidents import record_incident
 from costage.protocol.user_api import ABSENT_CONTENT_ID, Entry
 
@@ -38,6 +41,7 @@ class _Handle:
     is_writable: bool
     is_direct: bool
     worker_id: WorkerId | int
+    opener_id: int
     spool: OutputSpool | None = None
     """Set once the handle counts as one of its writers."""
     has_read: bool = False
@@ -62,6 +66,7 @@ class OpenFiles:
         self._tree = tree
         self._handles: dict[int, _Handle] = {}
         self._locks = LockTable()
+        self.sections = CriticalSections(self._locks)
         self._exclusive_task_indexes: dict[str, int | None] = {}
         """By an output's path, the task that last had an exclusive lock on it."""
         self._unflushed_nodes: dict[int, Node] = {}
@@ -86,7 +91,7 @@ class OpenFiles:
         worker_id = get_worker_id()
         is_direct = self.cache_policy.should_bypass_cache(request.thread_id, is_reserved=bool(self._monitor.rate))
         is_direct |= bool(flags & os.O_DIRECT) and self.cache_policy.can_map_direct_files
-        handle = self._handles[request.id] = _Handle(node, None, is_writable, is_direct, worker_id)
+        handle = self._handles[request.id] = _Handle(node, None, is_writable, is_direct, worker_id, request.thread_id)
         with node.lock:
             node.handle_count += 1
         try:
@@ -102,6 +107,7 @@ class OpenFiles:
                     # A writer may change the pages of an output.
                     if source.content_id is not None and not is_direct and not is_output_path(node.path):
                         source.attach_sink(PageCacheSink(self._page_cache, node.path, source.content_id, source.size))
+                self.sections.record_version(request.thread_id, node.path, node.get_base_id(), was_read=True)
                 self._incomplete_sources.pop(request.thread_id, None)
                 if not node.is_complete:
                     self._incomplete_sources[request.thread_id] = request.id
@@ -117,7 +123,7 @@ class OpenFiles:
         """Note that a writer of `node` is reading an incomplete output. `cp` and `cat` give no other sign of a copy."""
         source = self._handles.get(self._incomplete_sources.get(thread_id, 0))
         if source and source.node is not node and node.spool:
-            node.spool.incomplete_source_size = source.node.get_size()
+            node.spool.incomplete_source_sizes.add(source.node.get_size())
 
     def _check_spool(self, thread_id: int, node: Node, spool: OutputSpool) -> None:
         """Send a reader to the saved version if `spool` lacks an acknowledged change."""
@@ -171,6 +177,7 @@ class OpenFiles:
             pass
         # The kernel looks the path up again, and repeats the open.
         node.listing_id = None
+        self._tree.resume_confirmations()
         raise OSError(errno.ESTALE, f"{node.path} was removed or replaced after its lookup")
 
     def _open_for_writing(self, request: FuseRequest, handle: _Handle, flags: int) -> None:
@@ -189,6 +196,10 @@ class OpenFiles:
                     self._nodes.supersede_node(node, keep_inode_number=not flags & (os.O_TRUNC | os.O_APPEND))
                     raise OSError(errno.ESTALE, f"the inode of {path} belongs to its readers")
                 spool = node.spool or self._create_spool(node, flags, is_final=is_final)
+                seen_id = self.sections.find_version(request.thread_id, path, is_append=bool(flags & os.O_APPEND))
+                # The lookup that precedes each creation is no sign of an update.
+                if seen_id is not None and not (seen_id == ABSENT_CONTENT_ID and flags & os.O_CREAT):
+                    spool.require_base(seen_id, node.entry.content_id or ABSENT_CONTENT_ID)
                 if flags & os.O_TRUNC:
                     spool.replace_content()
                 spool.writers.record_open(request.thread_id, flags)
@@ -202,8 +213,13 @@ class OpenFiles:
 
     def _create_spool(self, node: Node, flags: int, *, is_final: bool) -> OutputSpool:
         """With `is_final` the kernel would not repeat a stale open."""
+
+        def record_save(output: Output) -> None:
+            node.record_save(output)
+            self.sections.record_change(node.path, output.content_id)
+
         may_only_read = flags & (os.O_ACCMODE | os.O_CREAT | os.O_TRUNC | os.O_APPEND) == os.O_RDWR
-        spool = OutputSpool(self._session, node.path, not flags & os.O_EXCL, node.record_save, may_only_read)
+        spool = OutputSpool(self._session, node.path, not flags & os.O_EXCL, record_save, may_only_read)
         is_placeholder = node.entry.checksum and not node.entry.size
         # The kernel passes O_CREAT only if its lookup found no file.
         if flags & os.O_CREAT and not node.entry.checksum:
@@ -250,6 +266,9 @@ class OpenFiles:
         (flags,) = abi.WRITE_FILE_FLAGS_IN.unpack_from(request.body)
         spool = self._find_spool(request)
         assert spool is not None
+        if not spool.writers.has_written(request.thread_id):
+            # `_record_copy` covers this mount, whose files also have the sticky bit while they are written.
+            spool.incomplete_source_sizes |= list_sticky_input_sizes(request.thread_id, self.device_id)
         spool.writers.record_write(request.thread_id)
         self._record_copy(request.thread_id, self._nodes.get_node(request.node_id))
         spool.write_data(offset, request.body[abi.TRANSFER_IN.size :], flags)
@@ -265,6 +284,21 @@ class OpenFiles:
             node.spool.truncate_data(size)
             if not has_handle:
                 node.spool.handle_close(request.thread_id, (self.device_id, node.inode_number))
+
+    def mark_incomplete(self, request: FuseRequest, node: Node) -> None:
+        """Store the sticky bit that `cp -a`, `tar` or `rsync` has copied from an incomplete file."""
+        if node.spool and node.is_being_written:
+            # Another process, such as `chmod g+w`, only repeats the bit that it has found.
+            if node.spool.writers.is_author(request.thread_id):
+                node.spool.mark_incomplete()
+        elif node.is_complete and not node.entry.is_directory:
+            self.open_node(request, node, os.O_WRONLY)
+            try:
+                assert node.spool is not None
+                node.spool.mark_incomplete()
+                node.spool.handle_close(request.thread_id, (self.device_id, node.inode_number))
+            finally:
+                self.close_handle(request.id)
 
     def fsync_file(self, request: FuseRequest) -> Reply:
         # fsync(2) covers the writes of all descriptors, also when it is called on a read-only one.
@@ -294,6 +328,7 @@ class OpenFiles:
 
     def set_lock(self, request: FuseRequest) -> Reply:
         lock = decode_lock(request, node := self._nodes.get_node(request.node_id))
+        was_exclusive = self._locks.has_exclusive_lock(lock.handle_id)
         self._locks.set_lock(lock, is_blocking=request.opcode == abi.Opcode.SETLKW)
         if lock.lock_type == fcntl.F_UNLCK or not is_output_path(node.path):
             return []
@@ -312,6 +347,9 @@ class OpenFiles:
                 os.write(self.device_descriptor, header + body)
         if lock.lock_type == fcntl.F_WRLCK:
             self._exclusive_task_indexes[node.path] = node.task_index
+            if not was_exclusive:
+                self.sections.begin_section(lock.handle_id, request.thread_id, handle.opener_id)
+                self.sections.record_version(request.thread_id, node.path, node.get_base_id(), was_read=False)
         return []
 
     def _refresh_readers(self, node: Node) -> bool:
@@ -338,6 +376,7 @@ class OpenFiles:
         if (handle := self._handles.pop(handle_id, None)) is None:
             return
         self._locks.release_locks(handle.node, handle_id=handle_id)
+        self.sections.end_section(handle_id)
         if handle.source:
             handle.source.close()
         with (node := handle.node).lock:

@@ -58,9 +58,13 @@ class LockTable:
         with self._has_changed:
             return next(self._iterate_conflicts(lock), None)
 
+    def has_exclusive_lock(self, handle_id: int) -> bool:
+        with self._has_changed:
+            return any(each.handle_id == handle_id and each.lock_type == fcntl.F_WRLCK for each in self._locks)
+
     def _would_deadlock(self, lock: FileLock) -> bool:
         """Return whether a holder of a conflicting lock waits, directly or not, for the owner of `lock`."""
-        requests, owner_ids = [lock], set()
+        requests, owner_ids = [lock], set[int]()
         for request in requests:
             new_ids = {other.owner_id for other in self._iterate_conflicts(request)} - owner_ids
             owner_ids |= new_ids

@@ -23,6 +23,7 @@ from costage.client.read.file import InputFile
 from costage.client.worker_share import UNKNOWN_CALLER_ID, get_task_index, get_worker_id
 from costage.model.paths import is_output_path, is_within
 from costage.model.records import Output
+from costage.protocol.tape_api import ARCHIVE_LOOKUP_LIFETIME
 from costage.protocol.user_api import Entry
 
 _ARCHIVE_CACHE_TIME = 3600
@@ -84,6 +85,10 @@ class Node:
     def is_complete(self) -> bool:
         return self.entry.is_complete and not self.is_being_written and not self.is_discarded
 
+    def get_base_id(self) -> int | None:
+        """Return the content id of the saved version from which the node's content derives."""
+        return spool.get_base_id() if (spool := self.spool) else self.entry.content_id
+
     def get_size(self) -> int:
         return spool.get_size() if (spool := self.spool) else self.entry.size
 
@@ -110,8 +115,13 @@ class Node:
             self.inode_number, size, -(-size // 512), *times, self.get_mode(), 1, *owner, _PREFERRED_IO_SIZE
         )
 
-    def encode_entry(self) -> bytes:
-        return abi.ENTRY_OUT.pack(self.id, self.get_cache_time(), self.get_cache_time()) + self.encode_attributes()
+    def encode_entry(self, *, is_job_input: bool = False) -> bytes:
+        """The catalog may change any name in the archive, but a change of a job's input ends the job."""
+        name_time: float = self.get_cache_time()
+        if not (is_job_input or is_output_path(self.path)):
+            name_time = max(0.0, self.confirmed_at + ARCHIVE_LOOKUP_LIFETIME - time.monotonic())
+        seconds, nanoseconds = divmod(int(name_time * 1e9), 10**9)
+        return abi.ENTRY_OUT.pack(self.id, seconds, self.get_cache_time(), nanoseconds) + self.encode_attributes()
 
 
 def _get_caller_index() -> int:

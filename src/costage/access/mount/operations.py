@@ -17,7 +17,7 @@ from costage.access.mount.cache_policy import CachePolicy
 from costage.access.mount.callers import Callers
 from costage.access.mount.channel import FuseChannel, FuseRequest, Handler, Reply, open_device
 from costage.access.mount.files import OpenFiles
-from costage.access.mount.nodes import NodeTable
+from costage.access.mount.nodes import Node, NodeTable
 from costage.access.mount.page_cache import PageCache
 from costage.access.mount.tasks import follow_task_starts
 from costage.access.mount.tree import Tree
@@ -25,12 +25,12 @@ from costage.client.client import Client
 from costage.client.queries import run_query
 from costage.client.read.file import announce_files
 from costage.client.reservation_monitor import get_monitor
-from costage.model.errors import ConflictError
+from costage.model.errors import ConflictError, PathNotFoundError
 from costage.model.linux import get_cached_file_identity
 from costage.model.paths import OUTPUT_ROOT, normalize_path
 from costage.model.processes import get_program_name
 from costage.protocol.rpc_base import GetIdentity
-from costage.protocol.user_api import Entry
+from costage.protocol.user_api import ABSENT_CONTENT_ID, Entry
 
 _MAX_BACKGROUND_REQUEST_COUNT = 1024
 """Page faults are background requests. At the default of 12, a few cold files would block those of all others."""
@@ -72,12 +72,13 @@ def serve_mount(
     if has_tasks:
         follow_task_starts(client.session, tree, page_cache)
     files = OpenFiles(client.session, nodes, tree, CachePolicy(direct_io), page_cache)
-    operations = _Operations(nodes, tree, files)
+    operations = _Operations(nodes, tree, files, page_cache)
     with open_device(directory) as descriptor:
         page_cache.start()
         files.device_id, files.device_descriptor = get_cached_file_identity(directory)[0], descriptor
         handlers = Callers(shares, monitor, page_cache.requester_id).wrap_handlers(operations.handlers)
-        FuseChannel(descriptor, handlers, operations.undo_open, page_cache.requester_id).serve_requests()
+        channel = FuseChannel(descriptor, handlers, operations.undo_open, page_cache.requester_id, monitor.is_revoked)
+        channel.serve_requests()
 
 
 def _decode_names(data: memoryview) -> list[str]:
@@ -85,7 +86,8 @@ def _decode_names(data: memoryview) -> list[str]:
 
 
 class _Operations:
-    def __init__(self, nodes: NodeTable, tree: Tree, files: OpenFiles) -> None:
+    def __init__(self, nodes: NodeTable, tree: Tree, files: OpenFiles, page_cache: PageCache) -> None:
+        self._page_cache = page_cache
         self._nodes = nodes
         self._tree = tree
         self._files = files
@@ -99,7 +101,7 @@ class _Operations:
             Opcode.GETATTR: self._get_attributes,
             Opcode.SETATTR: self._set_attributes,
             Opcode.GETXATTR: self._get_extended_attribute,
-            Opcode.OPENDIR: lambda request: [abi.OPEN_OUT.pack(request.id, 0)],
+            Opcode.OPENDIR: self._open_directory,
             Opcode.READDIRPLUS: self._read_directory,
             Opcode.RELEASEDIR: self._release_directory,
             Opcode.MKDIR: self._make_directory,
@@ -145,9 +147,18 @@ class _Operations:
 
     def _look_up_name(self, request: FuseRequest) -> Reply:
         path, fetched_at = self._get_child_path(request), time.monotonic()
-        entry = self._files.reopen_stale_path(request.thread_id, path)
-        entry = entry or self._find_listed_entry(request.thread_id, path) or self._tree.stat_path(path)
-        return [self._nodes.record_lookup(entry, fetched_at).encode_entry()]
+        if request.thread_id == self._page_cache.requester_id and (node := self._nodes.find_node(path)):
+            return [self._encode_entry(self._nodes.record_lookup(node.entry, node.confirmed_at))]
+        try:
+            entry = self._files.reopen_stale_path(request.thread_id, path)
+            entry = entry or self._find_listed_entry(request.thread_id, path) or self._tree.stat_path(path)
+        except PathNotFoundError:
+            self._files.sections.record_version(request.thread_id, path, ABSENT_CONTENT_ID, was_read=False)
+            raise
+        return [self._encode_entry(self._nodes.record_lookup(entry, fetched_at))]
+
+    def _encode_entry(self, node: Node) -> bytes:
+        return node.encode_entry(is_job_input=self._tree.is_job_input(node.path))
 
     def _find_listed_entry(self, thread_id: int, path: str) -> Entry | None:
         """Answer a thread from the listing that it has open. `ls -l` would otherwise consult etcd for each output."""
@@ -168,8 +179,11 @@ class _Operations:
         return [abi.ATTR_OUT.pack(node.get_cache_time()), node.encode_attributes()]
 
     def _set_attributes(self, request: FuseRequest) -> Reply:
-        """Only the size is stored. Modes, owners and times are accepted, so that `cp -p` and `tar` succeed."""
-        fields, size = abi.SETATTR_IN.unpack_from(request.body)
+        """Only the size and the sticky bit are stored. The rest is accepted, so that `cp -p` and `tar` succeed."""
+        fields, size, mode = abi.SETATTR_IN.unpack_from(request.body)
+        # No copy of an output is executable, but `chmod +x` repeats the sticky bit of a file that is being written.
+        if fields & abi.FATTR_MODE and mode & stat.S_ISVTX and not mode & 0o111:
+            self._files.mark_incomplete(request, self._nodes.get_node(request.node_id))
         if fields & abi.FATTR_SIZE:
             self._files.truncate_node(request, self._nodes.get_node(request.node_id), size, fields & abi.FATTR_FH != 0)
         return self._get_attributes(request)
@@ -184,6 +198,10 @@ class _Operations:
         if 0 < size_limit < len(value):
             raise OSError(errno.ERANGE, f"the attribute has {len(value)} bytes")
         return [value if size_limit else abi.SIZE_OUT.pack(len(value))]
+
+    def _open_directory(self, request: FuseRequest) -> Reply:
+        self._tree.refuse_placeholder(self._nodes.get_node(request.node_id).path)
+        return [abi.OPEN_OUT.pack(request.id, 0)]
 
     def _read_directory(self, request: FuseRequest) -> Reply:
         handle_id, first_index, remaining_size = abi.TRANSFER_IN.unpack_from(request.body)
@@ -211,7 +229,7 @@ class _Operations:
                 node = self._nodes.record_lookup(entries[index], fetched_at)
                 node.listing_id = handle_id
             header = abi.DIRENT.pack(node.inode_number, index + 1, len(name), stat.S_IFMT(node.get_mode()) >> 12)
-            records.append(node.encode_entry() + header + padded_name)
+            records.append(self._encode_entry(node) + header + padded_name)
         return [b"".join(records)]
 
     def _release_directory(self, request: FuseRequest) -> Reply:
@@ -227,7 +245,8 @@ class _Operations:
         return []
 
     def _remove_file(self, request: FuseRequest) -> Reply:
-        self._tree.remove_file(self._get_child_path(request))
+        self._tree.remove_file(path := self._get_child_path(request))
+        self._files.sections.record_change(path, None)
         return []
 
     def _rename_path(self, request: FuseRequest) -> Reply:
@@ -237,7 +256,10 @@ class _Operations:
             raise OSError(errno.EINVAL, f"unsupported rename flags {flags:#x}")
         name, new_name = _decode_names(request.body[header.size :])
         paths = self._join_path(request.node_id, name), self._join_path(new_directory_id, new_name)
-        self._tree.rename_path(*paths, overwrite=not flags)
+        target_id = self._files.sections.find_version(request.thread_id, paths[1])
+        self._tree.rename_path(*paths, overwrite=not flags, expected_target_id=target_id)
+        for path in paths:
+            self._files.sections.record_change(path, None)
         return []
 
     def _create_file(self, request: FuseRequest) -> Reply:

@@ -4,11 +4,13 @@ import contextlib
 import itertools
 import os
 import signal
+import stat
 import threading
 from collections.abc import Iterable
 
-from costage.model.linux import get_cached_file_identity
+from costage.model.linux import get_cached_file_identity, get_cached_mode_and_size
 from costage.model.processes import (
+    is_write_descriptor,
     iterate_process_tree,
     list_process_directory,
     read_named_fields,
@@ -27,11 +29,12 @@ def get_process_id(thread_id: int) -> int:
     return int(read_named_fields(thread_id, "status").get(b"Tgid", thread_id))
 
 
-def has_termination_signal(thread_id: int) -> bool:
-    """Return whether a signal that asks the thread to stop is pending. The kernel turns each fatal one into SIGKILL."""
+def has_termination_signal(thread_id: int, *, include_caught: bool) -> bool:
+    """Return whether a signal that asks the thread to stop is pending. Most fatal ones are turned into SIGKILL."""
     status = read_named_fields(thread_id, "status")
     own, shared, blocked = (int(status.get(name, b"0"), 16) for name in (b"SigPnd", b"ShdPnd", b"SigBlk"))
-    return bool((own | shared) & ~blocked & _TERMINATION_MASK)
+    caught = 0 if include_caught else int(status.get(b"SigCgt", b"0"), 16)
+    return bool((own | shared) & ~blocked & ~caught & _TERMINATION_MASK)
 
 
 def get_exit_status(thread_id: int) -> int | None:
@@ -61,6 +64,18 @@ def _list_write_descriptors(process_id: int, file_identity: tuple[int, int]) -> 
                 if flags & os.O_ACCMODE:
                     numbers[int(name)] = flags
     return numbers
+
+
+def list_sticky_input_sizes(process_id: int, excluded_device_id: int) -> set[int]:
+    """Return the sizes of the files with the sticky bit that the process has open only for reading."""
+    sizes = set()
+    for name in list_process_directory(process_id, "fd"):
+        with contextlib.suppress(OSError):
+            mode, size = get_cached_mode_and_size(path := f"/proc/{process_id}/fd/{name}")
+            is_sticky_input = stat.S_ISREG(mode) and mode & stat.S_ISVTX and not is_write_descriptor(process_id, name)
+            if is_sticky_input and get_cached_file_identity(path)[0] != excluded_device_id:
+                sizes.add(size)
+    return sizes
 
 
 def find_write_descriptors(process_ids: Iterable[int], file_identity: tuple[int, int]) -> dict[int, dict[int, int]]:

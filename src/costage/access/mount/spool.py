@@ -14,10 +14,11 @@ from costage.client.read.file import InputFile
 from costage.client.session import Session
 from costage.client.worker_share import current_worker
 from costage.client.write.updates import UpdateUploader
+from costage.model.errors import VersionConflictError
 from costage.model.records import Output
 from costage.model.striping.geometry import BLOCK_SIZE
 from costage.protocol.unfinished_outputs import mark_output, unmark_output
-from costage.protocol.user_api import ABSENT_CONTENT_ID
+from costage.protocol.user_api import ABSENT_CONTENT_ID, RenameOutput
 
 _RECENT_SAVE_COUNT = 16
 
@@ -43,8 +44,11 @@ class OutputSpool:
         self.is_discarded = False
         """Some content is lost, so nothing more is saved."""
         self.is_unlinked = self.was_locked = False
-        self.incomplete_source_size: int | None = None
-        """The size of an incomplete output that a writer was reading. Content of this size counts as its copy."""
+        self.incomplete_source_sizes: set[int] = set()
+        """The sizes of the incomplete files that a writer was reading. Content of such a size counts as a copy."""
+        self._is_marked_incomplete = False
+        self._is_locked_update = False
+        """The changes may derive from the base version, which the holder of a lock has seen."""
         self._session = session
         self._worker_id = current_worker.get()
         self._was_read = self._was_written = False
@@ -72,6 +76,28 @@ class OutputSpool:
     def has_diverged(self) -> bool:
         """Whether the version that was last saved has another writer's bytes."""
         return self._uploader.has_diverged
+
+    def get_base_id(self) -> int | None:
+        return self._uploader.expected_content_id
+
+    def require_base(self, content_id: int, latest_id: int) -> None:
+        """Make the coming changes conditional on `content_id`. `latest_id` is from the lookup of the output."""
+        with self._lock:
+            base_id = self.get_base_id()
+            if base_id is None and self.is_unfinished:
+                return  # Another descriptor is replacing the output.
+            if content_id not in (latest_id if base_id is None else base_id, *self._saved_content_ids):
+                message = "another client has saved it since it was read under a lock, which excludes only this mount"
+                self._session.fail_task(message := f"cannot change {self._uploader.path}: {message}")
+                raise VersionConflictError(message)
+            if base_id is None:
+                self._uploader.set_base(content_id)
+            self._is_locked_update = self._uploader.was_read = True
+
+    def mark_incomplete(self) -> None:
+        with self._lock:
+            self._record_change()
+            self._is_marked_incomplete = True
 
     def get_append_base(self) -> int | None:
         """Return the content id of the version that this spool only appends to, if there is one."""
@@ -104,7 +130,8 @@ class OutputSpool:
     def replace_content(self) -> None:
         """Start content that replaces whichever version is saved."""
         with self._lock:
-            self._uploader.set_base(None)
+            if not self._is_locked_update:
+                self._uploader.set_base(None)
         self.truncate_data(0)
 
     def adopt_placeholder(self) -> None:
@@ -122,7 +149,7 @@ class OutputSpool:
         is_append = bool(flags & os.O_APPEND)
         with self._change_content(is_append=is_append):
             # An append under a lock may derive from what was read, so it must not move to the end of a newer version.
-            is_update = self.was_locked and (self._was_read or flags & os.O_RDWR)
+            is_update = self._is_locked_update or (self.was_locked and (self._was_read or flags & os.O_RDWR))
             self._uploader.is_append_only &= is_append and not is_update
             # The kernel's offset may count bytes that another writer appended.
             offset = self.get_size() if is_append else offset
@@ -134,7 +161,7 @@ class OutputSpool:
     def truncate_data(self, size: int) -> None:
         with self._change_content():
             # The kernel answers a read of an empty file itself.
-            if self.get_size() and not (size or self._was_read):
+            if self.get_size() and not (size or self._was_read or self._is_locked_update):
                 self._uploader.set_base(None)  # The new content does not derive from the saved version.
             self._uploader.record_truncation(size)
             self._uploader.is_append_only = False
@@ -190,9 +217,9 @@ class OutputSpool:
             case CloseAction.COMPLETE | CloseAction.LEAVE_INCOMPLETE:
                 with self._lock, self._discard_on_error():
                     if self.is_unfinished:
-                        is_copy = self.get_size() == self.incomplete_source_size
+                        is_copy = self._is_marked_incomplete or self.get_size() in self.incomplete_source_sizes
                         self._save_version(is_complete=action is CloseAction.COMPLETE and not is_copy)
-                        self.is_unfinished = False
+                        self.is_unfinished = self._is_locked_update = self._is_marked_incomplete = False
                         if action is CloseAction.COMPLETE and is_copy:
                             unmark_output(self._uploader.path, self._uploader.marker_index)
 
@@ -209,9 +236,11 @@ class OutputSpool:
             self._uploader.path, self.is_unlinked = new_path or path, new_path is None
 
     @contextmanager
-    def replace_target(self, new_path: str, overwrite: bool) -> Iterator[None]:
-        """Within `change_name`, make the content a replacement of `new_path`, since no saved version moves there."""
-        uploader = UpdateUploader(self._session, new_path, overwrite=overwrite)
+    def replace_target(self, request: RenameOutput) -> Iterator[None]:
+        """Within `change_name`, make the content a replacement of the target, since no saved version moves there."""
+        uploader = UpdateUploader(self._session, request.new_path, overwrite=request.overwrite)
+        uploader.set_base(request.expected_target_id)
+        uploader.is_append_only = False
         uploader.prepare_upload()
         yield
         self._uploader, self.is_replacement, self._has_unsaved_changes = uploader, True, True

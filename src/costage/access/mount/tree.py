@@ -4,6 +4,7 @@ import contextlib
 import errno
 import logging
 import posixpath
+import time
 from collections.abc import Iterator
 from typing import TypeVar
 
@@ -15,15 +16,18 @@ from costage.access.mount.recall_ahead import RecallPredictor
 from costage.access.mount.spool import OutputSpool
 from costage.client.client import Client
 from costage.client.queries import run_query
+from costage.client.reservation_monitor import refuse_read
 from costage.client.session import LOOKUP_ATTEMPT_TIMEOUT
 from costage.model.errors import ConflictError, CostageError, PathNotFoundError, UnavailableError
 from costage.model.paths import EARLIER_ATTEMPTS_NAME, is_output_path, is_within
 from costage.protocol.rpc_base import Request
 from costage.protocol.unfinished_outputs import unmark_output
 from costage.protocol.upload_api import CheckOutputName
-from costage.protocol.user_api import MAX_LOCATE_PATH_COUNT, Entry, LocateFiles, RemoveOutput, RenameOutput
+from costage.protocol.user_api import MAX_LOCATE_PATH_COUNT, Entry, LocateFiles, RemoveOutput, RenameOutput, StatPath
 
 _ResultT = TypeVar("_ResultT")
+_CONFIRMATION_TIMEOUT = 3.0
+_CONFIRMATION_RETRY_DELAY = 10.0
 
 _logger = logging.getLogger(__name__)
 
@@ -42,6 +46,7 @@ class Tree:
         """The cluster has a directory only while it has a file below it."""
         self._input_entries: dict[str, Entry] = {}
         self._recall_predictor = RecallPredictor()
+        self._next_confirmation_at = 0.0
 
     def load_inputs(self, paths: list[str]) -> None:
         """Describe a job's inputs, which cannot change while it runs, so that no outage delays their lookups."""
@@ -70,12 +75,46 @@ class Tree:
     def stat_path(self, path: str) -> Entry:
         if (node := self._nodes.find_node(path)) and node.is_being_written:
             return node.entry
+        if entry := self._input_entries.get(path):
+            return entry
+        if node and not is_output_path(path):
+            return self._confirm_entry(node.entry)
+        if self.aliases.is_alias(path):
+            with contextlib.suppress(PathNotFoundError):
+                self._client.stat(path)
+                self.aliases.remove_alias(path)  # It would hide that output.
         try:
-            return self._input_entries.get(path) or self.fetch_entry(path)
+            return self.fetch_entry(path)
         except PathNotFoundError:
-            if path not in self._local_directories:
+            # Without a placeholder, `*/*/result` would skip an unfinished job that has not saved that name.
+            if path not in self._local_directories and not self.aliases.resolve_path(path)[1]:
                 raise
             return Entry(path, is_directory=True)
+
+    def _confirm_entry(self, entry: Entry) -> Entry:
+        """Return the present entry of a known archive path. Like an open, this does not wait out an outage."""
+        if time.monotonic() < self._next_confirmation_at:
+            return entry
+        try:
+            return self._client.session.call(StatPath(entry.path), timeout=_CONFIRMATION_TIMEOUT)
+        except UnavailableError:
+            self._next_confirmation_at = time.monotonic() + _CONFIRMATION_RETRY_DELAY
+            return entry
+        except CostageError:
+            return self.fetch_entry(entry.path)  # It records the error for the job.
+
+    def resume_confirmations(self) -> None:
+        self._next_confirmation_at = 0.0
+
+    def is_job_input(self, path: str) -> bool:
+        return path in self._input_entries
+
+    def refuse_placeholder(self, directory: str) -> None:
+        if refusal := self.aliases.resolve_path(directory)[1]:
+            try:
+                self.fetch_entry(directory)
+            except PathNotFoundError:
+                refuse_read(self._client.session, directory, refusal)
 
     def list_directory(self, path: str, *, allow_incomplete: bool = False) -> list[Entry]:
         entries = [Entry(directory, is_directory=True) for directory in list(self._local_directories)]
@@ -99,7 +138,7 @@ class Tree:
             return self.list_directory(path, allow_incomplete=allow_incomplete), None
         except ConflictError as refusal:
             entries = self.list_directory(path, allow_incomplete=True)
-            return [self.aliases.add_alias(entry, refusal) for entry in entries], refusal
+            return self.aliases.add_aliases(entries, refusal), refusal
 
     def recall_next_files(self, opened_path: str) -> None:
         if paths := self._recall_predictor.record_open(opened_path):
@@ -145,7 +184,7 @@ class Tree:
             unmark_output(path, request.task_index)
             self._nodes.remove_path(path)
 
-    def rename_path(self, path: str, new_path: str, overwrite: bool) -> None:
+    def rename_path(self, path: str, new_path: str, overwrite: bool, expected_target_id: int | None) -> None:
         self._require_changeable(path)
         self._require_changeable(new_path)
         if is_within(new_path, path):
@@ -154,9 +193,9 @@ class Tree:
         entry = node.entry if node else self.stat_path(path)
         if entry.is_directory:
             self._require_empty(new_path)
-        self._move_entry(entry, new_path, overwrite)
+        self._move_entry(entry, new_path, overwrite, expected_target_id)
 
-    def _move_entry(self, entry: Entry, new_path: str, overwrite: bool) -> None:
+    def _move_entry(self, entry: Entry, new_path: str, overwrite: bool, expected_target_id: int | None = None) -> None:
         if entry.is_directory:
             self.make_directory(new_path)
             for child in self.list_directory(entry.path):
@@ -164,7 +203,8 @@ class Tree:
             self._local_directories.discard(entry.path)
             self._nodes.move_path(entry.path, new_path)
             return
-        request = RenameOutput(entry.path, new_path, overwrite, task_index=self._client.session.get_task_index())
+        task_index = self._client.session.get_task_index()
+        request = RenameOutput(entry.path, new_path, overwrite, None, task_index, expected_target_id)
         with (
             self._nodes.lock_paths(entry.path, new_path),
             self._change_name(new_path, None),  # Closing a replaced file must not undo the rename.
@@ -180,7 +220,7 @@ class Tree:
             with contextlib.suppress(PathNotFoundError):
                 return self._send_request(request)
         # The saved version, if there is one, is not the file that the caller renames.
-        with spool.replace_target(request.new_path, request.overwrite), contextlib.suppress(PathNotFoundError):
+        with spool.replace_target(request), contextlib.suppress(PathNotFoundError):
             if spool.is_replacement:
                 self._send_request(RemoveOutput(request.path, task_index=request.task_index))
 

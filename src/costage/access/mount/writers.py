@@ -52,6 +52,13 @@ class Writers:
             if flags & os.O_TRUNC:
                 self._truncator_ids.add(process_id)
 
+    def has_written(self, thread_id: int) -> bool:
+        return thread_id in self._writer_ids
+
+    def is_author(self, thread_id: int) -> bool:
+        with self._lock:
+            return get_process_id(thread_id) in {*self._opener_ids, *self._writer_ids.values()}
+
     def record_write(self, thread_id: int) -> None:
         with self._lock:
             if thread_id not in self._writer_ids:

@@ -178,7 +178,9 @@ class OutputNames:
         if not identity.can_read(output.path) and self._list_grantees(new_path) - self._list_grantees(output.path):
             identity.require_read(output.path)
         self.check_task_overwrite(identity, request.task_index, output)
-        if replaced := self.check_name(identity, new_path, request.overwrite):
+        replaced = self.check_name(identity, new_path, request.overwrite)
+        self.check_version(new_path, request.expected_target_id)
+        if replaced:
             task_index = output.task_index if request.task_index is None else request.task_index
             self.check_task_overwrite(identity, task_index, replaced)
             self.retire_output(now, identity, replaced)

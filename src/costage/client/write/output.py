@@ -1,20 +1,18 @@
 """Writable files, which are spooled to local scratch space and saved at two sites."""
 
-import dis
 import io
 import os
 import shutil
 import stat
-import sys
 import tempfile
 import warnings
 from collections.abc import Callable
 from pathlib import Path
-from traceback import walk_tb
 from types import TracebackType
 from typing import Any
 
 from costage.client.session import Session
+from costage.client.write.close_context import find_calling_frame, find_unwinding_error
 from costage.client.write.updates import UpdateUploader
 from costage.client.write.upload import Uploader
 from costage.model.errors import PathExistsError, PathNotFoundError, UsageError
@@ -24,19 +22,7 @@ from costage.protocol.unfinished_outputs import mark_output, mark_until_saved, u
 from costage.protocol.user_api import ABSENT_CONTENT_ID
 
 OUTPUT_MODES = ("wb", "w+b", "wb+", "xb", "x+b", "xb+", "ab", "a+b", "ab+", "r+b", "rb+")
-
-
-def _find_unwinding_error() -> BaseException | None:
-    """Return the exception that is leaving a `with` block, if the caller runs below that block's `__exit__`.
-
-    `fsspec.open`, `uproot.recreate` and `io.TextIOWrapper` call a plain `close` from `__exit__`. Only the instruction
-    that handles the exception distinguishes that from a deliberate `close` in an `except` clause.
-    """
-    error = sys.exception()
-    for frame, _ in walk_tb(None if error is None else error.__traceback__):
-        if frame.f_lasti >= 0 and dis.opname[frame.f_code.co_code[frame.f_lasti]] == "WITH_EXCEPT_START":
-            return error
-    return None
+_FINALIZER_NAME = ".__del__"
 
 
 class OutputFile(io.BufferedIOBase):
@@ -52,7 +38,8 @@ class OutputFile(io.BufferedIOBase):
         self.mode = mode
         self._is_marked = False
         self._write_error: OSError | None = None
-        self._error_at_open = _find_unwinding_error()
+        self._error_at_open = find_unwinding_error()
+        self._finalizer_at_open = find_calling_frame(_FINALIZER_NAME)
 
     def readable(self) -> bool:
         return True
@@ -87,10 +74,18 @@ class OutputFile(io.BufferedIOBase):
         self._uploader.record_truncation(size)
         return size
 
-    def _modify_spool(self, operation: Callable[[Any], int], argument: Any) -> int:
+    def flush(self) -> None:
+        """Write the buffer to the spool, which a forked process shares."""
+        if not self._spool.closed:
+            self._spool.flush()
+
+    def _mark_unsaved(self) -> None:
         if not self._is_marked and not self.closed:
             self._is_marked = True
             mark_output(self.name, self._uploader.marker_index)
+
+    def _modify_spool(self, operation: Callable[[Any], int], argument: Any) -> int:
+        self._mark_unsaved()
         self._uploader.record_change()
         try:
             return operation(argument)
@@ -106,11 +101,23 @@ class OutputFile(io.BufferedIOBase):
 
     def close(self) -> None:
         """Save the file at two sites. The return is the acknowledgement."""
-        error = _find_unwinding_error()
+        error = find_unwinding_error()
         if error is not None and error is not self._error_at_open and not self.closed:
-            self.abort()
+            self._handle_exception(error)
             raise error
-        self._complete_output()
+        if find_calling_frame(_FINALIZER_NAME) in (None, self._finalizer_at_open):
+            self._complete_output()
+        else:
+            self._discard_with_warning("was closed only by garbage collection")
+
+    def _handle_exception(self, error: BaseException) -> None:
+        if isinstance(error, Exception):
+            self.abort()
+        # These are no errors that the program handles, so the marker stays, and fails a task that exits with 0.
+        elif isinstance(error, GeneratorExit) or (isinstance(error, SystemExit) and not error.code):
+            self._discard_with_warning(f"had its `with` block ended by {type(error).__name__}")
+        else:
+            self._discard_spool()
 
     def _complete_output(self) -> None:
         if error := self._write_error:
@@ -126,6 +133,7 @@ class OutputFile(io.BufferedIOBase):
         except PathExistsError:
             unmark_output(self.name, self._uploader.marker_index)  # Another writer has won an exclusive creation.
             raise
+        self._uploader.record_change()  # A forked process may write to the spool unnoticed.
 
     def abort(self) -> None:
         """Close the file, and discard what was written since the latest `fsync`."""
@@ -134,9 +142,14 @@ class OutputFile(io.BufferedIOBase):
         self._discard_spool()
 
     def _discard_spool(self) -> None:
-        super().close()
         # Closing the raw file first drops the buffered bytes, whose write may fail again.
         self._spool.raw.close()
+        super().close()
+
+    def _discard_with_warning(self, cause: str) -> None:
+        if not self.closed:
+            self._discard_spool()
+            warnings.warn(f"{self.name} {cause}, so it was not saved", RuntimeWarning, stacklevel=1)
 
     def __exit__(
         self, error_type: type[BaseException] | None, error: BaseException | None, traceback: TracebackType | None
@@ -144,13 +157,12 @@ class OutputFile(io.BufferedIOBase):
         if error_type is None:
             self._complete_output()
         else:
-            self.abort()
+            self._handle_exception(error or error_type())
 
     def _dealloc_warn(self, source: object) -> None:
         # The io module's wrappers call this when they are garbage collected, just before they call `close`.
-        if hasattr(self, "_spool") and not self.closed:
-            self._discard_spool()
-            warnings.warn(f"{self.name} was not closed, so it was not saved", RuntimeWarning, stacklevel=1)
+        if hasattr(self, "_spool"):
+            self._discard_with_warning("was not closed")
 
     def __del__(self) -> None:
         self._dealloc_warn(self)
@@ -168,6 +180,8 @@ def open_output(session: Session, path: str, mode: str = "wb", timeout: float | 
         except BaseException:
             file.abort()
             raise
+    else:
+        file._mark_unsaved()  # A wrapper may buffer all of the content.
     return file
 
 

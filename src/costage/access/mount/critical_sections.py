@@ -1,0 +1,57 @@
+"""The versions of outputs that the holder of an exclusive lock has seen.
+
+A lock excludes no other mount. The holder's change of such an output is therefore conditional on that version.
+"""
+
+from typing import NamedTuple
+
+from costage.access.mount.locks import LockTable
+from costage.access.mount.processes import get_process_id, list_ancestors
+
+
+class _SeenVersion(NamedTuple):
+    content_id: int
+    was_read: bool
+    """Otherwise the output was only locked, or looked up and absent, as it is before an independent append."""
+
+
+class _Section(NamedTuple):
+    process_ids: set[int]
+    """They and their descendants hold the lock."""
+    versions: dict[str, _SeenVersion]
+
+
+class CriticalSections:
+    """Thread-safe."""
+
+    def __init__(self, locks: LockTable) -> None:
+        self._locks = locks
+        self._sections: dict[int, _Section] = {}
+        """By the id of the locked handle."""
+
+    def begin_section(self, handle_id: int, *thread_ids: int) -> None:
+        self._sections[handle_id] = _Section(set(map(get_process_id, thread_ids)), {})
+
+    def end_section(self, handle_id: int) -> None:
+        self._sections.pop(handle_id, None)
+
+    def _list_sections(self, thread_id: int) -> list[_Section]:
+        sections = [each for key, each in list(self._sections.items()) if self._locks.has_exclusive_lock(key)]
+        process_ids = {get_process_id(thread_id), *list_ancestors(thread_id)} if sections else set()
+        return [section for section in sections if section.process_ids & process_ids]
+
+    def record_version(self, thread_id: int, path: str, content_id: int | None, *, was_read: bool) -> None:
+        for section in self._list_sections(thread_id):
+            if content_id is not None and (was_read or path not in section.versions):
+                section.versions[path] = _SeenVersion(content_id, was_read)
+
+    def find_version(self, thread_id: int, path: str, *, is_append: bool = False) -> int | None:
+        """Return the content id from which the thread's change of `path` may derive."""
+        versions = filter(None, (section.versions.get(path) for section in self._list_sections(thread_id)))
+        return next((version.content_id for version in versions if version.was_read or not is_append), None)
+
+    def record_change(self, path: str, content_id: int | None) -> None:
+        """Accept a version that this mount has saved. None stands for a rename or a removal."""
+        for section in list(self._sections.values()):
+            if (version := section.versions.pop(path, None)) and content_id is not None:
+                section.versions[path] = version._replace(content_id=content_id)
