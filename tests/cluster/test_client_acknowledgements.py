@@ -212,3 +212,18 @@ def test_conditional_copy_refuses_a_replaced_source(testbed, path):
         return read_output(f"{path}.copy")
 
     assert testbed.run_function("east", copy_versions) == b"old"
+
+
+def test_tasks_truncation_does_not_undo_another_writers_save(testbed, path):
+    def truncate_output():
+        save_output(path, b"rows, trailer")
+        with patch.object(Session, "get_task_index", return_value=0):
+            file = costage.open(path, "r+b")
+        file.truncate(4)
+        save_output(path, b"+", "ab")
+        with pytest.raises(costage.ConflictError):
+            file.close()
+        file.abort()
+        return read_output(path)
+
+    assert testbed.run_function("east", truncate_output) == b"rows, trailer+"

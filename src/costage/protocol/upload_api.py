@@ -35,6 +35,8 @@ class UploadSpec(msgspec.Struct, frozen=True):
     """The commit saves the data, and leaves the name to `FinishTask`."""
     expected_content_id: int | None = None
     """The version that the upload must replace, or `ABSENT_CONTENT_ID`."""
+    discards_unread_bytes: bool = False
+    """The upload counts as an overwrite between tasks, although it has `expected_content_id`."""
 
 
 class UploadReservation(msgspec.Struct, frozen=True):

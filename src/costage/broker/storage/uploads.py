@@ -147,7 +147,7 @@ class UploadManager:
         self._names.check_version(path, spec.expected_content_id)
         replaced = self._names.check_name(identity, path, spec.overwrite)
         # An append or an update derives from the replaced version, and a publication moves it aside.
-        if replaced and spec.expected_content_id is None and not spec.is_staged:
+        if replaced and (spec.expected_content_id is None or spec.discards_unread_bytes) and not spec.is_staged:
             self._names.check_task_overwrite(identity, spec.task_index, replaced)
         return replaced
 

@@ -48,19 +48,19 @@ class UpdateUploader(Uploader):
     def set_base(self, content_id: int | None, size: int = 0) -> None:
         """Declare the local file to be a copy of that version. None makes the saves unconditional again."""
         self.expected_content_id, self._saved_size = content_id, size
-        self.is_append_only, self.has_diverged = True, False
+        self.is_append_only, self.has_diverged, self.discards_unread_bytes = True, False, False
         self._base_size, self._replaced_size = size, 0
         self._written_extents: list[tuple[int, int]] = []
 
     def record_write(self, offset: int, length: int) -> None:
         """A task that replaces every byte of an unread base overwrites it, which the broker must check as such."""
-        if self._task_index is None or self.was_read or offset >= self._base_size:
+        if self._task_index is None or self.was_read or self.discards_unread_bytes or offset >= self._base_size:
             return
         heapq.heappush(self._written_extents, (offset, offset + length))
         while self._written_extents and self._written_extents[0][0] <= self._replaced_size:
             self._replaced_size = max(self._replaced_size, heapq.heappop(self._written_extents)[1])
         if self._replaced_size >= self._base_size:
-            self.set_base(None)
+            self.discards_unread_bytes = True
 
     def record_truncation(self, size: int) -> None:
         """A task that cuts bytes off an unread base overwrites it too."""

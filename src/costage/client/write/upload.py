@@ -116,6 +116,7 @@ class Uploader:
         self.timeout = timeout
         self.expected_content_id: int | None = None
         """If set, a save raises VersionConflictError unless it replaces this version. Each save advances it."""
+        self.discards_unread_bytes = False
         self._session = session
         self._overwrite = overwrite
         self._on_progress = on_progress
@@ -179,6 +180,7 @@ class Uploader:
                 task_index=self._task_index,
                 is_staged=self._is_staged,
                 expected_content_id=self.expected_content_id,
+                discards_unread_bytes=self.discards_unread_bytes,
             )
             try:
                 replicas = self._write_replicas(OpenUpload(ReserveUpload(spec), source.checksum, is_complete), source)
