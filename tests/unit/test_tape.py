@@ -270,3 +270,10 @@ def test_streaming_past_a_gap_transfers_nothing_and_ends_after_a_seek_time(libra
     reads = [event for event in library.read_log() if event["event"] == "read"]
     assert {read["path"] for read in reads} == {first.path, last.path}
     assert sum(read["seek_time"] for read in reads) == pytest.approx(expected_time)
+
+
+@pytest.mark.timeout(20)
+@pytest.mark.parametrize("size", [1, CHUNK_SIZE - 1, CHUNK_SIZE, CHUNK_SIZE + 1])
+def test_output_beyond_the_size_of_the_file_reaches_the_caller(tmp_path, size):
+    drive = open_script_drive(tmp_path, f"head -c {3 * CHUNK_SIZE} /dev/zero")
+    assert len(read_file(drive, TapeFile("/a", size, "", "A", 0))) == 3 * CHUNK_SIZE

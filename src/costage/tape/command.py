@@ -203,11 +203,14 @@ def _read_chunk(process: subprocess.Popen[bytes], remaining_size: int) -> bytes:
     """Return the next output. After the file's last byte, a daemon that inherited the pipe may keep it open."""
     assert process.stdout is not None
     chunk = process.stdout.read(min(CHUNK_SIZE, max(remaining_size, 0)))
-    if len(chunk) >= remaining_size:
-        os.set_blocking(process.stdout.fileno(), False)
-        while True:
-            has_exited = process.poll() is not None
-            if (excess := process.stdout.read(CHUNK_SIZE - len(chunk))) is not None or has_exited:
-                return chunk + (excess or b"")
-            select.select([process.stdout], [], [], 0.1)
-    return chunk
+    if len(chunk) < remaining_size:
+        return chunk
+    os.set_blocking(descriptor := process.stdout.fileno(), False)
+    while True:
+        has_exited = process.poll() is not None
+        if (excess := process.stdout.read(CHUNK_SIZE - len(chunk))) is not None or has_exited:
+            break
+        select.select([descriptor], [], [], 0.1)
+    os.set_blocking(descriptor, True)
+    # The caller takes a short chunk for the end of the output, and waits for the exit.
+    return chunk + excess + process.stdout.read(CHUNK_SIZE - len(chunk) - len(excess)) if excess else chunk
