@@ -1,9 +1,15 @@
 """Every job starts, or has a true reason or a notice, and an ended job releases everything."""
 
+import random
+
+import pytest
 from msgspec.structs import replace
 
+from benchmarks.goodput.workload import File
+from benchmarks.simulation.cluster_model import ClusterModel, build_model_config
+from costage.model.jobs import JobSpec
 from costage.protocol.job_api import CancelJob, ResourceChanges, RetryJob
-from costage.testbed.topology import LinkConditions
+from costage.testbed.topology import LinkConditions, Server, Site, Tape, Topology
 
 
 def test_overrunning_task_job_is_revoked_after_a_failover(create_model):
@@ -65,3 +71,50 @@ def test_task_job_leaves_a_closed_site_without_repeating_a_task(create_model):
     view = model.wait_for_state(job_id, "completed", timeout=120)
     assert view.site != first_run.plan.site
     assert sorted([*first_run.exited, *model.runs[job_id].exited]) == list(range(20))
+
+
+@pytest.mark.parametrize("file_count", [1, 30])
+def test_wide_job_with_cold_files_does_not_starve_behind_smaller_jobs(create_model, file_count):
+    model = create_model({"small": 1} | dict.fromkeys("abcd", file_count // 4 + 1), tape=Tape(mount_time=1))
+    small_fields = {"worker_count": 5, "runtime": 40, "time_limit": 60, "user": "bob"}
+    for _ in range(4):
+        model.advance(10)
+        model.submit("/data/small", **small_fields)
+    job_id = model.submit("/data/[abcd]/*", worker_count=20, runtime=1, time_limit=5, user="alice")
+    later_ids = [model.submit("/data/small", **small_fields) for _ in range(20)]
+    model.wait_for_state(job_id, "completed", timeout=80)
+    assert sum(model.get_job(each).started_at is not None for each in later_ids) <= 5
+
+
+def run_backlog(seed, has_tasks):
+    """Return a model after jobs whose disjoint datasets are four times all caches, of which some were cancelled."""
+    generator, servers = random.Random(seed), (Server(capacity=200 * 10**6),)
+    files = [
+        File(f"/data/{job_index}/{index}", generator.randint(2 * 10**6, 6 * 10**6), f"T{generator.choice(tapes)}", 0)
+        for job_index in range(28)
+        for tapes in [generator.sample(range(8), generator.randint(1, 4))]
+        for index in range(generator.randint(10, 36))
+    ]
+    sites = Site("archive", 0, servers), Site("east", 4, servers), Site("west", 4, servers)
+    topology = Topology(sites=sites, tape=Tape(mount_time=1, seek_time=0.05, rate=40e6))
+    model = ClusterModel(build_model_config(topology), files)
+    statuses = model.state.job_statuses
+    for index in range(28):
+        fields = {"site": generator.choice(["east", "west"]), "worker_count": generator.choice([2, 4])}
+        files_per_task = generator.choice([None, 1, 3]) if has_tasks else None
+        spec = JobSpec((f"/data/{index}",), ("true",), rate=5e6, time_limit=60, files_per_task=files_per_task, **fields)
+        model.submit_job(spec, generator.randint(2, 10) / (3 if files_per_task else 1), "demo")
+    for index in range(12):
+        model.advance(4)
+        if job_ids := [job_id for job_id, status in statuses.items() if status.state == "queued" and seed % 2]:
+            model.call(CancelJob(str(generator.choice(job_ids))))
+        if index == seed % 24:
+            model.restart_broker(1)
+    model.advance_until(lambda: all(status.state.is_final for status in statuses.values()), 200)
+    return model
+
+
+@pytest.mark.parametrize(("seed", "has_tasks"), [(1, False), (3, True)])
+def test_backlog_evicts_no_unread_file_of_a_waiting_job(seed, has_tasks):
+    statuses = run_backlog(seed, has_tasks).state.job_statuses
+    assert {status.state for status in statuses.values()} <= {"completed", "cancelled"}

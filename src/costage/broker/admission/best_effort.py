@@ -5,7 +5,7 @@ import itertools
 import numpy as np
 
 from costage.broker.admission.space import SpacePlanner
-from costage.broker.cache.eviction import UNPINNED, UNRETAINED, Allowance
+from costage.broker.cache.eviction import UNNEEDED, UNPINNED, UNRETAINED, Allowance
 from costage.broker.cache.replica_index import ReplicaColumns
 from costage.broker.cache.staging import Stager, list_contents
 from costage.broker.context import BrokerContext
@@ -205,12 +205,16 @@ class BestEffortStager:
                 continue
             index, file_id = self._index, recall.file_id
             present = index.sealed[file_id] | index.incomplete[file_id] ^ index.damaged[file_id]
+            # The file waits in its spool rather than evict a queued job's data, while any job will release space.
+            is_overdue = now > recall.requested_at + self._context.config.server_lost_timeout
+            is_stuck = is_overdue and not self._context.state.job_plans
+            allowance = UNPINNED if index.pinned[file_id] or is_stuck else UNNEEDED
             for site in self._list_sites(now, recall.site):
                 bit = index.site_bits[site]
                 # A damaged replica that cannot be replaced yet stays, and is no destination.
                 if (
                     not present & bit
-                    and self._request_replicas(now, site, [files[file_id]], UNPINNED)
+                    and self._request_replicas(now, site, [files[file_id]], allowance)
                     and not index.damaged[file_id] & bit
                 ):
                     break

@@ -4,7 +4,7 @@ import bisect
 import enum
 import math
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from typing import NamedTuple
 
@@ -77,6 +77,8 @@ class Decider:
     runtimes: RuntimePredictor
     timeline: Timeline
     estimator: StagingEstimator
+    first_job_ids: dict[str, int] = field(default_factory=dict)
+    """By site, the first job of this round that waits to start and has no cold file."""
 
     def decide_job(self, idle_plans: list[Proposal], urgency: int, promised_size: int) -> Decision:
         """Choose the site where a queued job starts first."""
@@ -218,6 +220,14 @@ class Decider:
         proposal, now = staging.proposal, self.timeline.now
         decision = self._build_wait(proposal, self.gate.describe_staging(now, proposal, is_missing))
         is_early = decision.expected_start - decision.ready_at > _ADMISSION_LEAD * (decision.ready_at - now)
+        # Only admission takes its files out of the spools, without which later jobs would keep it early for ever.
+        is_first = self.first_job_ids.get(proposal.site, proposal.job.job_id) == proposal.job.job_id
+        if (
+            is_first
+            and decision.expected_start < math.inf
+            and self.index.is_recalling[proposal.job_input.file_ids[is_missing]].any()
+        ):
+            is_early = False
         if not is_early or proposal.job.job_id in self.table.bookings:
             return decision._replace(action=Action.ADMIT, staging=staging)
         resource, amount = next(iter(decision.demand.items()))

@@ -300,6 +300,8 @@ class PlanningRound:
             )
         elif booking.held_worker_count:
             return
+        if code in (*_START_WAITS, WaitCause.STAGING) and not cold_size:
+            self.decider.first_job_ids.setdefault(proposal.site, job.job_id)
         is_next = code in (*_START_WAITS, WaitCause.STAGING) and (
             decision.ready_at <= timeline.now or not assessment.recall_size
         )
