@@ -189,6 +189,8 @@ class CoreRunner:
                     raise self._failure
                 self._has_changes.clear()
                 self._tick_core()
+                if self.follower.catalog.is_rebuilding:  # A failed query may have interrupted a tick or a request.
+                    raise NotLeaderError("the broker's catalog index is corrupt")
                 now = self.get_time()
                 deadline, self._commit_deadline, self._batch_size = self._commit_deadline, math.inf, 0
                 if (changes := self.core.take_changes()) or now - self.follower.state.time > IDLE_COMMIT_INTERVAL:

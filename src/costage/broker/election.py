@@ -13,6 +13,7 @@ from costage.store.etcd import EtcdClient, StatusReply, build_put
 from costage.store.follower import StateFollower
 from costage.store.log import CHALLENGER_KEY, Leader
 from costage.store.log_writer import TAKEOVER_TIMEOUT
+from costage.store.peers import STATUS_TIMEOUT
 
 CHALLENGE_DELAY = 2.0
 """How long a standby must reach more agents than the leader before the leader resigns."""
@@ -40,11 +41,20 @@ class Election:
 
     async def monitor_peer(self, peer: ProcessConfig) -> None:
         while True:
-            self._peer_statuses[peer] = await self._follower.peers.get_status(peer)
-            await asyncio.sleep(_PEER_POLL_INTERVAL if self._peer_statuses[peer] else _PEER_RETRY_INTERVAL)
+            sent_at = time.monotonic()
+            status = await self._follower.peers.get_status(peer)
+            if not status and time.monotonic() > sent_at + STATUS_TIMEOUT + _POLL_INTERVAL:
+                # The timeout passed while this broker was busy.
+                status = await self._follower.peers.get_status(peer)
+            self._peer_statuses[peer] = status
+            await asyncio.sleep(_PEER_POLL_INTERVAL if status else _PEER_RETRY_INTERVAL)
 
     def count_reachable_agents(self) -> int:
         return sum(self._peer_statuses.get(agent) is not None for agent in self._config.agents)
+
+    def count_served_agents(self) -> int:
+        """A broker that cannot store or index segments serves none, so that any healthy standby challenges it."""
+        return 0 if self._follower.segments.is_failing else self.count_reachable_agents()
 
     def find_peer_ahead(self) -> ProcessConfig | None:
         """Return the peer with the latest position, if that is later than this broker's."""
@@ -65,13 +75,13 @@ class Election:
             follower.status.head.sequence > 0 and time.monotonic() - self._started_at > STARTUP_PEER_TIMEOUT
         )
         has_state = follower.is_current or (follower.is_etcd_reachable and follower.is_etcd_behind)
-        return has_heard_agents and has_state
+        return has_heard_agents and has_state and not follower.catalog.is_rebuilding
 
     def _get_takeover_time(self, ready_at: float) -> float:
         leader = self._follower.status.leader
         holder = leader.broker or leader.successor
         free_at = self._follower.leader_seen_at
-        if self._follower.namespace.get_stale_kinds():
+        if self._follower.namespace.get_stale_kinds() or self._follower.segments.is_failing:
             free_at += _LOADING_CATALOG_DELAY
         # An earlier process of the same name has ended, because this one holds its address.
         if holder == self._broker.name:
@@ -87,7 +97,8 @@ class Election:
         while not (self._is_ready() and time.monotonic() >= self._get_takeover_time(ready_at)):
             if not self._is_ready():
                 ready_at = time.monotonic()
-            if not self._is_ready() or self.count_reachable_agents() <= follower.status.leader_agent_count:
+            is_fit = self._is_ready() and not follower.namespace.get_stale_kinds()
+            if not is_fit or self.count_served_agents() <= follower.status.leader_agent_count:
                 challenge_at = time.monotonic() + CHALLENGE_DELAY
             elif time.monotonic() >= challenge_at:
                 challenge_at = time.monotonic() + CHALLENGE_DELAY

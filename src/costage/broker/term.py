@@ -98,7 +98,7 @@ class Term:
 
     async def _send_heartbeats(self) -> None:
         connect = partial(connect_etcd, self._config, self._follower.process.site)
-        sender = HeartbeatSender(self._writer, connect, self._election.count_reachable_agents, self._handle_heartbeat)
+        sender = HeartbeatSender(self._writer, connect, self._election.count_served_agents, self._handle_heartbeat)
         await sender.run_forever()
 
     def _handle_heartbeat(self, challenger: str | None, has_lapsed: bool) -> None:

@@ -25,6 +25,7 @@ STAGING_TIMEOUT = 86400.0
 """A segment must be committed within this time after it is saved."""
 UNREFERENCED_FILE_RETENTION = 7 * STAGING_TIMEOUT
 _REPLICATION_TIMEOUT = 8.0
+_MIN_REPLICATION_RATE = 1e6
 _CHECK_INTERVAL = 60.0
 _RETRY_INTERVAL = 1.0
 
@@ -51,14 +52,22 @@ class SegmentStore:
         self._scrubbed_id = ""
         self._page_segment_ids: set[str] = set()
         self._is_checkpoint_known = False
+        self._has_write_failed = self._has_update_failed = False
         create_directory(directory)
+
+    @property
+    def is_failing(self) -> bool:
+        """Whether the latest attempt to store a segment here, or to update the catalog, has failed."""
+        return self._has_write_failed or self._has_update_failed
 
     def write_segment(self, data: bytes) -> str:
         segment_id = compute_segment_id(data)
         try:
             write_file(self._directory / segment_id, data)
         except OSError as error:
+            self._has_write_failed = True
             raise UnavailableError(f"cannot save a catalog segment in {self._directory}: {error}") from None
+        self._has_write_failed = False
         return segment_id
 
     def read_segment(self, segment_id: str) -> bytes:
@@ -75,8 +84,15 @@ class SegmentStore:
     async def save_segment(self, segment: Segment) -> str:
         """Return the segment's id once it is fsynced here and at another site."""
         data = await asyncio.to_thread(encode_value, replace(segment, nonce=os.urandom(16)))
-        await self._remote_peers.call_any(WriteSegment(data), _REPLICATION_TIMEOUT)
-        return await asyncio.to_thread(self.write_segment, data)
+        # The local write comes first, because only this copy can be removed if the other fails.
+        segment_id = await asyncio.to_thread(self.write_segment, data)
+        try:
+            timeout = _REPLICATION_TIMEOUT + len(data) / _MIN_REPLICATION_RATE
+            await self._remote_peers.call_any(WriteSegment(data), timeout)
+        except UnavailableError:
+            (self._directory / segment_id).unlink(missing_ok=True)
+            raise
+        return segment_id
 
     async def ensure_segment(self, segment_id: str) -> bytes:
         with contextlib.suppress(UnavailableError):
@@ -108,10 +124,12 @@ class SegmentStore:
             self._is_changed.clear()
             try:
                 await self._update_catalog(catalog, state)
+                self._has_update_failed = False
                 notify()
                 await self._check_files(state.segments.keys() | self._page_segment_ids)
             except (UnavailableError, IntegrityError, OSError) as error:
                 _logger.warning("cannot update the catalog: %s", error)
+                self._has_update_failed = catalog.segments.keys() != state.segments.keys()
                 await asyncio.sleep(_RETRY_INTERVAL)
                 continue
             with contextlib.suppress(TimeoutError):
