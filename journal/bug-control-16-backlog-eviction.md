@@ -15,3 +15,6 @@ admitted.
 **Cost.** The spools hold such files for longer.
 
 **Notes.** Outputs, and the first job of an idle cluster, can still evict a waiting job's last copy.
+
+The fix is partial. All 12 model runs now pass, but the original case on real processes still evicted such files in its
+one rerun. That path is not traced.
