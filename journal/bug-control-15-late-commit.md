@@ -15,5 +15,9 @@ an etcd lease that ends before the deadline; etcd then refuses it.
 
 **Cost.** One lease grant every 4 s. An etcd outage of over 16 s during a commit ends the term and reloads the state.
 
-**Notes.** etcd restarts its leases at an election. A copy that a network or a paused member holds back across an etcd
-election can therefore still commit up to 20 s after that election, if no broker has been elected meanwhile.
+**Notes.** The lease alone was not enough: etcd restarts its leases at an election. A lookup therefore fences a leader
+that has been silent for 7 s, in the transaction of its read. A held copy that commits with no lookup before it cannot
+be told from a timely one. The fence is a deletion, because a put would fail lookups under etcd's quota alarm.
+
+At first a request needed only 3 s of its 30 s left, so one late request and one slow commit ended the term. It now
+needs 10 s, and is otherwise superseded and sent again. A request must therefore reach the broker within 20 s.

@@ -18,9 +18,12 @@ acknowledged outputs were lost with that site.
 My first draft called `/v3/maintenance/hashkv`, for which etcd 3.4.16 answers 404. The peer port has `/members/hashkv`.
 etcd's periodic check was not tried, because its alarm stops the whole cluster.
 
+The first monitor took a revision that the peers had not reached in 30 s for damage, which would have killed a healthy
+member beside slow peers. It now compares at the peers' revision. A shell loop restarts a monitor that dies.
+
 **Test.** `tests/cluster/test_damaged_etcd.py`, for a stopped and a running member. The reproduction holds.
 
-**Cost.** One more process for each member. While two members differ and the third is absent, one that starts waits.
+**Cost.** Two more processes for each member. While two members differ and the third is absent, one that starts waits.
 
 **Not covered.** Damage to a record's revision number on a running member shows only at the next comparison. An external
 cluster gets only the clients' check.

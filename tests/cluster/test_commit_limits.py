@@ -5,11 +5,13 @@ import os
 import time
 
 import pytest
+from msgspec.structs import replace
 
 from costage.model.errors import NotLeaderError, UnavailableError
 from costage.model.records import Dataset
 from costage.store import log, log_writer
 from costage.store.etcd import MAX_REQUEST_SIZE, connect_etcd
+from costage.store.follower import StateFollower
 from costage.store.peers import connect_peers
 from costage.store.segment_store import SegmentStore
 from costage.testbed import Server, Site, Tape, Topology
@@ -45,6 +47,31 @@ async def deliver_transaction_late(config):
         assert (await log.read_log_status(etcd, 30)).head == writer.head
 
 
+async def deliver_transaction_after_lookup(config, directory):
+    """The commit lease is still valid, as it is after an etcd election."""
+    async with connect_etcd(config, "east") as etcd:
+        (writer, _), transact, transactions = await claim_leadership(config, etcd), etcd.transact, asyncio.Queue()
+        outdated_status = await log.read_log_status(etcd, 30)
+        await writer.renew_lease(1)
+        await log.read_head(etcd, 30, outdated_status)
+        await writer.commit_changes([], time.time())
+
+        async def hold_transaction(*arguments):
+            transactions.put_nowait(arguments)
+            await asyncio.Future()
+
+        etcd.transact = hold_transaction
+        commit = asyncio.create_task(writer.commit_changes([Dataset("late", "demo", ())], time.time()))
+        arguments = await transactions.get()
+        commit.cancel()
+        etcd.transact = transact
+        process = replace(config.brokers[0], data_directory=str(directory))
+        async with StateFollower(config, process) as follower:
+            follower.leader_seen_at -= 30
+            await follower.synchronize(30, with_outputs=False)
+        assert not (await transact(*arguments, timeout=30)).succeeded
+
+
 async def checkpoint_large_page(config, directory):
     log_writer._MAX_ETCD_PAGE_SIZE = max_size = MAX_REQUEST_SIZE // 1000
     async with connect_etcd(config, "east") as etcd, connect_peers(config) as peers:
@@ -67,4 +94,5 @@ def test_late_delta_is_refused_and_large_page_leaves_etcd(start_testbed, tmp_pat
     for broker in (config := testbed.config).brokers:
         testbed.faults.kill_process(broker.name)
     testbed.run_function("east", lambda: asyncio.run(deliver_transaction_late(config)))
+    testbed.run_function("east", lambda: asyncio.run(deliver_transaction_after_lookup(config, tmp_path / "follower")))
     testbed.run_function("east", lambda: asyncio.run(checkpoint_large_page(config, tmp_path)))

@@ -20,13 +20,21 @@ def topology():
     return Topology(sites=tuple(Site(name, servers=(Server(count=1),)) for name in SITES), tape=Tape(drives=1))
 
 
+def find_monitor(etcd_pid):
+    children = psutil.Process(etcd_pid).children(recursive=True)
+    return next((child for child in children if child.cmdline()[3:4] == ["costage.store.member_check"]), None)
+
+
 @pytest.mark.parametrize("is_running", [False, True])
 def test_member_with_a_flipped_bit_is_replaced(testbed, is_running):
     process, key = testbed.get_process("etcd-west"), b"/costage/log/leader"
     directory = Path(process.data_directory)
     backend_path, replacement_count = directory / "member/snap/db", len(list(directory.glob("replaced-*")))
     wait_until(lambda: key in backend_path.read_bytes())
-    if not is_running:
+    if is_running:
+        monitor = wait_until(lambda: find_monitor(process.pid))
+        monitor.kill()
+    else:
         testbed.faults.kill_process("etcd-west")
     with backend_path.open("r+b") as file:
         # A running member has the keys in memory, so the bit is in the value there.

@@ -7,10 +7,14 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from costage.broker.core_runner import CoreRunner
 from costage.broker.heartbeats import HeartbeatSender
-from costage.model.errors import IntegrityError
+from costage.model.errors import IntegrityError, SupersededError
+from costage.model.identity import Identity
 from costage.model.records import RecallCompletion
 from costage.model.state import Delta
+from costage.protocol.conditions import Revision
+from costage.protocol.user_api import RemoveOutput
 from costage.store import log
 from costage.store.codec import encode_value
 from costage.store.log_writer import LogWriter
@@ -40,3 +44,14 @@ async def test_heartbeats_continue_while_the_event_loop_computes_but_not_while_i
     time.sleep(6 * log.HEARTBEAT_INTERVAL)
     task.cancel()
     assert writer.renew_lease.await_count <= 6
+
+
+def test_late_request_is_superseded_before_it_shortens_the_deadline_of_a_delta():
+    core = Mock(context=Mock(changes=[]))
+    runner, request = CoreRunner(core, Mock(), Mock(), lambda: 125.0), RemoveOutput("/outputs/demo/a")
+    request.condition.renew(Revision(1, 100.0))
+    with pytest.raises(SupersededError):
+        runner._call_core(Identity("demo"), request)
+    request.condition.renew(Revision(1, 120.0))
+    assert runner._call_core(Identity("demo"), request) is core.receive_request.return_value
+    core.receive_request.assert_called_once()

@@ -39,8 +39,8 @@ IDLE_COMMIT_INTERVAL = 10.0
 MAX_POLL_TIMEOUT = 60.0
 MAX_BATCH_SIZE = MAX_DELTA_SIZE // 8
 """Further requests wait for the next delta, so that none exceeds what etcd accepts."""
-_MIN_COMMIT_TIME = 3.0
-"""etcd grants no lease below 2 s."""
+_MIN_COMMIT_TIME = 10.0
+"""A delta that misses the deadline of one of its requests ends the term, so a later request must be sent again."""
 
 _logger = logging.getLogger(__name__)
 

@@ -35,6 +35,8 @@ from costage.store.segment_store import SegmentStore
 STALENESS_TIMEOUT = 3.0
 _WATCH_IDLE_TIMEOUT = 3 * log.HEARTBEAT_INTERVAL
 _ETCD_TIMEOUT = 2.0
+_FENCE_TIMEOUT = 7.0
+"""A read fences a leader that has been silent for this long, which is less than any delta has for its commit."""
 _POLL_INTERVAL = 0.1
 _CORRUPTION_RETRY_INTERVAL = 1.0
 _HEAD_READ_INTERVAL = 0.005
@@ -199,12 +201,13 @@ class StateFollower:
     async def _read_head(self) -> Position | None:
         await asyncio.sleep(max(0.0, self._head_read_at + _HEAD_READ_INTERVAL - time.monotonic()))
         self._next_head_read, self._head_read_at = None, time.monotonic()
+        is_leader_silent = self._head_read_at > self.leader_seen_at + _FENCE_TIMEOUT
         try:
-            entries = (await self.etcd.read_keys([log.HEAD_KEY], 2 * _ETCD_TIMEOUT)).list_entries()
+            entry = await log.read_head(self.etcd, 2 * _ETCD_TIMEOUT, self.status if is_leader_silent else None)
         except UnavailableError:
             return None
-        head: Position = decode_value(entries[0].value, Position) if entries else Position()
-        self._read_head_revision = entries[0].mod_revision if entries else 0
+        head: Position = decode_value(entry.value, Position) if entry else Position()
+        self._read_head_revision = entry.mod_revision if entry else 0
         return head
 
     async def wait_until(self, condition: Callable[[], bool]) -> None:

@@ -85,7 +85,7 @@ class LogWriter:
         # The clock keeps epochs increasing even if etcd and every reachable peer have lost the latest one.
         self.epoch = max(status.leader.epoch + 1, min_epoch, int(time.time()))
         self._leader_value = encode_value(Leader(self.epoch, broker))
-        self._fence = compare_value(log.LEADER_KEY, self._leader_value)
+        self._fences = [compare_value(key, self._leader_value) for key in (log.LEADER_KEY, log.WRITER_KEY)]
         self._election_conditions = [
             compare_revision(log.LEADER_KEY, status.leader_revision),
             compare_revision(log.HEARTBEAT_KEY, status.heartbeat_revision),
@@ -132,8 +132,8 @@ class LogWriter:
 
     async def claim_leadership(self) -> None:
         """Succeeds only if neither a heartbeat nor a delta was committed after the constructor's `status`."""
-        put_head = build_put(log.HEAD_KEY, encode_value(self.head))
-        await self._put_once(log.LEADER_KEY, self._leader_value, self._election_conditions, [put_head])
+        puts = [build_put(log.HEAD_KEY, encode_value(self.head)), build_put(log.WRITER_KEY, self._leader_value)]
+        await self._put_once(log.LEADER_KEY, self._leader_value, self._election_conditions, puts)
 
     async def renew_lease(self, agent_count: int, etcd: EtcdClient | None = None) -> str | None:
         """Send one heartbeat, and return the standby that asks for the leadership, if any.
@@ -144,7 +144,7 @@ class LogWriter:
         reads = [build_get(log.HEAD_KEY), build_get(log.CHALLENGER_KEY)]
         operations = [build_put(log.HEARTBEAT_KEY, encode_value(agent_count)), *reads]
         try:
-            reply = await (etcd or self._etcd).transact([self._fence], operations, timeout=LEASE_DURATION)
+            reply = await (etcd or self._etcd).transact(self._fences, operations, timeout=LEASE_DURATION)
         except UnavailableError as error:
             _logger.warning("heartbeat failed: %s", error)
             return None
@@ -164,7 +164,7 @@ class LogWriter:
         self.lease_deadline = 0.0
         put_leader = build_put(log.LEADER_KEY, encode_value(Leader(self.epoch, None, successor)))
         with contextlib.suppress(UnavailableError):
-            await self._etcd.transact([self._fence], [put_leader], timeout=0.5)
+            await self._etcd.transact(self._fences[:1], [put_leader], timeout=0.5)
 
     async def _grant_commit_lease(self, duration: int) -> tuple[str, float]:
         while True:
@@ -204,7 +204,7 @@ class LogWriter:
             raise ProtocolError(f"delta {delta.sequence} has {len(data)} bytes: the limit is {MAX_DELTA_SIZE}")
         decode_value(data, log.LogEntry)  # An undecodable delta would stop every follower, also after a restart.
         position = log.compute_position(delta, data)
-        conditions = [self._fence, compare_value(log.HEAD_KEY, encode_value(self.head))]
+        conditions = [*self._fences, compare_value(log.HEAD_KEY, encode_value(self.head))]
         writes = build_large_write(log.get_delta_key(position.sequence), data)
         try:
             async with asyncio.timeout(deadline - time.monotonic() if deadline < math.inf else None):
@@ -229,7 +229,7 @@ class LogWriter:
                 key, value = pending.pop()
                 writes += build_large_write(key, value)
                 size += len(value)
-            if not (await self._run_transaction([self._fence], writes)).succeeded:
+            if not (await self._run_transaction(self._fences, writes)).succeeded:
                 raise self._end_term(f"etcd refused its write of {key.decode()}")
 
     def can_extend_checkpoint(self) -> bool:
@@ -319,7 +319,7 @@ class LogWriter:
             checkpoint, deletions = await self._move_pages_to_segments(self._segments, checkpoint, snapshot)
             operations = [*operations, *deletions]
         # The second condition stops a delayed duplicate from overwriting a page of a later checkpoint.
-        conditions = [self._fence, compare_revision(log.CHECKPOINT_KEY, self._checkpoint_revision)]
+        conditions = [*self._fences, compare_revision(log.CHECKPOINT_KEY, self._checkpoint_revision)]
         prefix = log.get_page_prefix(checkpoint.page_generation)
         segment_ids = dict(checkpoint.page_segments)
         index: int | None = 0

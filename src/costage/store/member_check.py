@@ -3,7 +3,7 @@
 etcd's backend has no checksum, and each member evaluates transactions on its own copy, so one damaged record makes it
 diverge. etcd's own checks skip members that are absent at the start, or stop the whole cluster with an alarm.
 
-As a program, this module repeats the comparison while etcd, its parent process, runs.
+As a program, this module repeats the comparison while etcd runs.
 """
 
 import asyncio
@@ -21,8 +21,8 @@ from costage.protocol.tls import create_client_context
 _MIN_CHECK_INTERVAL, _MAX_CHECK_INTERVAL = 5.0, 120.0
 _MAX_HASH_TIME_FRACTION = 0.02
 _REQUEST_TIMEOUT = aiohttp.ClientTimeout(total=120, connect=3)
-_REVISION_TIMEOUT = 30.0
-"""A revision that the other members do not reach within this time was never committed."""
+_REVISION_TIMEOUT = 10.0
+"""A peer that does not reach the member's revision within this time is compared at its own."""
 _POLL_INTERVAL = 0.1
 _REQUEST_ERRORS = (aiohttp.ClientError, OSError, msgspec.DecodeError)
 
@@ -69,7 +69,7 @@ class MemberCheck:
         if own.compact_revision > own.header.revision:
             return False
         results: list[bool | None] = [True]
-        pending = {asyncio.create_task(_compare_hash(session, url, own)) for url in urls}
+        pending = {asyncio.create_task(_compare_hash(session, self._peer_url, url, own)) for url in urls}
         try:
             while True:
                 for is_equal in (True, False):
@@ -90,20 +90,43 @@ async def _fetch_hash(session: aiohttp.ClientSession, peer_url: str, revision: i
         return await response.read()
 
 
-async def _compare_hash(session: aiohttp.ClientSession, peer_url: str, expected: _HashReply) -> bool | None:
+def _compare_replies(first: _HashReply, second: _HashReply) -> bool | None:
+    return first.hash == second.hash if first.compact_revision == second.compact_revision else None
+
+
+async def _compare_hash(
+    session: aiohttp.ClientSession, own_url: str, peer_url: str, expected: _HashReply
+) -> bool | None:
     deadline = time.monotonic() + _REVISION_TIMEOUT
     with contextlib.suppress(*_REQUEST_ERRORS):
         while b"future revision" in (body := await _fetch_hash(session, peer_url, expected.header.revision)):
             if time.monotonic() > deadline:
-                return False
+                # The peer may only be slow, and an equal prefix of the history confirms none of the later keys.
+                reply = msgspec.json.decode(await _fetch_hash(session, peer_url, 0), type=_HashReply)
+                own = msgspec.json.decode(await _fetch_hash(session, own_url, reply.header.revision), type=_HashReply)
+                return False if _compare_replies(own, reply) is False else None
             await asyncio.sleep(_POLL_INTERVAL)
-        reply = msgspec.json.decode(body, type=_HashReply)
-        if reply.compact_revision == expected.compact_revision:
-            return reply.hash == expected.hash
+        return _compare_replies(msgspec.json.decode(body, type=_HashReply), expected)
     return None
 
 
-async def wait_for_divergence(check: MemberCheck) -> None:
+def build_monitor_command(process_id: int, peer_url: str, security_directory: str) -> list[str]:
+    """Return a command that runs the monitor of the etcd process `process_id`, and restarts it after a failure."""
+    monitor = [sys.executable, "-P", "-m", __name__, str(process_id), peer_url, security_directory]
+    return ["/bin/sh", "-c", 'until "$@"; do sleep 1; done', "etcd-monitor", *monitor]
+
+
+async def monitor_member(process_descriptor: int, check: MemberCheck) -> None:
+    """Return once the etcd process of the pidfd `process_descriptor` has exited. Kill it if its keys diverge."""
+    comparison = asyncio.create_task(_wait_for_divergence(check))
+    asyncio.get_running_loop().add_reader(process_descriptor, comparison.cancel)
+    with contextlib.suppress(asyncio.CancelledError):
+        await comparison
+        print("killing etcd, whose keys differ from those of the majority: start it again", file=sys.stderr, flush=True)
+        signal.pidfd_send_signal(process_descriptor, signal.SIGKILL)
+
+
+async def _wait_for_divergence(check: MemberCheck) -> None:
     while True:
         interval = min(check.hash_duration / _MAX_HASH_TIME_FRACTION, _MAX_CHECK_INTERVAL)
         await asyncio.sleep(max(interval, _MIN_CHECK_INTERVAL))
@@ -112,7 +135,4 @@ async def wait_for_divergence(check: MemberCheck) -> None:
 
 
 if __name__ == "__main__":
-    process_descriptor = os.pidfd_open(int(sys.argv[1]))
-    asyncio.run(wait_for_divergence(MemberCheck(sys.argv[2], sys.argv[3])))
-    print("killing etcd, whose keys differ from those of the majority: start it again", file=sys.stderr, flush=True)
-    signal.pidfd_send_signal(process_descriptor, signal.SIGKILL)
+    asyncio.run(monitor_member(os.pidfd_open(int(sys.argv[1])), MemberCheck(sys.argv[2], sys.argv[3])))

@@ -8,7 +8,6 @@ import os
 import signal
 import socket
 import subprocess
-import sys
 import tempfile
 import time
 from collections.abc import AsyncIterator, Callable
@@ -427,6 +426,8 @@ async def run_service(config_path: Path, name: str) -> None:
                 _logger.error("%s", error)
                 await launcher.wait_for_free_space()
     launcher.guard.start()
-    arguments = str(os.getpid()), f"https://{member.peer_address}", config.security_directory
-    subprocess.Popen([sys.executable, "-P", "-m", member_check.__name__, *arguments], preexec_fn=_exit_with_parent)
+    command = member_check.build_monitor_command(
+        os.getpid(), f"https://{member.peer_address}", config.security_directory
+    )
+    subprocess.Popen(command, preexec_fn=_exit_with_parent)
     os.execv(executable, launcher.build_command(member.address))
