@@ -14,7 +14,15 @@ admitted.
 
 **Cost.** The spools hold such files for longer.
 
-**Notes.** Outputs, and the first job of an idle cluster, can still evict a waiting job's last copy.
+**Notes.** After that fix, two of six runs on real processes still evicted such files. A trace showed the first two
+paths below, and reading the others. An allowance now limits the deferral of waiting jobs' files separately.
 
-The fix is partial. All 12 model runs now pass, but the original case on real processes still evicted such files in its
-one rerun. That path is not traced.
+- A stall of the broker counted as idleness.
+- A pinned replica that had been pending for `server_lost_timeout` evicted any unpinned file.
+- Two narrow allowances of one site merged into the widest.
+- A pinned file without a destination, and an admitted job's repeated request, evicted any unpinned file.
+- A claimant evicted any later job's files if no booking used its site.
+- After eight overtakes, the jobs that held the claimed space could not run, so the cluster became idle.
+
+Outputs, a running job that has lost replicas, and the first job of an idle cluster can still evict a waiting job's last
+copy. In the last case every job would otherwise wait for the end of the window.

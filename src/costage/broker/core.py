@@ -74,6 +74,7 @@ class BrokerCore:
         indexes.begin_term(now)
         self.context = context = indexes.context
         context.environment_cipher = EnvironmentCipher(content_key, encryption_keys)
+        self._now = now
         self.guard = RequestGuard(context, content_key)
         self._servers = ServerMonitor(context)
         self._layouts = LayoutManager(context)
@@ -83,7 +84,7 @@ class BrokerCore:
         self._migrator = LayoutMigrator(context, self._restripes)
         self._maintenance = MaintenanceTable(context)
         self._deputies = DeputyTable(context)
-        names = OutputNames(context)
+        names = OutputNames(context, self._fail_former_reader)
         self._uploads = UploadManager(context, names, content_key)
         self._tasks = TaskOutputs(context, names, self._uploads)
         self.scheduler = Scheduler(indexes, now)
@@ -113,6 +114,9 @@ class BrokerCore:
         }
         self.scheduler.release_removed_sites(now)
 
+    def _fail_former_reader(self, job_id: int, reason: str) -> None:
+        self.scheduler.abandon_inputs(self._now, {job_id: reason}, set())
+
     def receive_request(self, now: float, identity: Identity, request: BrokerRequest[ReplyT]) -> ReplyT:
         """Handle a request from the network, which may be a late or a repeated copy."""
         self.context.state.check_ban(identity)
@@ -120,6 +124,7 @@ class BrokerCore:
         return self.guard.call_handler(self.handle_request, now, identity, request)
 
     def handle_request(self, now: float, identity: Identity, request: BrokerRequest[ReplyT]) -> ReplyT:
+        self._now = now
         message: Any = request
         if isinstance(message, MoverReport):
             identity.require_service()
@@ -132,6 +137,7 @@ class BrokerCore:
         return reply
 
     def handle_tick(self, now: float) -> None:
+        self._now = now
         self.catalog_changes.handle_tick()
         self._servers.handle_tick(now)
         self._maintenance.handle_tick(now)

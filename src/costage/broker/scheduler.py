@@ -60,7 +60,7 @@ class Scheduler:
         self.cache = CacheSpace(context, index, EvictionOrder(index, tape.get_drives, tape.max_wait_time))
         self.inputs = indexes.inputs
         self.stager = Stager(context, index, self.cache)
-        self._quotas = RecallQuotas(context)
+        self._quotas = RecallQuotas(context, index)
         self._dispatcher = RecallDispatcher(context, index, tape, self.stager)
         self._table = BookingTable(context, index, indexes.inputs)
         self.find_needed_files = self._table.find_needed_files
@@ -210,7 +210,7 @@ class Scheduler:
             self._requests.dependencies.handle_tick(now)
             if now >= self._next_staging_time or (not self._active and self._next_staging_time < math.inf):
                 self.cache.order.scan_chunk(now)
-                self.stager.handle_tick(now, is_idle=self._space.is_idle(now))
+                self.stager.handle_tick(now, is_idle=self._space.is_idle)
                 self._prefetcher.feed_drives(now)
                 self._next_staging_time = math.inf  # Until a slice has run.
                 if self._active or self._context.is_tick_overdue():
@@ -238,6 +238,7 @@ class Scheduler:
         self._feasibility.record_silent_sites(now)
         self._tape.measure_progress(now)
         self._quotas.remove_expired_charges(now)
+        self._quotas.refund_cancelled_recalls()
         self.best_effort.redirect_recalls(now)
         self._supervisor.overruns.account_time(now)
         for site in sorted(self.stager.full_sites):

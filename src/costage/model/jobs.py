@@ -283,6 +283,8 @@ class JobStatus(Record, frozen=True):
     """The tasks that have written one file of the job's directory together with another task."""
     rerun_tasks: dict[int, bytes] = msgspec.field(default_factory=dict)
     """By attempt after the first, the tasks for which it is the latest one that had to run them."""
+    earlier_notices: tuple[Notice, ...] = ()
+    """Those of the attempts before the latest admission. Unlike `notices`, they no longer affect the workers."""
 
 
 class RecallCharge(Record, frozen=True):

@@ -13,6 +13,7 @@ from operator import attrgetter
 from typing import TypeVar
 
 from costage.model.errors import (
+    AccessDeniedError,
     PathIsDirectoryError,
     PathNotFoundError,
     QuotaExceededError,
@@ -54,6 +55,12 @@ def _get_range(directory: str) -> tuple[str, str]:
 def _get_successor(path: str) -> str:
     """Return a bound that sorts after `path` and before every later path, since paths have no control characters."""
     return path + "\x01"
+
+
+def _can_stat_all(identity: Identity, paths: Sequence[str]) -> bool:
+    """Return whether the scopes cover everything below the archive's `paths`, and not only some descendants."""
+    roots = [posixpath.commonpath(paths)], paths
+    return any(all(identity.can_stat(f"{root}/\x01") for root in group) for group in roots)
 
 
 def _convert_to_info(file: File) -> FileInfo:
@@ -312,21 +319,29 @@ class Namespace:
     ) -> list[FileInfo]:
         """Return the distinct files of some directories, files, globs and dataset names, in path order.
 
-        Outputs that are hidden from `identity` never match, so that no error reveals their names.
+        No error names a file that is hidden from `identity`. Such outputs never match; archive files are refused.
         """
         files: dict[str, File] = {}
         scanned_count = 0
-        patterns = dict.fromkeys(self._expand_names(specifications))
+        patterns = dict.fromkeys(self._expand_names(specifications, identity))
         for pattern in patterns:
+            root, denial = posixpath.dirname(_WILDCARD.split(pattern + "/")[0]), None
             if identity and is_output_path(pattern):
-                identity.require_stat(posixpath.dirname(_WILDCARD.split(pattern + "/")[0]))
+                identity.require_stat(root)
+            elif identity and not _can_stat_all(identity, [root]):
+                denial = AccessDeniedError(
+                    f"{pattern}: access denied to {identity.user}: the token's scopes do not cover it"
+                )
             has_match, searched_directories = False, []
             for file in self._match_pattern(pattern):
                 scanned_count += 1
                 if isinstance(file, str):
                     if is_output_path(file) and not allow_incomplete and (not identity or identity.can_stat(file)):
                         searched_directories.append(file)
-                elif file and not (identity and is_output_path(file.path) and not identity.can_stat(file.path)):
+                elif file and identity and (denial or is_output_path(file.path)) and not identity.can_stat(file.path):
+                    if denial and not is_output_path(file.path):
+                        raise denial
+                elif file:
                     if isinstance(file, Output) and not allow_incomplete:
                         if not file.is_complete:
                             raise build_incomplete_error(file.path)
@@ -341,7 +356,7 @@ class Namespace:
                 self._check_searched_directory(directory, pattern, identity)
             if not has_match:
                 cause = "no file matches the pattern" if _WILDCARD.search(pattern) else "no such file or directory"
-                raise PathNotFoundError(f"{pattern}: {cause}")
+                raise denial or PathNotFoundError(f"{pattern}: {cause}")
         if not files:
             raise UsageError("the dataset is empty")
         return [_convert_to_info(files[path]) for path in sorted(files)]
@@ -362,20 +377,22 @@ class Namespace:
         self, specifications: Iterable[str], identity: Identity, *, allow_incomplete: bool = False
     ) -> FileColumns:
         """Return the columns of `resolve_dataset`. An archive directory or a list of archive files takes one query."""
-        paths, file_ids = list(dict.fromkeys(self._expand_names(specifications))), []
+        paths, file_ids = list(dict.fromkeys(self._expand_names(specifications, identity))), []
         if len(paths) <= MAX_DATASET_FILE_COUNT and paths != ["/"] and SegmentKind.FILES not in self.get_stale_kinds():
             file_ids = self.catalog.find_file_ids(paths)
             if len(paths) == 1 and not file_ids:
                 file_ids = self.catalog.scan_file_ids(*_get_range(paths[0]), MAX_DATASET_FILE_COUNT + 1)
-        if 0 < len(paths) <= len(file_ids) <= MAX_DATASET_FILE_COUNT:
+        if 0 < len(paths) <= len(file_ids) <= MAX_DATASET_FILE_COUNT and _can_stat_all(identity, paths):
             return self.get_columns(file_ids)
         return build_columns(self.resolve_dataset(paths, identity, allow_incomplete=allow_incomplete))
 
-    def _expand_names(self, specifications: Iterable[str]) -> Iterator[str]:
+    def _expand_names(self, specifications: Iterable[str], identity: Identity | None) -> Iterator[str]:
         for specification in specifications:
             if specification.startswith(("/", URL_PREFIX)):
                 yield normalize_path(specification)
-            elif dataset := self._state.datasets.get(specification):
+            elif (dataset := self._state.datasets.get(specification)) and (
+                not identity or all(map(identity.can_stat, dataset.paths))
+            ):
                 yield from map(normalize_path, dataset.paths)
             else:
                 raise PathNotFoundError(f"{specification!r} is neither a dataset name nor an absolute path")

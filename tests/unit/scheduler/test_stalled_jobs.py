@@ -2,14 +2,23 @@
 
 import random
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from benchmarks.goodput.workload import File
 from benchmarks.simulation.cluster_model import ClusterModel, build_model_config
-from costage.model.jobs import JobSpec
+from costage.broker.admission.space import MAX_OVERTAKE_COUNT
+from costage.broker.cache.eviction import UNNEEDED, UNRETAINED, Allowance, Candidates
+from costage.broker.jobs.reasons import Reason
+from costage.broker.jobs.specs import MAX_TIME_LIMIT
+from costage.model.errors import JobRefusedError
+from costage.model.identity import Identity
+from costage.model.jobs import JobKind, JobSpec, RevokePolicy
 from costage.protocol.job_api import CancelJob, ResourceChanges, RetryJob
+from costage.protocol.stage_api import StageFiles
 from costage.testbed.topology import LinkConditions, Server, Site, Tape, Topology
+from tests.unit.scheduler.test_full_cache import ONE_CACHE_SITES
 
 
 def test_overrunning_task_job_is_revoked_after_a_failover(create_model):
@@ -118,3 +127,62 @@ def run_backlog(seed, has_tasks):
 def test_backlog_evicts_no_unread_file_of_a_waiting_job(seed, has_tasks):
     statuses = run_backlog(seed, has_tasks).state.job_statuses
     assert {status.state for status in statuses.values()} <= {"completed", "cancelled"}
+
+
+def test_cold_read_evicts_retained_files_that_no_job_needs(create_model):
+    model = create_model({"a": 77, "b": 4}, sites=ONE_CACHE_SITES, recall_window=86400)
+    model.run_job("/data/a")
+    file_ids = tuple(file.file_id for file in model.core.context.namespace.resolve_dataset(["/data/b"]))
+    model.call(StageFiles(file_ids, "east"), Identity("demo"))
+    model.advance_until(lambda: model.core.scheduler.index.sealed[list(file_ids)].all(), timeout=60)
+
+
+def test_claimant_spares_the_retained_files_of_jobs_that_can_run(create_model):
+    model = create_model({"a": 60, "b": 60, "c": 1}, sites=ONE_CACHE_SITES, recall_window=86400)
+    model.run_job("/data/a")
+    model.wait_for_state(model.submit("/data/c", worker_count=20, runtime=20), "running")
+    job_ids = [model.submit("/data/b", user="first", worker_count=20)]
+    job_ids += [model.submit("/data/a", worker_count=20) for _ in range(2 * MAX_OVERTAKE_COUNT)]
+    for job_id in job_ids:
+        model.wait_for_state(job_id, "completed", timeout=400)
+
+
+def test_merged_allowances_spare_the_retained_files_of_queued_jobs():
+    candidates = Candidates(np.arange(3), urgencies=np.array([-1, 1, 1]), deferrals=np.array([9.0, 0.0, 9.0]))
+    assert candidates.select_files(Allowance(*map(max, UNNEEDED, UNRETAINED))).tolist() == [0, 1]
+
+
+def test_notice_of_a_requeued_attempt_stays_in_the_status(create_model):
+    model = create_model({"a": 10})
+    job_id = model.wait_for_state(model.submit("/data/a", runtime=20, on_revoke=RevokePolicy.REQUEUE), "running").id
+    model.core.scheduler._lifecycle.revoke_job(model.now, job_id, Reason("link", "the link is congested"))
+    view = model.wait_for_state(job_id, "completed")
+    assert view.attempt == 1 and [notice.kind for notice in view.notices] == ["revoked"]
+
+
+def test_default_time_limit_is_at_most_a_year(create_model):
+    model = create_model({"a": 2})
+    assert model.get_job(model.submit("/data/a", rate=1e-3, time_limit=None)).time_limit == MAX_TIME_LIMIT
+
+
+@pytest.mark.parametrize("kind", [JobKind.COMPUTE, JobKind.STAGE])
+def test_refusal_of_small_files_names_their_overhead(kind):
+    sites = (Site(name, 4, (Server(capacity=10**6),)) for name in ("archive", "east"))
+    files = [File(f"/data/{index}", 10, "T0", index) for index in range(3000)]
+    model = ClusterModel(build_model_config(Topology(sites=tuple(sites))), files)
+    with pytest.raises(JobRefusedError, match="3000 files with their overhead"):
+        model.submit_job(JobSpec(("/data",), ("true",), kind=kind, site="east", worker_count=1, rate=1e6), 1, "demo")
+
+
+def test_stall_of_the_broker_is_no_idleness(create_model):
+    model = create_model({"a": 60, "b": 60, "c": 1}, sites=ONE_CACHE_SITES, recall_window=86400)
+    model.run_job("/data/a")
+    model.wait_for_state(model.submit("/data/c", worker_count=20, runtime=20), "running")
+    job_ids = [model.submit("/data/b", user="first", worker_count=20), model.submit("/data/a", worker_count=20)]
+    model.advance(2)
+    model.core.scheduler._start_round(model.now)
+    model.now += 4
+    model.advance(1)
+    assert not model.state.recall_deferrals
+    for job_id in job_ids:
+        model.wait_for_state(job_id, "completed", timeout=200)

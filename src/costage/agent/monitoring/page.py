@@ -20,6 +20,8 @@ RELOAD_SCRIPT = 'setInterval(() => document.activeElement.name == "user" || loca
 _MAX_PROBLEM_COUNT = 20
 _MAX_HISTORY_DURATION = 6 * 3600.0
 _CHART_HEADROOM = 1.25
+_WEEK_DURATION = 7 * 86400
+"""The page shows only weekdays and times. A queue of long jobs can end after the last year of `datetime`."""
 
 
 class _Booking(NamedTuple):
@@ -39,7 +41,7 @@ def _load_template() -> jinja2.Template:
         fraction=lambda fraction: "unknown" if fraction is None else f"{min(fraction, 1):.0%}",
         quantity=units.format_count,
         duration=lambda seconds: units.format_duration(round(max(seconds, 0))),
-        clock=lambda time: f"{datetime.datetime.fromtimestamp(time, datetime.UTC):%a %H:%M:%S}",
+        clock=lambda time: f"{datetime.datetime.fromtimestamp(time % _WEEK_DURATION, datetime.UTC):%a %H:%M:%S}",
         percent=lambda part, total: f"{100 * part / (total or 1):.2f}%",
     )
     environment.globals.update(

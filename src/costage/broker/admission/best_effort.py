@@ -5,7 +5,7 @@ import itertools
 import numpy as np
 
 from costage.broker.admission.space import SpacePlanner
-from costage.broker.cache.eviction import UNNEEDED, UNPINNED, UNRETAINED, Allowance
+from costage.broker.cache.eviction import RECALLABLE, UNNEEDED, UNPINNED, UNRETAINED, Allowance
 from costage.broker.cache.replica_index import ReplicaColumns
 from costage.broker.cache.staging import Stager, list_contents
 from costage.broker.context import BrokerContext
@@ -105,10 +105,12 @@ class BestEffortStager:
         stager.request_replicas(now, site, files, allowance)
         return True
 
-    def _request_spare_replicas(self, now: float, site: str, files: list[FileInfo]) -> bool:
+    def _request_spare_replicas(
+        self, now: float, site: str, files: list[FileInfo], allowance: Allowance = UNRETAINED
+    ) -> bool:
         """Like `_request_replicas`, but only in space that no queued job has claimed."""
         size = sum(file.size for file in files)
-        if size > self._space.get_spare_size(site) or not self._request_replicas(now, site, files):
+        if size > self._space.get_spare_size(site) or not self._request_replicas(now, site, files, allowance):
             return False
         self._space.use_spare_size(site, size)
         return True
@@ -124,11 +126,13 @@ class BestEffortStager:
     ) -> dict[int, StagingEstimate]:
         """Start the recalls of cold files, and return what each of the remaining files waits for."""
         sites = self._list_sites(now, reader_site)
-        for site in sites:
-            files = files and self._recall_to_site(now, user, files, site)
+        for allowance, site in itertools.product((UNRETAINED, UNNEEDED), sites):
+            files = files and self._recall_to_site(now, user, files, site, allowance)
         return {file.file_id: self._describe_obstacle(now, file, sites) for file in files}
 
-    def _recall_to_site(self, now: float, user: str, files: list[FileInfo], site: str) -> list[FileInfo]:
+    def _recall_to_site(
+        self, now: float, user: str, files: list[FileInfo], site: str, allowance: Allowance
+    ) -> list[FileInfo]:
         """Return the files that do not fit. It bisects, as each space check is linear in the pending replicas."""
         size = sum(file.size for file in files)
         # The limit admits an oversized file when it is the only one, but must not admit an oversized batch.
@@ -136,14 +140,14 @@ class BestEffortStager:
         if (
             is_allowed
             and self._find_limit_time(now, site, size) <= now
-            and self._request_spare_replicas(now, site, files)
+            and self._request_spare_replicas(now, site, files, allowance)
         ):
-            self._quotas.charge_recall(now, user, size, site)
+            self._quotas.charge_recalls(now, user, {file.file_id: file.size for file in files}, site)
             return []
         if len(files) == 1:
             return files
         halves = files[: len(files) // 2], files[len(files) // 2 :]
-        return [file for half in halves for file in self._recall_to_site(now, user, half, site)]
+        return [file for half in halves for file in self._recall_to_site(now, user, half, site, allowance)]
 
     def _describe_obstacle(self, now: float, file: FileInfo, sites: list[str]) -> StagingEstimate:
         config = self._context.config
@@ -208,8 +212,8 @@ class BestEffortStager:
             # The file waits in its spool rather than evict a queued job's data, while any job will release space.
             is_overdue = now > recall.requested_at + self._context.config.server_lost_timeout
             is_stuck = is_overdue and not self._context.state.job_plans
-            allowance = UNPINNED if index.pinned[file_id] or is_stuck else UNNEEDED
-            for site in self._list_sites(now, recall.site):
+            allowances = [UNNEEDED, *[RECALLABLE] * bool(index.pinned[file_id]), *[UNPINNED] * is_stuck]
+            for allowance, site in itertools.product(allowances, self._list_sites(now, recall.site)):
                 bit = index.site_bits[site]
                 # A damaged replica that cannot be replaced yet stays, and is no destination.
                 if (

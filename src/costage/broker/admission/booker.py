@@ -122,8 +122,8 @@ class Booker:
             # A loading catalog must not interrupt a launch. The next round repeats the request.
             with contextlib.suppress(UnavailableError):
                 self.space.request_replicas(self.timeline.now, proposal, staging.allowance)
-            size = int(job_input.sizes[is_cold & ~index.find_cold_files(job_input.file_ids)].sum())
-            self.quotas.charge_recall(self.timeline.now, proposal.job.user, size)
+            sizes = job_input.get_sizes_by_id(is_cold & ~index.find_cold_files(job_input.file_ids))
+            self.quotas.charge_recalls(self.timeline.now, proposal.job.user, sizes)
 
     def _choose_link_factor(self, job: Job, plan: JobPlan) -> float:
         """It follows the job's traffic, but grows only into the link capacity that no other job has booked."""

@@ -128,7 +128,7 @@ class Decider:
     def _may_wait_for_local_space(self, job: Job, site: str, size: float) -> bool:
         """A job that would miss its rate over a link waits for a bounded time, while other jobs are running."""
         now, space, claim = self.timeline.now, self.space, self.space.claims.get(site)
-        if claim and (space.is_idle(now) or now > claim.claimed_at + _MAX_LOCAL_WAIT_FRACTION * job.time_limit):
+        if claim and (space.is_idle or now > claim.claimed_at + _MAX_LOCAL_WAIT_FRACTION * job.time_limit):
             return False
         return size < _MAX_LOCAL_FRACTION * space.get_input_capacity(site) and space.cache.is_site_writable(now, site)
 
@@ -180,13 +180,15 @@ class Decider:
         recall_time = tape.mount_time + job.total_size / tape.drive_rate
         if not (claim := next((each for each in self.space.claims.values() if each.job_id == job.job_id), None)):
             return []
-        if self.space.is_idle(now):
+        if self.space.is_idle:
             return [UNPINNED]
         if (wait_time := now - claim.claimed_at) <= recall_time:
             return []
         # The other jobs may be blocked themselves, so a wait is expected to take at least as long again.
         release_time = max(self._estimate_release_time(job, site) - now, wait_time)
-        return [Allowance(urgency, release_time)] * (release_time > recall_time + self.space.cache.order.short_deferral)
+        short_deferral = self.space.cache.order.short_deferral
+        allowance = Allowance(urgency, math.inf, min(release_time, max(wait_time, short_deferral)))
+        return [allowance] * (release_time > recall_time + short_deferral)
 
     def _estimate_release_time(self, job: Job, site: str) -> float:
         """Return when the next other job releases space that the job could use."""

@@ -166,11 +166,20 @@ class FeasibilityCheck:
         size_text = ", ".join(f"{format_size(max(size, 0))} at {name}" for name, size in sizes.items())
         rates = {name: self._get_source_ceiling(name, site, job.total_size) for name in sources}
         rate_text = ", ".join(f"{format_rate(rate)} from {name}" for name, rate in rates.items())
-        total_rate = format_rate(_count_required_workers(job_input) * job.rate)
-        if is_stage or required_size > sum(sizes.values()):
+        required_rate = _count_required_workers(job_input) * job.rate
+        total_rate = format_rate(required_rate)
+        if required_size > sum(sizes.values()):
             return WaitReason(
                 WaitCause.CACHE, f"needs {format_size(required_size)} of cache, but the capacity is {size_text}"
             )
+        if is_stage or required_size <= sum(size for name, size in sizes.items() if required_rate <= rates[name]):
+            file_sizes = job_input.sizes[_select_required_files(job_input)]
+            footprint = int(self._space.cache.compute_footprints(site, file_sizes).sum())
+            text = (
+                f"needs {format_size(footprint)} of cache for {len(file_sizes)} files with their overhead, which do "
+                f"not fit the servers: the capacity is {size_text}"
+            )
+            return WaitReason(WaitCause.CACHE, text)
         text = (
             f"needs {total_rate} of bandwidth ({_count_required_workers(job_input)} workers "
             f"at a rate of {format_rate(job.rate)}), "

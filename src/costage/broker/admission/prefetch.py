@@ -283,8 +283,8 @@ class TapePrefetcher:
                 self._positions[cartridge] = head
             if (is_requested := ~index.find_cold_files(group.file_ids)).any():
                 has_requested = True
-                self._quotas.charge_recall(
-                    now, job_input.job.user, int(job_input.sizes[group.indexes[is_requested]].sum())
+                self._quotas.charge_recalls(
+                    now, job_input.job.user, job_input.get_sizes_by_id(group.indexes[is_requested])
                 )
         if has_requested and cartridge in self._cartridges.get(self._first_job[0], ()):
             self._first_job = self._first_job[0], now

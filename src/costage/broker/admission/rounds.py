@@ -345,7 +345,7 @@ class PlanningRound:
                 now, site, f"job {job.job_id} needs {format_size(use.size)} of cache at {site}"
             )
         is_stable = not changing_names and plan.uses.keys() <= set(space.list_writable_sites(now))
-        if not (is_stable and space.is_idle(now) and self.decider.gate.has_drives(now)):
+        if not (is_stable and space.is_idle and self.decider.gate.has_drives(now)):
             space.claims[site].blocked_since = now
         elif not job.spec.files_per_task and space.has_space_after_moves(now, plan):
             self._booker.admit_job(self.decider.force_admission(plan))

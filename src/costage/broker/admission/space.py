@@ -59,12 +59,12 @@ class SpacePlanner:
         """Whether a worker, a recall or a fill is under way, so that space may still be released."""
         self.active_at = context.started_at
         """The latest time at which that held, or no job waited for space."""
+        self.is_idle = False
+        """Whether it has not held for some time. Only a measurement sets this, so a stall of the broker does not."""
+        self._inactive_since = math.inf
 
     def list_writable_sites(self, now: float) -> list[str]:
         return [site for site in self._index.site_bits if self.cache.is_site_writable(now, site)]
-
-    def is_idle(self, now: float) -> bool:
-        return now > self.active_at + SILENCE_TIMEOUT
 
     def _is_active(self, booking: Booking) -> bool:
         if booking.started_at is not None and booking.held_worker_count:
@@ -77,7 +77,10 @@ class SpacePlanner:
             map(self._is_active, self._bookings.values())
         )
         if self.is_active or not is_waiting:
-            self.active_at = now
+            self.active_at, self._inactive_since = now, math.inf
+        else:
+            self._inactive_since = min(self._inactive_since, now)
+        self.is_idle = now > self._inactive_since + SILENCE_TIMEOUT
 
     def begin_round(self) -> None:
         """Sum the declared output sizes of the bookings at the two sites that will store each."""
@@ -124,6 +127,15 @@ class SpacePlanner:
         present = index.sealed[file_ids] | index.get_filling(file_ids) | index.pending[file_ids]
         return (proposal.sources & ~present & index.site_bits[site]).astype(np.bool_)
 
+    def _holds_claimed_space(self, now: float, proposal: Proposal, site: str) -> bool:
+        """Return whether a job from before the claim has files that the claimant may evict only once it has run."""
+        index, job_input = self._index, proposal.job_input
+        file_ids = job_input.file_ids[proposal.sources == index.site_bits[site]]
+        is_retained = index.retention_ends[file_ids] > now + self.cache.order.short_deferral
+        return proposal.job.submitted_at < self.claims[site].claimed_at and bool(
+            (is_retained & ~self.cache.order.find_surplus_replicas(file_ids, site)).any()
+        )
+
     def _has_site_space(self, now: float, proposal: Proposal, allowance: Allowance, site: str) -> bool:
         job_input, job, is_new = proposal.job_input, proposal.job, self.find_new_files(proposal, site)
         is_overtaken = site in self.claims and self.claims[site].overtake_count >= MAX_OVERTAKE_COUNT
@@ -131,6 +143,7 @@ class SpacePlanner:
             is_overtaken
             and job.job_id not in self._bookings
             and proposal.uses[site].size > self.get_spare_size(site, job.job_id)
+            and (is_new.any() or not self._holds_claimed_space(now, proposal, site))
         ):
             return False
         if now < self.closed_until.get(site, 0):
@@ -178,7 +191,7 @@ class SpacePlanner:
             self._stager.request_replicas(now, site, filter(None, map(files.get, file_ids)), allowance)
 
     def cancel_requests(self, now: float, file_ids: list[int]) -> None:
-        self.active_at = now
+        self.active_at, self._inactive_since, self.is_idle = now, math.inf, False
         for file_id in file_ids:
             self._stager.discard_incomplete_replicas(file_id, ~int(self._index.pending[file_id]))
 

@@ -15,7 +15,7 @@ from costage.broker.admission.overruns import OverrunRevoker
 from costage.broker.admission.proposer import Proposer, Staging
 from costage.broker.admission.space import SpacePlanner
 from costage.broker.admission.timeline import Timeline
-from costage.broker.cache.eviction import UNNEEDED, UNPINNED
+from costage.broker.cache.eviction import RECALLABLE, UNNEEDED, UNPINNED
 from costage.broker.cache.replica_index import Booleans, ReplicaColumns, SiteMasks
 from costage.broker.cache.staging import Stager
 from costage.broker.context import SILENCE_TIMEOUT, BrokerContext
@@ -162,7 +162,9 @@ class Replanner:
     def _repair_sources(self, booker: Booker, booking: Booking, is_missing: Booleans) -> None:
         """Move reads from a source that has failed or is overbooked, and to local replicas once they are sealed."""
         timeline, proposal, index, job_id = booker.timeline, booking.proposal, self._index, booking.job.job_id
-        now, job_input, staging = timeline.now, proposal.job_input, Staging(proposal, UNPINNED)
+        now, job_input = timeline.now, proposal.job_input
+        # A job that has not started returns to the queue if it finds no other space.
+        staging = Staging(proposal, RECALLABLE if booking.started_at is None else UNPINNED)
         get_capacity: Callable[[Resource], float] = timeline.capacities.__getitem__
         if booking.started_at is not None:
             get_capacity, demand = partial(timeline.get_free_amount, job_id), timeline.used_intervals[job_id].demand

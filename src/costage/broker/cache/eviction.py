@@ -38,12 +38,16 @@ class Allowance(NamedTuple):
     urgency: float = 0
     """Of the last replicas that queued jobs need, those of less urgent jobs."""
     max_deferral: float = 0
-    """Of the retained files, those whose recall window ends within this time."""
+    """Of the retained files that no queued job needs, those whose recall window ends within this time."""
+    max_queued_deferral: float = 0
+    """The same for those that queued jobs need, which cannot start before that end."""
 
 
 UNRETAINED = Allowance(math.inf, 0)
 UNNEEDED = Allowance(0, math.inf)
-UNPINNED = Allowance(math.inf, math.inf)
+RECALLABLE = Allowance(math.inf, math.inf)
+"""Anything unpinned but the retained last replicas of queued jobs."""
+UNPINNED = Allowance(math.inf, math.inf, math.inf)
 
 
 class Candidates(NamedTuple):
@@ -55,7 +59,8 @@ class Candidates(NamedTuple):
     deferrals: Floats
 
     def select_files(self, allowance: Allowance) -> Integers:
-        return self.file_ids[(self.urgencies < allowance.urgency) & (self.deferrals <= allowance.max_deferral)]
+        max_deferrals = np.where(self.urgencies < 0, allowance.max_deferral, allowance.max_queued_deferral)
+        return self.file_ids[(self.urgencies < allowance.urgency) & (self.deferrals <= max_deferrals)]
 
 
 def _get_positions(page_offsets: Integers, file_ids: Integers) -> Integers:

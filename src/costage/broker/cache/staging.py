@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from costage.broker.cache.eviction import UNNEEDED, UNPINNED, UNRETAINED, Allowance
+from costage.broker.cache.eviction import RECALLABLE, UNNEEDED, UNPINNED, UNRETAINED, Allowance
 from costage.broker.cache.replica_index import ReplicaColumns
 from costage.broker.cache.space import CacheSpace, Contents
 from costage.broker.context import BrokerContext, SpaceRequest
@@ -102,9 +102,7 @@ class Stager:
     ) -> None:
         """Make each of `files` become sealed at `site`. The caller has checked that `allowance` frees the space."""
         previous = self._allowances[site] if self._pending[site] else allowance
-        self._allowances[site] = Allowance(
-            max(previous.urgency, allowance.urgency), max(previous.max_deferral, allowance.max_deferral)
-        )
+        self._allowances[site] = Allowance(*map(max, previous, allowance))
         for file in files:
             self._abandoned_ids.discard(file.file_id)
             self.buffered_ids.discard(file.file_id)
@@ -259,9 +257,10 @@ class Stager:
             return
         allowance, (file_id, oldest) = self._allowances[site], next(iter(self._pending[site].items()))
         # An output or a rebuild may have taken the space that was promised to a job.
-        is_overdue = is_idle or now > oldest.requested_at + self._context.config.server_lost_timeout
-        if self._index.pinned[file_id] and is_overdue:
+        if self._index.pinned[file_id] and is_idle:
             allowance = UNPINNED
+        elif self._index.pinned[file_id] and now > oldest.requested_at + self._context.config.server_lost_timeout:
+            allowance = Allowance(*map(max, allowance, RECALLABLE))
         select_victims = partial(self._space.select_victims, now, site, allowance=allowance)
         if (victims := select_victims(self.compute_pending_demand(site))) is None:
             self.full_sites.add(site)

@@ -53,6 +53,19 @@ def check_access(namespace: Namespace, index: ReplicaColumns, identity: Identity
                     identity.require_stage(file.path)
 
 
+def can_stage_files(namespace: Namespace, identity: Identity, job: Job) -> bool:
+    """A job that waits for its dependencies, or whose inputs were removed, needs the scopes of its submitter."""
+    if set(job.scopes) <= set(identity.scopes):
+        return True
+    files = namespace.get_files(job.file_ids).values()
+    try:
+        for file in files:
+            identity.require_stage(file.path)
+    except AccessDeniedError:
+        return False
+    return 0 < len(files) == len(job.file_ids)
+
+
 def _covers_directory(namespace: Namespace, identity: Identity, end_ids: set[int]) -> bool:
     """A scope that covers the directory of all files covers each. Outputs may have been renamed or removed."""
     end_paths = [file.path for file in namespace.get_files(end_ids).values()]

@@ -98,6 +98,9 @@ class JobInput:
         indexes = np.array(list_original_indexes(job)[:count], np.int64) if job.excluded_files else np.arange(count)
         return indexes // (job.spec.files_per_task or 1)
 
+    def get_sizes_by_id(self, selection: Integers | Booleans) -> dict[int, int]:
+        return dict(zip(self.file_ids[selection].tolist(), self.sizes[selection].tolist(), strict=True))
+
     def sum_by_task(self, values: Integers | Booleans) -> Integers:
         """Only for a job with `files_per_task`, like `expand_tasks`. Secondary files do not count."""
         return np.bincount(self._task_indexes, values[: self.primary_count], count_tasks(self.job)).astype(np.int64)

@@ -83,10 +83,9 @@ class JobLifecycle:
 
     def admit_job(self, booking: Booking) -> None:
         self.table.commit_plan(booking, booking.plan)
-        # Another site may admit the job in the round that gave this notice, before any client could see it.
-        notices = self._statuses[booking.job.job_id].notices
-        notices = tuple(notice for notice in notices if notice.reason_code == WaitCause.SITE_UNREACHABLE)
-        self._set_state(booking.job.job_id, JobState.ADMITTED, _NO_REASON, site=booking.plan.site, notices=notices)
+        status = self._statuses[booking.job.job_id]
+        fields = {"notices": (), "earlier_notices": (*status.earlier_notices, *status.notices)[-MAX_NOTICE_COUNT:]}
+        self._set_state(status.job_id, JobState.ADMITTED, _NO_REASON, site=booking.plan.site, **fields)
 
     def launch_job(self, now: float, booking: Booking) -> None:
         if booking.job.spec.kind is JobKind.STAGE:

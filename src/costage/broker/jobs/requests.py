@@ -2,13 +2,13 @@
 
 import itertools
 from collections import deque
-from typing import Protocol
+from typing import Literal, Protocol
 
 from msgspec.structs import replace
 
 from costage.broker.cache.replica_index import ReplicaColumns
 from costage.broker.context import BrokerContext, Handlers
-from costage.broker.jobs.datasets import check_access, check_argument_size, resolve_files
+from costage.broker.jobs.datasets import can_stage_files, check_access, check_argument_size, resolve_files
 from costage.broker.jobs.dependencies import JobDependencies
 from costage.broker.jobs.inputs import JobInput
 from costage.broker.jobs.lifecycle import JobLifecycle
@@ -24,7 +24,7 @@ from costage.broker.jobs.specs import (
     validate_spec,
 )
 from costage.broker.tape.catalog_changes import update_replaced_inputs
-from costage.model.errors import ConflictError, JobNotFoundError, QuotaExceededError, UsageError
+from costage.model.errors import AccessDeniedError, ConflictError, JobNotFoundError, QuotaExceededError, UsageError
 from costage.model.identity import Identity
 from costage.model.jobs import Job, JobKind, JobState, JobStatus
 from costage.model.paths import get_job_output_directory
@@ -156,6 +156,8 @@ class JobRequests:
             identity.require_jobs("create")
         validate_spec(request.spec)
         if request.spec.name and (found := self._find_job(identity.user, request.spec.name)):
+            if request.spec.kind is JobKind.STAGE:
+                self._require_job_scope(identity, "read", found[0])
             note = check_repetition(self._context, identity, request.spec, *found)
             return replace(self._build_view(*found), repetition_note=note)
         self._check_queue_length(identity.user)
@@ -180,15 +182,18 @@ class JobRequests:
                 self._previewer.handle_submission(job.job_id, assessment)
         return self._build_view(job, status, assessment)
 
-    @staticmethod
-    def _is_own_staging(identity: Identity, job: Job) -> bool:
-        """A token with only storage scopes may stage, and so may follow and cancel its staging."""
-        return job.spec.kind is JobKind.STAGE and job.user == identity.user
+    def _require_job_scope(self, identity: Identity, action: Literal["read", "cancel"], job: Job) -> None:
+        """A token with only storage scopes may follow and cancel a staging job that it could have submitted."""
+        try:
+            identity.require_jobs(action, job.user)
+        except AccessDeniedError:
+            is_own_staging = job.spec.kind is JobKind.STAGE and job.user == identity.user
+            if not (is_own_staging and can_stage_files(self._context.namespace, identity, job)):
+                raise
 
     def _require_readable_job(self, identity: Identity, reference: str) -> tuple[Job, JobStatus]:
         job, status = self._require_job(identity, reference)
-        if not self._is_own_staging(identity, job):
-            identity.require_jobs("read", job.user)
+        self._require_job_scope(identity, "read", job)
         return job, status
 
     def _get_job(self, now: float, identity: Identity, request: GetJob) -> JobView:
@@ -216,8 +221,17 @@ class JobRequests:
         if request.is_by_start:
             matches = sorted(matches, key=lambda match: self._get_start_key(match[1]))[: request.limit]
         views = [self._build_view(*match) for match in matches[-request.limit :]]
-        views = [view if identity.is_privileged or view.user == identity.user else _redact_view(view) for view in views]
+        views = [
+            view if identity.is_privileged or view.user == identity.user else self._redact_view(view) for view in views
+        ]
         return _limit_commands(views)
+
+    def _redact_view(self, view: JobView) -> JobView:
+        """Only the planner's reasons for waiting are public. Any other reason may quote paths or a command's output."""
+        assessment = self._lifecycle.assessments.get(view.id)
+        is_public = (assessment and assessment.reason) or view.reason_code == WaitCause.DEPENDENCY
+        notices = tuple(replace(notice, reason="") for notice in view.notices)
+        return replace(view, command=(), dataset="", reason=view.reason if is_public else "", notices=notices)
 
     def _get_start_key(self, status: JobStatus) -> tuple[bool, float]:
         """A launched job comes first while its batch system has it pending, and otherwise last."""
@@ -233,8 +247,7 @@ class JobRequests:
     def _cancel_jobs(self, now: float, identity: Identity, request: CancelJobs) -> list[JobState]:
         jobs = [self._require_job(identity, str(job_id)) for job_id in dict.fromkeys(request.job_ids)]
         for job, _ in jobs:
-            if not self._is_own_staging(identity, job):
-                identity.require_jobs("cancel", job.user)
+            self._require_job_scope(identity, "cancel", job)
         reason = Reason("cancelled", f"cancelled by {identity.user}")
         for job, status in jobs:
             if not status.state.is_final:
@@ -296,6 +309,7 @@ class JobRequests:
             Reason(str(code), text),
             retry_id=request.condition.request_id,
             notices=(),
+            earlier_notices=(),
         )
         return self._build_view(job, self._state.job_statuses[job.job_id])
 
@@ -355,7 +369,7 @@ class JobRequests:
             completed_task_count=count_finished_tasks(job, status),
             source_sizes=assessment.source_sizes or {},
             recall_size=assessment.recall_size,
-            notices=status.notices,
+            notices=(*status.earlier_notices, *status.notices),
             failed_worker_indexes=status.failed_worker_indexes,
         )
 
@@ -373,8 +387,3 @@ def _limit_commands(views: list[JobView]) -> list[JobView]:
         return command if index is None else (*command[:index], "...")
 
     return [replace(view, command=cut_command(view.command)) for view in views]
-
-
-def _redact_view(view: JobView) -> JobView:
-    """A failure's reason may quote paths and the command's output."""
-    return replace(view, command=(), dataset="", reason="" if view.state is JobState.FAILED else view.reason)

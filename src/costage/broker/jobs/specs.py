@@ -123,12 +123,13 @@ def assign_files(config: ClusterConfig, job: Job, files: JobFiles, get_total_rat
     if spec.files_per_task:
         worker_count = min(worker_count, -(-file_count // spec.files_per_task))
     rate = spec.rate or float(max(int(min(DEFAULT_RATE, total_rate / worker_count)), 1))
+    read_time = total_size / (worker_count * rate)
     return msgspec.structs.replace(
         job,
         spec=msgspec.structs.replace(spec, dataset=summarize_dataset(spec.dataset)),
         worker_count=worker_count,
         rate=rate,
-        time_limit=spec.time_limit or max(MIN_DEFAULT_TIME_LIMIT, 4 * total_size / (worker_count * rate)),
+        time_limit=spec.time_limit or min(max(MIN_DEFAULT_TIME_LIMIT, 4 * read_time), MAX_TIME_LIMIT),
         file_ids=intern_file_ids(tuple(rows["file_id"].tolist())),
         total_size=total_size,
         secondary_count=files.secondary_count,

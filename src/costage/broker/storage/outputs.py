@@ -2,6 +2,7 @@
 
 import posixpath
 import re
+from collections.abc import Callable
 
 from msgspec.structs import replace
 
@@ -14,7 +15,7 @@ from costage.model.errors import (
     UsageError,
     VersionConflictError,
 )
-from costage.model.identity import Identity
+from costage.model.identity import ADMIN_USER, Identity
 from costage.model.paths import EARLIER_ATTEMPTS_NAME, OUTPUT_ROOT, is_within, normalize_path, parse_job_output_path
 from costage.model.records import Dataset, Output, Upload
 from costage.model.tasks import count_tasks, encode_task_set, unite_task_sets
@@ -46,8 +47,9 @@ def survives_replacement(output: Output, writer: Identity | Upload) -> bool:
 
 
 class OutputNames:
-    def __init__(self, context: BrokerContext) -> None:
-        self._context = context
+    def __init__(self, context: BrokerContext, fail_job: Callable[[int, str], None]) -> None:
+        """`fail_job` takes the id of a job whose input is about to be removed, and the reason."""
+        self._context, self._fail_job = context, fail_job
         self.handlers: Handlers = {
             RemoveOutput: self._remove_output,
             RemoveOutputs: self._remove_outputs,
@@ -132,10 +134,18 @@ class OutputNames:
             self._context.delete_replicas(output.file_id)
 
     def _require_unused(self, outputs: list[Output]) -> None:
-        state, paths = self._context.state, {output.file_id: output.path for output in outputs}
+        """A job whose user may no longer read one of `outputs` does not block their owner, and fails instead."""
+        state, outputs_by_id, reasons = self._context.state, {each.file_id: each for each in outputs}, {}
         for job_id, status in state.job_statuses.items():
-            for file_id in () if status.state.is_final else paths.keys() & state.jobs[job_id].file_ids:
-                raise ConflictError(f"{paths[file_id]} is an input of job {job_id}, which is {status.state}")
+            job = state.jobs[job_id]
+            for file_id in () if status.state.is_final else outputs_by_id.keys() & job.file_ids:
+                output = outputs_by_id[file_id]
+                reader = state.add_shared_paths(Identity(job.user, job.scopes, groups=job.groups))
+                if job.user in (ADMIN_USER, output.owner) or reader.can_stat(output.path):
+                    raise ConflictError(f"{output.path} is an input of job {job_id}, which is {status.state}")
+                reasons[job_id] = f"its input {output.path} is no longer shared with {job.user}"
+        for job_id, reason in reasons.items():
+            self._fail_job(job_id, reason)
 
     def check_version(self, path: str, expected_content_id: int | None) -> None:
         if expected_content_id is not None:

@@ -1,22 +1,83 @@
 """Recalled bytes per recall window: each user's quota, and each site's limit on best-effort recalls."""
 
+import contextlib
 import math
+from collections import Counter
+from collections.abc import Collection
+from typing import NamedTuple
 
+import numpy as np
+from msgspec.structs import replace
+
+from costage.broker.cache.replica_index import ReplicaColumns
 from costage.broker.context import BrokerContext
+from costage.model.errors import UnavailableError
 from costage.model.jobs import RecallCharge
+from costage.model.records import FailedRecall, RecallCompletion
+from costage.model.state import Change
 from costage.model.units import format_duration, format_size
 
 _PERIODS_PER_WINDOW = 12
 
 
-class RecallQuotas:
-    def __init__(self, context: BrokerContext) -> None:
-        self._context = context
-        self._charges = context.state.recall_charges
+class _FileCharge(NamedTuple):
+    user: str
+    best_effort_site: str | None
+    size: int
 
-    def charge_recall(self, now: float, user: str, size: int, best_effort_site: str | None = None) -> None:
+
+class RecallQuotas:
+    def __init__(self, context: BrokerContext, index: ReplicaColumns) -> None:
+        self._context, self._index = context, index
+        self._charges = context.state.recall_charges
+        self._open_charges: dict[int, _FileCharge] = {}
+        """By file id, the charges of unfinished recalls."""
+        self._inherited_ids = set(context.state.recalls)
+        """Recalls that an earlier leader has charged, to a user who is not known yet."""
+        context.state.observers.append(self._observe_change)
+
+    def _observe_change(self, old: Change | None, new: Change | None) -> None:
+        if isinstance(new, RecallCompletion | FailedRecall):
+            self._open_charges.pop(new.file_id, None)
+            self._inherited_ids.discard(new.file_id)
+
+    def _attribute_inherited_recalls(self) -> None:
+        """Take each for a request of the oldest job that needs its file."""
+        state = self._context.state
+        files = self._context.namespace.get_files(self._inherited_ids)
+        for job_id, status in sorted(state.job_statuses.items()):
+            if files and (status.ended_at or math.inf) >= self._context.started_at:
+                for file_id in files.keys() & (job := state.jobs[job_id]).file_ids:
+                    self._open_charges[file_id] = _FileCharge(job.user, None, files.pop(file_id).size)
+        self._inherited_ids.clear()
+
+    def refund_cancelled_recalls(self) -> None:
+        """Refund the files whose recall has ended without a tape read."""
+        if self._inherited_ids:
+            with contextlib.suppress(UnavailableError):
+                self._attribute_inherited_recalls()
+        index, file_ids = self._index, np.array(list(self._open_charges), np.int64)
+        if ended_ids := file_ids[~index.is_recalling[file_ids] & (index.pending[file_ids] == 0)].tolist():
+            self._refund_files(ended_ids)
+
+    def _refund_files(self, file_ids: Collection[int]) -> None:
+        refunds: Counter[tuple[str, str | None]] = Counter()
+        for file_id in file_ids:
+            user, site, size = self._open_charges.pop(file_id)
+            refunds[user, site] += size
+        for charge in sorted(self._charges.values(), key=lambda charge: -charge.expires_at) if refunds else ():
+            if size := min(refunds[charge.user, charge.best_effort_site], charge.size):
+                refunds[charge.user, charge.best_effort_site] -= size
+                self._context.apply(replace(charge, size=charge.size - size))
+
+    def charge_recalls(self, now: float, user: str, sizes: dict[int, int], best_effort_site: str | None = None) -> None:
+        """`sizes` has, by id, the cold files whose recalls have just been requested."""
         window = self._context.config.recall_window
-        if size and window:
+        if (size := sum(sizes.values())) and window:
+            if cancelled_ids := self._open_charges.keys() & sizes:
+                self._refund_files(cancelled_ids)
+            self._inherited_ids.difference_update(sizes)
+            self._open_charges |= {key: _FileCharge(user, best_effort_site, each) for key, each in sizes.items()}
             period = window / _PERIODS_PER_WINDOW
             period_index = math.ceil(now / period)
             key = f"{period_index}:{best_effort_site or ''}:{user}"

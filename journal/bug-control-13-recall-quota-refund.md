@@ -1,0 +1,14 @@
+# A cancelled job kept its recall quota charged
+
+**Found by.** A model that tested the control core.
+
+**Symptom.** After a cancellation during the mount, the same job waited 24 h for quota.
+
+**Cause.** Recalls were charged at their request, and never refunded.
+
+**Fix.** Each planning round refunds the files whose request has ended without a read. A new leader attributes the
+recalls that it inherits to the oldest job that needs each file.
+
+**Test.** tests/unit/scheduler/test_recall_charges.py.
+
+**Cost.** A request that had no cache space yet at a failover is charged a second time.
