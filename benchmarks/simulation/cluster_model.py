@@ -100,15 +100,19 @@ class ClusterModel:
     def submit_job(self, spec: JobSpec, runtime: float, user: str) -> JobView:
         """Submit a job of which each task reads its files once, in `runtime`."""
         view = self.call(SubmitJob(spec, None), Identity(user))
-        job = self.state.jobs[view.id]
+        self.build_profile(view.id, runtime)
+        return view
+
+    def build_profile(self, job_id: int, runtime: float) -> None:
+        """A job with dependencies needs this again once it has its files."""
+        spec = (job := self.state.jobs[job_id]).spec
         sizes = self.core.context.namespace.get_columns(job.file_ids).rows["size"].tolist()
         if count := spec.files_per_task:
             tasks = [list(range(len(sizes))[start : start + count]) for start in range(0, len(sizes), count)]
         else:
             tasks = split_shares(sizes, split_workers(job.worker_count, spec.process_count or job.worker_count))
         task_sizes = [sum(sizes[index] for index in task) for task in tasks]
-        self.profiles[view.id] = JobProfile([runtime] * len(tasks), tasks, task_sizes)
-        return view
+        self.profiles[job_id] = JobProfile([runtime] * len(tasks), tasks, task_sizes)
 
     def fill_cache(self, site: str, file_ids: Iterable[int], age: float) -> None:
         """Add sealed replicas that were last used `age` ago, if they fit."""

@@ -57,7 +57,11 @@ def test_random_history_replays_and_ends(create_model, monkeypatch, seed):
         follower.apply_entry(encode_value(log.LogEntry(follower.position.digest, delta)))
 
     def run_tick():
+        blocked_ids = [job_id for job_id, job in model.state.jobs.items() if not job.file_ids]
         model.core.handle_tick(model.now)
+        for job_id in blocked_ids:
+            if model.state.jobs[job_id].file_ids:
+                model.build_profile(job_id, 1)
         commit_changes()
 
     monkeypatch.setattr(model, "run_tick", run_tick)
