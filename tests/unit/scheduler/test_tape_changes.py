@@ -207,3 +207,21 @@ def test_lost_reply_to_the_first_report_of_a_mover_gives_its_orders_no_cause(cre
             cause
         ]
         model.step()
+
+
+def test_cancellation_after_a_restart_of_the_mover_withdraws_the_order_and_keeps_its_cause(create_model):
+    model = create_model({"a": 1}, tape=Tape(drives=1))
+    model.unreachable.add("mover-0")
+    job_id = model.submit("/data/a")
+    model.advance_until(lambda: send_report(model))
+    model.step()
+    send_report(model, has_new_ledger=True)
+    model.call(CancelJob(str(job_id)))
+    model.advance_until(lambda: send_report(model)[0].is_withdrawn, timeout=30)
+    model.step()
+    assert send_report(model, returned_file_ids=(0,)) == []
+    model.advance_until(lambda: not model.state.recalls)
+    model.restart_broker()
+    model.submit("/data/a")
+    model.advance_until(lambda: send_report(model))
+    assert model.state.recalls[0].cause is RecallCause.COPIES_LOST

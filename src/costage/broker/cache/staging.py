@@ -206,8 +206,8 @@ class Stager:
             recall_time = state.files.get_recall_time(file.file_id)
             is_repeat = recall_time is not None and now < recall_time + self._context.config.recall_window
             cause = RecallCause.COPIES_LOST if is_repeat else None
-            if file.file_id in state.failed_recalls:
-                cause = RecallCause.READ_FAILED
+            if failed_recall := state.failed_recalls.get(file.file_id):
+                cause = failed_recall.cause
             self._context.apply(Recall(file.file_id, site, requested_at, cause=cause))
 
     def discard_incomplete_replicas(self, file_id: int, kept_site_mask: int = 0) -> None:
@@ -237,11 +237,12 @@ class Stager:
         self.withdrawn_ids, cancelled_count = set(), 0
         for file_id, site_mask in zip(file_ids.tolist(), site_masks, strict=True):
             recall = state.recalls.get(file_id)
-            if recall and recall.mover and not (site_mask or recall.cause):
+            # A recall with a cause may have an unreported copy, so it too ends only when a mover returns it.
+            if recall and (recall.mover or recall.cause) and not site_mask:
                 self.withdrawn_ids.add(file_id)
             elif (cancelled_count := cancelled_count + 1) <= _MAX_EVICTIONS_PER_TICK:
                 self._abandoned_ids.remove(file_id)
-                if recall and not (site_mask or recall.cause):
+                if recall and not site_mask:
                     self._context.remove_record(Recall, file_id)
                 if file_id not in state.recalls:
                     self.discard_incomplete_replicas(file_id, site_mask | int(index.durable[file_id]))
