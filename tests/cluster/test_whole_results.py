@@ -532,3 +532,14 @@ def test_outputs_of_a_job_that_is_newer_than_the_backup_are_a_partial_result(tes
     job_id = testbed.run_function("east", run_job)
     run_admin_command(testbed, "restore", "--force", tmp_path / "backup")
     testbed.run_function("east", check_outputs)
+
+
+@pytest.mark.parametrize(("mode", "expected_state"), [("ab", "failed"), ("wb", "completed")])
+def test_only_a_replacement_makes_up_for_a_killed_appender(testbed, tmp_path, mode, expected_state):
+    def run_job():
+        (tmp_path / "killed.py").write_text(OPEN_OUTPUT.replace("wb", "ab") + "file.write(b'1'); os._exit(0)")
+        (tmp_path / "later.py").write_text(OPEN_OUTPUT.replace("wb", mode) + "file.write(b'2'); file.close()")
+        status = submit_command(f"{sys.executable} killed.py; {sys.executable} later.py", tmp_path, workers=1)
+        assert status.wait(TIMEOUT).state == expected_state
+
+    testbed.run_function("east", run_job)

@@ -5,6 +5,7 @@ A marker exists from the first write, because a writer that is killed can report
 
 import contextlib
 import errno
+import functools
 import hashlib
 import os
 from collections.abc import Iterator
@@ -16,10 +17,16 @@ from costage.protocol.incidents import INCIDENT_FILE_VARIABLE
 _DIRECTORY_NAME = "unfinished_outputs"
 
 
+@functools.cache
+def _get_writer_id(process_id: int) -> str:
+    """Process ids repeat, above all in containers."""
+    return f"{process_id}-{os.urandom(8).hex()}"
+
+
 def _get_marker_path(path: str, task_index: int | None) -> Path:
     """Raise KeyError in a process that has no supervisor."""
     directory = Path(os.environ[INCIDENT_FILE_VARIABLE]).with_name(_DIRECTORY_NAME)
-    return directory / f"{task_index}-{hashlib.sha256(path.encode()).hexdigest()}"
+    return directory / f"{task_index}-{hashlib.sha256(path.encode()).hexdigest()}.{_get_writer_id(os.getpid())}"
 
 
 def mark_output(path: str, task_index: int | None) -> None:
@@ -35,28 +42,41 @@ def mark_output(path: str, task_index: int | None) -> None:
             raise
 
 
+def _list_marker_paths(path: str, task_index: int | None) -> list[Path]:
+    """Return the markers of all processes of the task."""
+    with contextlib.suppress(KeyError, OSError):
+        own_path = _get_marker_path(path, task_index)
+        return list(own_path.parent.glob(f"{own_path.stem}.*"))
+    return []
+
+
 @contextlib.contextmanager
 def mark_until_saved(path: str, task_index: int | None) -> Iterator[None]:
     """Leave a marker unless the block saves `path`, or another writer wins its exclusive creation."""
-    was_marked = is_output_marked(path, task_index)
     mark_output(path, task_index)
     try:
         yield
     except PathExistsError:
-        if not was_marked:  # Otherwise the name may belong to the incomplete output of the task's failed writer.
-            unmark_output(path, task_index)
+        remove_own_marker(path, task_index)
         raise
     unmark_output(path, task_index)
 
 
-def unmark_output(path: str, task_index: int | None) -> None:
-    """Call it when `path` is saved whole, or its writer has chosen to discard it."""
+def remove_own_marker(path: str, task_index: int | None) -> None:
+    """Call it when this process has saved or discarded its changes, which makes up for no other writer's."""
     with contextlib.suppress(KeyError, OSError):
         _get_marker_path(path, task_index).unlink()
 
 
+def unmark_output(path: str, task_index: int | None) -> None:
+    """Call it when `path` is replaced as a whole, or removed."""
+    for marker_path in _list_marker_paths(path, task_index):
+        with contextlib.suppress(OSError):
+            marker_path.unlink()
+
+
 def is_output_marked(path: str, task_index: int | None) -> bool:
-    return INCIDENT_FILE_VARIABLE in os.environ and os.path.exists(_get_marker_path(path, task_index))
+    return bool(_list_marker_paths(path, task_index))
 
 
 def find_unfinished_output(run_path: Path, task_index: int) -> str | None:

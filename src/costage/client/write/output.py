@@ -18,7 +18,7 @@ from costage.client.write.upload import Uploader
 from costage.model.errors import PathExistsError, PathNotFoundError, UsageError
 from costage.model.paths import normalize_path
 from costage.model.records import Output
-from costage.protocol.unfinished_outputs import mark_output, mark_until_saved, unmark_output
+from costage.protocol.unfinished_outputs import mark_output, mark_until_saved, remove_own_marker
 from costage.protocol.user_api import ABSENT_CONTENT_ID
 
 OUTPUT_MODES = ("wb", "w+b", "wb+", "xb", "x+b", "xb+", "ab", "a+b", "ab+", "r+b", "rb+")
@@ -131,14 +131,14 @@ class OutputFile(io.BufferedIOBase):
         try:
             self._uploader.save_file(self._spool.fileno(), is_complete=is_complete)
         except PathExistsError:
-            unmark_output(self.name, self._uploader.marker_index)  # Another writer has won an exclusive creation.
+            remove_own_marker(self.name, self._uploader.marker_index)  # Another writer has won an exclusive creation.
             raise
         self._uploader.record_change()  # A forked process may write to the spool unnoticed.
 
     def abort(self) -> None:
         """Close the file, and discard what was written since the latest `fsync`."""
         if self._is_marked and not self.closed:
-            unmark_output(self.name, self._uploader.marker_index)
+            remove_own_marker(self.name, self._uploader.marker_index)
         self._discard_spool()
 
     def _discard_spool(self) -> None:

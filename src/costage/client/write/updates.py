@@ -15,7 +15,7 @@ from costage.client.write.upload import Uploader
 from costage.model.errors import PathNotFoundError, VersionConflictError
 from costage.model.records import OpenWriters, Output
 from costage.model.striping.geometry import BLOCK_SIZE
-from costage.protocol.unfinished_outputs import is_output_marked, unmark_output
+from costage.protocol.unfinished_outputs import is_output_marked, remove_own_marker
 from costage.protocol.upload_api import CheckOutputName
 from costage.protocol.user_api import ABSENT_CONTENT_ID, StatPath
 
@@ -144,7 +144,7 @@ class UpdateUploader(Uploader):
         super()._record_commit(output)
         self._saved_size = self._unconfirmed_size
         if self._requested_completeness:
-            unmark_output(self.path, self.marker_index)
+            remove_own_marker(self.path, self.marker_index)
 
     def _append_to_saved_version(self, descriptor: int, is_complete: bool) -> Output:
         with tempfile.TemporaryFile(prefix="costage-") as merged:

@@ -37,7 +37,7 @@ from costage.model.striping.tags import TaggedBlock, tag_block
 from costage.protocol.block import PieceKey
 from costage.protocol.conditions import Condition
 from costage.protocol.rpc_base import ReplyT, Request
-from costage.protocol.unfinished_outputs import unmark_output
+from costage.protocol.unfinished_outputs import remove_own_marker, unmark_output
 from costage.protocol.upload_api import (
     AbortUpload,
     CheckOutputName,
@@ -227,7 +227,8 @@ class Uploader:
     def _record_commit(self, output: Output) -> None:
         self._committed_output = output
         if output.is_complete:
-            unmark_output(output.path, self.marker_index)
+            is_replacement = self.expected_content_id is None or self.discards_unread_bytes
+            (unmark_output if is_replacement else remove_own_marker)(output.path, self.marker_index)
         self._overwrite = True
         if self.expected_content_id is not None:
             self.expected_content_id = output.content_id
