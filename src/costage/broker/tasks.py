@@ -80,10 +80,18 @@ class TaskOutputs:
             for output in select_superseded_outputs(context.state, job_id, outputs):
                 self._names.move_aside(now, output, job_id)
             if len(outputs) < remaining_count:
+                self._undo_appends(now, context.state.job_statuses[job_id])
                 del cursors[job_id]
             else:
                 cursors[job_id] = outputs[-1].path
             remaining_count -= len(outputs) + 1
+
+    def _undo_appends(self, now: float, status: JobStatus) -> None:
+        outputs = filter(None, map(self._context.namespace.get_output, status.appended_paths or ()))
+        if superseded_outputs := select_superseded_outputs(self._context.state, status.job_id, outputs):
+            for output in superseded_outputs:
+                self._names.move_aside(now, output, status.job_id)
+            self._context.apply(replace(status, appending_tasks=b"", appended_paths=()))
 
 
 def merge_task_results(job: Job, status: JobStatus, report: JobReport) -> JobStatus:

@@ -10,7 +10,13 @@ from typing import Self, Unpack
 from costage.client.counters import remove_counter_directory
 from costage.client.job_spec import DatasetArgument, RetryOptions, build_resource_changes, normalize_dataset
 from costage.client.session import DEFAULT_CALL_TIMEOUT, Session
-from costage.model.errors import CostageTimeoutError, JobRefusedError, ReservationRevokedError, UnavailableError
+from costage.model.errors import (
+    CostageTimeoutError,
+    JobRefusedError,
+    ReservationRevokedError,
+    UnavailableError,
+    WorkersStoppingError,
+)
 from costage.model.jobs import ANY_SITE, JobKind, JobState
 from costage.protocol.job_api import CancelJob, GetJob, JobView, LogChunk, Logs, ReadLogs, ReleaseReservation, RetryJob
 from costage.protocol.worker_api import IssueJobToken
@@ -18,6 +24,7 @@ from costage.protocol.worker_api import IssueJobToken
 STATUS_POLL_TIMEOUT = 5.0
 LOG_POLL_TIMEOUT = 2.0
 _REVOKED_RELEASE_TIMEOUT = 0.5
+_RETRY_POLL_INTERVAL = 0.25
 
 
 def describe_job(status: JobView) -> str:
@@ -47,11 +54,19 @@ class Job:
         return self._update_status(CancelJob(str(self.id)))
 
     def retry(self, *, exclude: DatasetArgument = (), **resources: Unpack[RetryOptions]) -> "Job":
-        """Run the unfinished tasks again, with the given `resources` and without the files of `exclude`."""
-        request = RetryJob(
-            str(self.id), build_resource_changes(resources), normalize_dataset(exclude) if exclude else ()
-        )
-        return Job(self._session, self._session.call(request))
+        """Run the unfinished tasks again, with the given `resources` and without the files of `exclude`.
+
+        Waits for the exit of the last attempt's workers, which may follow the job's final state.
+        """
+        changes, dataset = build_resource_changes(resources), normalize_dataset(exclude) if exclude else ()
+        deadline = time.monotonic() + self._session.config.grace_period + DEFAULT_CALL_TIMEOUT
+        while True:
+            try:
+                return Job(self._session, self._session.call(RetryJob(str(self.id), changes, dataset)))
+            except WorkersStoppingError:
+                if time.monotonic() > deadline:
+                    raise
+            time.sleep(_RETRY_POLL_INTERVAL)
 
     def wait(self, timeout: float | None = None) -> JobView:
         """Return the job's final status, whether or not it completed."""

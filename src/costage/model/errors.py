@@ -70,6 +70,10 @@ class VersionConflictError(ConflictError):
     """The output is no longer the version that the change was based on. Nothing was changed."""
 
 
+class WorkersStoppingError(ConflictError):
+    """A job cannot be retried yet, because the workers of its last attempt have not all exited."""
+
+
 class TaskOverwriteError(ConflictError):
     """A task would replace or remove an output of another task of its job. The task fails, whatever its exit status."""
 

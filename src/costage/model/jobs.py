@@ -285,6 +285,10 @@ class JobStatus(Record, frozen=True):
     """By attempt after the first, the tasks for which it is the latest one that had to run them."""
     earlier_notices: tuple[Notice, ...] = ()
     """Those of the attempts before the latest admission. Unlike `notices`, they no longer affect the workers."""
+    appending_tasks: bytes = b""
+    """The tasks that have appended to, or updated, another writer's output outside the job's directory."""
+    appended_paths: tuple[str, ...] | None = ()
+    """Those outputs, while moving them aside undoes only this job's writes. Otherwise None."""
 
 
 class RecallCharge(Record, frozen=True):

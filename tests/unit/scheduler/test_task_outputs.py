@@ -1,10 +1,12 @@
 """The publication of a task's outputs, and the files of earlier attempts."""
 
 import itertools
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
+from costage.client import jobs
 from costage.model.errors import (
     AuthenticationError,
     ConflictError,
@@ -13,7 +15,7 @@ from costage.model.errors import (
     ReservationRevokedError,
 )
 from costage.model.identity import Identity
-from costage.model.jobs import JobKind, JobState, Notice, NoticeKind, RevokePolicy
+from costage.model.jobs import TASKS_LOST_CODE, JobKind, JobState, Notice, NoticeKind, RevokePolicy
 from costage.model.records import ReplicaState, UserPolicy
 from costage.model.tasks import encode_task_set, find_counted_attempts
 from costage.protocol.admin_api import SetUserPolicy
@@ -200,6 +202,35 @@ def append_as_tasks(attempt, name, *task_indexes):
         attempt.save_file(name, overwrite=True, task_index=index, expected_content_id=base and base.content_id)
 
 
+def lose_last_task(attempt):
+    attempt.model.sites["east"].runs.clear()
+    attempt.report_state(JobState.FAILED, reason_code=TASKS_LOST_CODE, failed_worker_indexes=(1,))
+
+
+def test_requeue_undoes_the_appends_to_the_jobs_own_file_outside_its_directory(model):
+    attempt = Attempt(model)
+    append_as_tasks(attempt, "sums", 0, 1)
+    append_as_tasks(attempt, "checkpoint", 1, 1)
+    lose_last_task(attempt)
+    assert Attempt(model).identity.attempt == 1
+    assert (list_names(model), model.get_job(1).completed_task_count) == (
+        ["checkpoint", "earlier-attempts/1/0/sums"],
+        0,
+    )
+
+
+@pytest.mark.parametrize("writers", [(None, 0, 1), (0, 1, None), (None, 1)])
+def test_task_whose_append_cannot_be_undone_is_not_requeued(model, writers):
+    attempt, user = Attempt(model), Attempt(model)
+    user.identity = USER
+    for index in writers:
+        append_as_tasks(user if index is None else attempt, "sums", index)
+    lose_last_task(attempt)
+    assert model.get_job(1).state == "failed" and "undo that" in model.get_job(1).reason
+    model.call(RetryJob("1"), USER)
+    assert (Attempt(model).model.get_job(1).completed_task_count, list_names(model)) == (1, ["sums"])
+
+
 @pytest.mark.parametrize(("name", "expected_count"), [("1/rows-{index}", 1), ("1/rows", 0)])
 def test_retry_after_a_restore_reruns_the_tasks_that_have_shared_a_file_since(model, name, expected_count):
     attempt = Attempt(model)
@@ -211,3 +242,29 @@ def test_retry_after_a_restore_reruns_the_tasks_that_have_shared_a_file_since(mo
     attempt.report_state(JobState.FAILED, failed_worker_indexes=(1,))
     model.core.context.apply(replace(saved_status, state=JobState.FAILED, reason_code="restored", ended_at=model.now))
     assert model.call(RetryJob("1"), USER).completed_task_count == expected_count
+
+
+def test_output_that_a_waiting_merge_selects_cannot_be_removed(model):
+    attempt = Attempt(model)
+    result, log, scratch = (attempt.save_file(f"1/0/{name}") for name in ("a.root", "log", "scratch.root"))
+    merge_id = model.submit(f"{ROOT}/1/*/*.root", after=("1",))
+    attempt.call(RemoveOutput(scratch.path))
+    attempt.identity = USER
+    attempt.call(RemoveOutput(log.path))
+    for request in (RemoveOutput(result.path), RenameOutput(result.path, f"{ROOT}/moved", True)):
+        with pytest.raises(ConflictError, match=f"input of job {merge_id}"):
+            attempt.call(request)
+    model.call(CancelJob(str(merge_id)), USER)
+    attempt.call(RemoveOutput(result.path))
+
+
+def test_retry_waits_for_the_workers_of_the_last_attempt(model):
+    def call_broker(request):
+        try:
+            return model.call(request, USER)
+        finally:
+            attempt.report_state(JobState.CANCELLED)
+
+    attempt = Attempt(model)
+    job = jobs.Job(Mock(call=call_broker, config=model.config), model.call(CancelJob("1"), USER))
+    assert job.retry().last_status.attempt == 1

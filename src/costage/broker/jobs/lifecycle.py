@@ -34,6 +34,7 @@ from costage.model.tasks import (
     count_tasks,
     encode_task_set,
     list_unfinished_tasks,
+    may_repeat_appends,
     reopen_coupled_tasks,
 )
 from costage.protocol.service_api import JobReport
@@ -200,7 +201,10 @@ class JobLifecycle:
             and status.attempt + 1 < MAX_ATTEMPT_COUNT
             and not self._has_finished_all_tasks(job.job_id)
         )
-        if should_requeue:
+        if should_requeue and may_repeat_appends(job, status):
+            text = "; a task had appended to a shared output outside the job's directory: undo that before a retry"
+            self.end_job(now, job.job_id, state, Reason(reason.code, reason.text + text))
+        elif should_requeue:
             self.requeue_job(job.job_id, reason)
         else:
             self.end_job(now, job.job_id, state, reason)

@@ -14,7 +14,7 @@ from costage.broker.jobs.inputs import JobInput
 from costage.broker.jobs.lifecycle import JobLifecycle
 from costage.broker.jobs.reasons import Assessment, Reason, WaitCause, WaitReason
 from costage.broker.jobs.repetitions import check_repetition
-from costage.broker.jobs.retries import change_resources, exclude_files
+from costage.broker.jobs.retries import change_resources, exclude_files, reopen_shared_tasks
 from costage.broker.jobs.specs import (
     MAX_NAME_LENGTH,
     assign_files,
@@ -24,14 +24,21 @@ from costage.broker.jobs.specs import (
     validate_spec,
 )
 from costage.broker.tape.catalog_changes import update_replaced_inputs
-from costage.model.errors import AccessDeniedError, ConflictError, JobNotFoundError, QuotaExceededError, UsageError
+from costage.model.errors import (
+    AccessDeniedError,
+    ConflictError,
+    JobNotFoundError,
+    QuotaExceededError,
+    UsageError,
+    WorkersStoppingError,
+)
 from costage.model.identity import Identity
 from costage.model.jobs import Job, JobKind, JobState, JobStatus
 from costage.model.paths import get_job_output_directory
 from costage.model.records import FileFailure
 from costage.model.segments import SegmentKind
 from costage.model.state import Change
-from costage.model.tasks import count_finished_tasks, count_tasks, list_unfinished_tasks, reopen_coupled_tasks
+from costage.model.tasks import count_finished_tasks, count_tasks, list_unfinished_tasks
 from costage.protocol.admin_api import SetJobPriority
 from costage.protocol.job_api import (
     CancelJob,
@@ -272,7 +279,9 @@ class JobRequests:
                 f"job {job.job_id} is {status.state}: only a job that ended without success can be retried"
             )
         if job.job_id in self._state.job_plans:
-            raise ConflictError(f"the workers of job {job.job_id} are still stopping: retry it when they have exited")
+            raise WorkersStoppingError(
+                f"the workers of job {job.job_id} are still stopping: retry it when they have exited"
+            )
         if (job.has_environment or job.spec.environment) and not may_run_again(now, status):
             raise ConflictError(
                 f"job {job.job_id} ended more than {RETRY_WINDOW / 86400:g} days ago, "
@@ -280,7 +289,8 @@ class JobRequests:
             )
         self._check_queue_length(job.user)
         last_attempt = self._find_last_saving_attempt(job)
-        job, status = update_replaced_inputs(self._context.namespace, job, reopen_coupled_tasks(job, status))
+        status = reopen_shared_tasks(self._context.namespace, job, status)
+        job, status = update_replaced_inputs(self._context.namespace, job, status)
         if request.exclude:
             job, status = exclude_files(self._context.namespace, identity, job, status, request.exclude)
         job = change_resources(self._context, job, request.resources)

@@ -16,9 +16,15 @@ from costage.model.errors import (
     VersionConflictError,
 )
 from costage.model.identity import ADMIN_USER, Identity
-from costage.model.paths import EARLIER_ATTEMPTS_NAME, OUTPUT_ROOT, is_within, normalize_path, parse_job_output_path
+from costage.model.paths import (
+    EARLIER_ATTEMPTS_NAME,
+    OUTPUT_ROOT,
+    is_within,
+    normalize_path,
+    parse_job_output_path,
+)
+from costage.model.patterns import may_select_path
 from costage.model.records import Dataset, Output, Upload
-from costage.model.tasks import count_tasks, encode_task_set, unite_task_sets
 from costage.protocol.user_api import (
     ABSENT_CONTENT_ID,
     ListDatasets,
@@ -79,17 +85,6 @@ class OutputNames:
                 "use {index} in the name"
             )
 
-    def couple_tasks(self, output: Output, replaced: Output) -> None:
-        """Record that two tasks share a file, if `output` is one task's append to another's, or its update."""
-        state, job_id = self._context.state, parse_job_output_path(output.path)[0]
-        if job_id and output.job_id == replaced.job_id == job_id and replaced.size:
-            valid_indexes, status = range(count_tasks(state.jobs[job_id])), state.job_statuses[job_id]
-            indexes = {each.task_index for each in (output, replaced) if each.task_index is not None}
-            if len(indexes) == 2 and all(index in valid_indexes for index in indexes):
-                tasks = unite_task_sets(status.coupled_tasks, encode_task_set(indexes))
-                if tasks != status.coupled_tasks:
-                    self._context.apply(replace(status, coupled_tasks=tasks))
-
     def move_aside(self, now: float, output: Output, job_id: int) -> None:
         """Give `output` a free name outside the directory of job `job_id`, which has superseded it."""
         context, user = self._context, self._context.state.jobs[job_id].user
@@ -147,6 +142,22 @@ class OutputNames:
         for job_id, reason in reasons.items():
             self._fail_job(job_id, reason)
 
+    def _require_unawaited(self, identity: Identity, outputs: list[Output]) -> None:
+        """A job that waits for its dependencies has no files yet, and would take the rest for their whole result."""
+        state = self._context.state
+        results = [(job_id, each.path) for each in outputs if (job_id := parse_job_output_path(each.path)[0])]
+        results = [(job_id, path) for job_id, path in results if job_id != identity.job_id]
+        for job in state.jobs.values() if results else ():
+            if job.file_ids or state.job_statuses[job.job_id].state.is_final:
+                continue
+            names = (*job.spec.dataset, *job.spec.secondary)
+            patterns = [
+                path for name in names for path in (state.datasets[name].paths if name in state.datasets else [name])
+            ]
+            for job_id, path in results:
+                if job_id in job.after_ids and any(may_select_path(pattern, path) for pattern in patterns):
+                    raise ConflictError(f"{path} is an input of job {job.job_id}, which runs after job {job_id}")
+
     def check_version(self, path: str, expected_content_id: int | None) -> None:
         if expected_content_id is not None:
             output = self._context.namespace.get_output(path)
@@ -173,6 +184,7 @@ class OutputNames:
 
     def _delete_outputs(self, now: float, identity: Identity, outputs: list[Output], task_index: int | None) -> None:
         self._require_unused(outputs)
+        self._require_unawaited(identity, outputs)
         for output in outputs:
             self.check_task_overwrite(identity, task_index, output)
         for output in outputs:
@@ -184,6 +196,7 @@ class OutputNames:
         if new_path == output.path:
             return
         identity.require_rename(output.path, new_path)
+        self._require_unawaited(identity, [output])
         # Like a share, a move into a shared directory needs the right to read the content.
         if not identity.can_read(output.path) and self._list_grantees(new_path) - self._list_grantees(output.path):
             identity.require_read(output.path)

@@ -11,6 +11,7 @@ from costage.broker.request_guard import RECEIPT_RETENTION
 from costage.broker.storage.durability import choose_output_layouts, get_output_allowance
 from costage.broker.storage.outputs import OutputNames, get_fallback_path, survives_replacement
 from costage.broker.storage.quotas import get_output_quota
+from costage.broker.storage.shared_files import record_shared_file
 from costage.model.attempts import is_attempt_running
 from costage.model.checksums import parse_checksum
 from costage.model.errors import (
@@ -291,7 +292,7 @@ class UploadManager:
             context.apply(replica)
         if not upload.is_staged:
             if replaced:
-                self._names.couple_tasks(output, replaced)
+                record_shared_file(context, output, replaced, request.spec.expected_content_id is not None)
                 self._names.retire_output(now, identity, replaced)
             context.apply(output)
         return output
