@@ -77,8 +77,7 @@ class TaskOutputs:
             job_id, cursor = next(iter(cursors.items()))
             directory = get_job_output_directory(context.state.jobs[job_id].user, job_id)
             outputs = list(itertools.islice(context.namespace.iterate_outputs(directory, cursor), remaining_count))
-            for output in select_superseded_outputs(context.state, job_id, outputs):
-                self._names.move_aside(now, output, job_id)
+            self._names.move_superseded_outputs(now, select_superseded_outputs(context.state, job_id, outputs), job_id)
             if len(outputs) < remaining_count:
                 self._undo_appends(now, context.state.job_statuses[job_id])
                 del cursors[job_id]
@@ -89,8 +88,7 @@ class TaskOutputs:
     def _undo_appends(self, now: float, status: JobStatus) -> None:
         outputs = filter(None, map(self._context.namespace.get_output, status.appended_paths or ()))
         if superseded_outputs := select_superseded_outputs(self._context.state, status.job_id, outputs):
-            for output in superseded_outputs:
-                self._names.move_aside(now, output, status.job_id)
+            self._names.move_superseded_outputs(now, superseded_outputs, status.job_id)
             self._context.apply(replace(status, appending_tasks=b"", appended_paths=()))
 
 

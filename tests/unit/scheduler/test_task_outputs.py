@@ -268,3 +268,18 @@ def test_retry_waits_for_the_workers_of_the_last_attempt(model):
     attempt = Attempt(model)
     job = jobs.Job(Mock(call=call_broker, config=model.config), model.call(CancelJob("1"), USER))
     assert job.retry().last_status.attempt == 1
+
+
+@pytest.mark.parametrize(("task_index", "expected"), [(0, ("running", "")), (1, ("failed", "input_removed"))])
+def test_retry_fails_a_running_job_whose_input_it_moves_aside(model, task_index, expected):
+    attempt = Attempt(model)
+    output = attempt.save_file(f"1/{task_index}/result")
+    reader_id = model.submit("/data/a", worker_count=1, runtime=1000)
+    model.wait_for_state(reader_id, "running")
+    reader = model.state.jobs[reader_id]
+    model.core.context.apply(replace(reader, file_ids=(*reader.file_ids, output.file_id), secondary_count=1))
+    attempt.report_state(JobState.FAILED, failed_worker_indexes=(1,))
+    model.call(RetryJob("1"), USER)
+    model.core.handle_tick(model.now)
+    status = model.state.job_statuses[reader_id]
+    assert (status.state, status.reason_code) == expected

@@ -16,6 +16,7 @@ from costage.model.errors import (
     VersionConflictError,
 )
 from costage.model.identity import ADMIN_USER, Identity
+from costage.model.jobs import JobState
 from costage.model.paths import (
     EARLIER_ATTEMPTS_NAME,
     OUTPUT_ROOT,
@@ -84,6 +85,15 @@ class OutputNames:
                 f"{replaced.path}: task {task_index} would overwrite, rename or remove the output of {writers}; "
                 "use {index} in the name"
             )
+
+    def move_superseded_outputs(self, now: float, outputs: list[Output], job_id: int) -> None:
+        """Move `outputs` aside, and fail the running jobs that read one. Their workers have paths, not file ids."""
+        state, paths = self._context.state, {output.file_id: output.path for output in outputs}
+        for status in list(state.job_statuses.values()) if outputs else ():
+            if status.state is JobState.RUNNING and (file_ids := paths.keys() & state.jobs[status.job_id].file_ids):
+                self._fail_job(status.job_id, f"job {job_id} runs the task again that saved {paths[min(file_ids)]}")
+        for output in outputs:
+            self.move_aside(now, output, job_id)
 
     def move_aside(self, now: float, output: Output, job_id: int) -> None:
         """Give `output` a free name outside the directory of job `job_id`, which has superseded it."""
@@ -183,8 +193,8 @@ class OutputNames:
         self._delete_outputs(now, identity, outputs, request.task_index)
 
     def _delete_outputs(self, now: float, identity: Identity, outputs: list[Output], task_index: int | None) -> None:
-        self._require_unused(outputs)
         self._require_unawaited(identity, outputs)
+        self._require_unused(outputs)
         for output in outputs:
             self.check_task_overwrite(identity, task_index, output)
         for output in outputs:

@@ -292,7 +292,8 @@ class UploadManager:
             context.apply(replica)
         if not upload.is_staged:
             if replaced:
-                record_shared_file(context, output, replaced, request.spec.expected_content_id is not None)
+                is_update = request.spec.expected_content_id is not None and not request.spec.discards_unread_bytes
+                record_shared_file(context, output, replaced, is_update)
                 self._names.retire_output(now, identity, replaced)
             context.apply(output)
         return output
