@@ -1,5 +1,6 @@
 """A restore keeps what happened on the block servers after the backup."""
 
+import sys
 import time
 from pathlib import Path
 
@@ -26,6 +27,16 @@ def run_admin_command(testbed, *arguments):
     result = testbed.run_command("east", ["costage", "admin", *arguments], user="admin", timeout=90)
     assert result.returncode == 0, result.stderr
     return result.stdout
+
+
+def restore_without_present_layouts(testbed, path):
+    """Make the search copy the later replicas, as it does after the loss of every copy of the state."""
+    program = (
+        "import runpy, costage.store.backup as backup; backup.keep_present_outputs = lambda restored, present: None; "
+        "runpy.run_module('costage', run_name='__main__')"
+    )
+    command = [sys.executable, "-c", program, "admin", "restore", "--force", path]
+    testbed.run_command("east", command, user="admin", timeout=90, check=True)
 
 
 def wait_for_state(testbed, condition):
@@ -165,7 +176,7 @@ def test_outputs_in_a_layout_that_the_backup_lacks_survive_lost_servers_at_each_
     testbed.run_function("east", write_outputs, seeds)
     for name in ("server-east-0", "server-west-0", "server-west-1"):
         testbed.faults.kill_process(name)
-    run_admin_command(testbed, "restore", "--force", tmp_path / "backup")
+    restore_without_present_layouts(testbed, tmp_path / "backup")
     wait_for_state(testbed, lambda state: all(f"/outputs/demo/{name}" in state.outputs for name in seeds))
     testbed.run_function("west", check_directory, "layout", seeds)
 
@@ -199,7 +210,7 @@ def test_copies_of_cached_files_take_no_more_space_while_the_search_is_open(star
     testbed.run_function("east", read_archive_files, paths)
     old_keys = {key for key in list_keys() if key.content_id not in earlier_ids}
     testbed.faults.kill_process("server-west-0")
-    run_admin_command(testbed, "restore", "--force", tmp_path / "backup")
+    restore_without_present_layouts(testbed, tmp_path / "backup")
 
     def has_replaced_pieces():
         keys = {key for key in list_keys() if key.content_id not in earlier_ids}

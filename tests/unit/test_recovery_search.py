@@ -323,3 +323,13 @@ def test_name_waits_for_a_labelled_output_that_cannot_be_copied_yet(cluster, mon
     cluster.restore_backup(backup)
     with pytest.raises(UnavailableError, match="has yet to copy it"):
         cluster.reserve_upload("append")
+
+
+def test_output_in_a_layout_that_only_the_present_state_has_needs_no_copy(cluster):
+    backup = cluster.create_backup()
+    cluster.call(SetDraining(("archive-0", "east-0"), True), SERVICE)
+    output = cluster.save_output("first")
+    expected = [replace(each, file_id=0) for each in cluster.state.files.list_replicas(output.file_id)]
+    assert not any(replica.layout_id in backup.layouts for replica in expected)
+    cluster.restore_backup(backup, has_present_state=True)
+    assert cluster.state.files.list_replicas(0) == expected and not cluster.state.recoveries

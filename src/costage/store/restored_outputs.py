@@ -8,6 +8,10 @@ from costage.model.state import ClusterState
 
 def keep_present_outputs(restored: ClusterState, present: ClusterState) -> None:
     """A label or a removal marker may still await its server, and a marker expires."""
+    # Without its layout, each later replica would have to be copied.
+    for layout in present.layouts.values():
+        if layout.layout_id not in restored.layouts and restored.servers.keys() >= set(layout.servers):
+            restored.apply(layout)
     for removed in present.removed_contents.values():
         restored.apply(removed)
     for output in present.outputs.values():
