@@ -543,3 +543,14 @@ def test_only_a_replacement_makes_up_for_a_killed_appender(testbed, tmp_path, mo
         assert status.wait(TIMEOUT).state == expected_state
 
     testbed.run_function("east", run_job)
+
+
+def test_precondition_without_an_etag_permits_no_overwrite_of_another_tasks_output(testbed, tmp_path):
+    def run_job():
+        send_put = SEND_HTTP.replace("dict(Destination=text)", 'dict([("If-Match", "*")] * int(text))')
+        script = f"{send_put} PUT /outputs/demo/$COSTAGE_JOB_ID/result $COSTAGE_TASK_INDEX"
+        status = submit_command(script, tmp_path, workers=1, files_per_task=1).wait(TIMEOUT)
+        assert (status.state, status.reason_code) == ("failed", "output_failed")
+        assert costage.open(f"/outputs/demo/{status.id}/result").read() == b"0\n"
+
+    testbed.run_function("east", run_job)

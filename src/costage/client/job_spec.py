@@ -2,6 +2,7 @@
 
 import ast
 import itertools
+import numbers
 import os
 import re
 import shutil
@@ -26,6 +27,15 @@ _MISSPELLED_PLACEHOLDER = re.compile(r"\{(files?|files?.?list|index)\}", re.IGNO
 _MAX_FIRST_LINE_LENGTH = 256
 
 _NumberT = TypeVar("_NumberT", int, float)
+
+
+def _list_job_references(after: object) -> tuple[str, ...]:
+    jobs = after if isinstance(after, Iterable) and not isinstance(after, str) else [] if after is None else [after]
+    references = [getattr(job, "id", job) for job in jobs]
+    for reference in references:
+        if not isinstance(reference, numbers.Integral | str):
+            raise UsageError(f"invalid after={reference!r}: expected a job, its id or its name")
+    return tuple(map(str, references))
 
 
 class StageOptions(TypedDict, total=False):
@@ -88,7 +98,7 @@ def build_job_spec(
     spec = JobSpec(
         dataset=normalize_dataset(dataset),
         secondary=normalize_dataset(secondary) if (secondary := options.get("secondary")) else (),
-        after=tuple(map(str, [after] if isinstance(after, int | str) else after or ())),
+        after=_list_job_references(after),
         kind=kind,
         name=options.get("name"),
         label=options.get("label"),

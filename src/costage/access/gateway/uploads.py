@@ -35,6 +35,8 @@ async def handle_put(spool_directory: Path, request: web.Request) -> web.Respons
     _check_space(spool_directory, path, request.content_length or 0)
     uploader = Uploader(request[CLIENT].session, path, overwrite=True)
     uploader.expected_content_id = await fetch_expected_content_id(request)
+    # Only an ETag shows that the body may derive from the version which it replaces.
+    uploader.discards_unread_bytes = "*" in ",".join(request.headers.getall("If-Match", ["*"]))
 
     def save_spool(spool: BinaryIO) -> Output:
         with spool:
