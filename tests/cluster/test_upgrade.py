@@ -1,4 +1,4 @@
-"""What release 0.1.0 stored opens whole, moves to layouts that survive a host, and then does survive one."""
+"""What earlier releases stored opens whole, and their processes are refused."""
 
 import json
 import os
@@ -14,21 +14,32 @@ from costage.testbed import wait_until
 from costage.testbed.tape_content import generate_content
 from tests.cluster import write_release_data
 from tests.cluster.conftest import run_testbed
+from tests.output_load import get_log_status
 
 RELEASE_COMMIT = "8d81a88"
 FILES = write_release_data.INPUTS | write_release_data.OUTPUTS
 
 
 @pytest.fixture
-def upgraded_testbed(tmp_path, pytestconfig):
+def release_commit():
+    return RELEASE_COMMIT
+
+
+@pytest.fixture
+def release_environment(release_commit, tmp_path, pytestconfig):
     archive = subprocess.run(
-        f"git archive {RELEASE_COMMIT} src", shell=True, cwd=pytestconfig.rootpath, capture_output=True
+        f"git archive {release_commit} src", shell=True, cwd=pytestconfig.rootpath, capture_output=True
     )
     if archive.returncode:
-        pytest.skip(f"this checkout lacks the commit {RELEASE_COMMIT}")
+        pytest.skip(f"this checkout lacks the commit {release_commit}")
     subprocess.run(["tar", "-x", "-C", tmp_path], input=archive.stdout, check=True)
+    return {"PYTHONPATH": str(tmp_path / "src")}
+
+
+@pytest.fixture
+def upgraded_testbed(tmp_path, release_environment):
     command = [sys.executable, write_release_data.__file__, tmp_path / "testbed"]
-    package_path = subprocess.check_output(command, env=os.environ | {"PYTHONPATH": str(tmp_path / "src")}, text=True)
+    package_path = subprocess.check_output(command, env=os.environ | release_environment, text=True)
     assert package_path.startswith(str(tmp_path))
     with run_testbed(tmp_path / "testbed", write_release_data.build_topology(disks_per_host=4)) as testbed:
         yield testbed
@@ -76,3 +87,38 @@ def test_data_of_the_first_release_moves_to_layouts_that_survive_a_host(upgraded
     wait_until(list_lost_sites, interval=1.0)
     assert list_lost_sites() == {"archive"}
     assert testbed.read_tape_log() == tape_log
+
+
+@pytest.mark.parametrize("release_commit", ["ed2c651"])
+def test_data_of_the_second_release_opens_whole(upgraded_testbed):
+    tape_log = upgraded_testbed.read_tape_log()
+    upgraded_testbed.run_function("east", check_files, FILES)
+    assert upgraded_testbed.read_tape_log() == tape_log
+
+
+@pytest.mark.parametrize("release_commit", ["ed2c651"])
+def test_broker_does_not_lead_agents_of_another_release(start_testbed, release_environment):
+    testbed = start_testbed(write_release_data.build_topology(disks_per_host=4))
+    agents, brokers = ([each.name for each in testbed.list_processes(role)] for role in ("agent", "broker"))
+    command = [sys.executable, "-m", "costage"]
+    assert "speaks version v2" in testbed.run_command("east", [*command, "queue"], env=release_environment).stderr
+    for name in (*brokers, *agents):
+        testbed.faults.kill_process(name)
+    for name in agents:
+        testbed.faults.erase_disk(name)
+    old_agents = [
+        testbed.start_command(name, [*command, "serve", "agent", "--name", name], env=release_environment)
+        for name in agents
+    ]
+    for agent in testbed.config.agents:
+        wait_until(lambda site=agent.site: "version v1" in testbed.run_command(site, [*command, "whoami"]).stderr, 120)
+    epoch = get_log_status(testbed, "east").leader.epoch
+    testbed.faults.restart_process(brokers[0])
+    wait_until(lambda: "not leading" in (testbed.directory / f"logs/{brokers[0]}.log").read_text(), 60)
+    assert get_log_status(testbed, "east").leader.epoch == epoch
+    for name, process in zip(agents, old_agents, strict=True):
+        assert process.poll() is None
+        process.terminate()
+        process.wait()
+        testbed.faults.restart_process(name)
+    wait_until(lambda: get_log_status(testbed, "east").leader.epoch > epoch, 60)

@@ -1,4 +1,4 @@
-"""Runs under release 0.1.0. Fills the testbed directory `sys.argv[1]` with cached files and outputs, and stops it."""
+"""Runs under an earlier release. Fills the testbed `sys.argv[1]` with cached files and outputs, and stops it."""
 
 import sys
 import time

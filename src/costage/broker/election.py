@@ -38,6 +38,7 @@ class Election:
         self._etcd = etcd
         self._started_at = time.monotonic()
         self._peer_statuses: dict[ProcessConfig, PeerStatus | None] = {}
+        self._logged_errors: dict[str, str] = {}
 
     async def monitor_peer(self, peer: ProcessConfig) -> None:
         while True:
@@ -74,6 +75,12 @@ class Election:
         has_heard_agents = 2 * self.count_reachable_agents() > len(self._config.agents) or (
             follower.status.head.sequence > 0 and time.monotonic() - self._started_at > STARTUP_PEER_TIMEOUT
         )
+        # Agents of an earlier release exit on the first delta that they cannot decode.
+        if follower.peers.protocol_errors and 2 * self.count_reachable_agents() <= len(self._config.agents):
+            if has_heard_agents and self._logged_errors != follower.peers.protocol_errors:
+                self._logged_errors = dict(follower.peers.protocol_errors)
+                _logger.error("not leading until most agents run this release: %s", self._logged_errors)
+            return False
         has_state = follower.is_current or (follower.is_etcd_reachable and follower.is_etcd_behind)
         return has_heard_agents and has_state and not follower.catalog.is_rebuilding
 

@@ -1,4 +1,4 @@
-"""The control API's encoding: `POST /v1/<request class name>` with msgpack bodies.
+"""The control API's encoding: `POST /v2/<request class name>` with msgpack bodies.
 
 Services send the same requests over one WebSocket instead, so that concurrent requests need no further connections.
 Any request may arrive late or twice, so only a `ChangeRequest` may change the control state.
@@ -19,8 +19,9 @@ from costage.model.errors import CostageError, ProtocolError
 from costage.model.identity import Identity
 from costage.protocol.conditions import Condition, Revision
 
-PATH_PREFIX = "/v1/"
-CHANNEL_PATH = f"{PATH_PREFIX}channel"
+PATH_PREFIX = "/v2/"
+CHANNEL_PATH = "/v1/channel"
+"""The same in every release, so that a server can refuse each request of another version with a message."""
 CONNECT_TIMEOUT = 3.0
 CHANNEL_HEARTBEAT_INTERVAL = 6.0
 """The silence after which a client pings. It closes the channel if the silence lasts half as long again."""

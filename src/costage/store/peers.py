@@ -5,7 +5,7 @@ import contextlib
 from collections.abc import AsyncIterator, Sequence
 
 from costage.model.config import ClusterConfig, ProcessConfig
-from costage.model.errors import CostageError, UnavailableError
+from costage.model.errors import CostageError, ProtocolError, UnavailableError
 from costage.protocol.rpc_async import AsyncRpcClient
 from costage.protocol.rpc_base import ReplyT, Request
 from costage.protocol.store_api import GetPeerStatus, PeerStatus, ReadSnapshot
@@ -22,6 +22,8 @@ class PeerClient:
     def __init__(self, client: AsyncRpcClient, peers: Sequence[ProcessConfig]) -> None:
         self.client = client
         self.peers = peers
+        self.protocol_errors: dict[str, str] = {}
+        """By the name of each peer that refused the latest status request, as another release does."""
         self._failover = Failover([peer.address for peer in peers])
 
     async def call_any(self, request: Request[ReplyT], timeout: float) -> ReplyT:
@@ -32,9 +34,14 @@ class PeerClient:
 
     async def get_status(self, peer: ProcessConfig) -> PeerStatus | None:
         try:
-            return await self.client.call(peer.address, GetPeerStatus(), timeout=STATUS_TIMEOUT)
-        except CostageError:
+            status = await self.client.call(peer.address, GetPeerStatus(), timeout=STATUS_TIMEOUT)
+        except ProtocolError as error:
+            self.protocol_errors[peer.name] = str(error)
             return None
+        except CostageError:
+            status = None
+        self.protocol_errors.pop(peer.name, None)
+        return status
 
     async def collect_statuses(self) -> dict[ProcessConfig, PeerStatus]:
         """Return the status of each peer that answers."""
