@@ -10,7 +10,7 @@ from click.shell_completion import CompletionItem
 from costage.client.client import Client
 from costage.client.session import Session
 from costage.model.errors import CostageError, PathNotFoundError, UsageError
-from costage.model.paths import normalize_path
+from costage.model.paths import check_glob_match, normalize_path
 from costage.model.units import parse_duration
 from costage.protocol.user_api import Entry, ListDirectory
 
@@ -36,9 +36,8 @@ def _match_glob(client: Client, pattern: str) -> list[Entry]:
         paths = filesystem.glob(pattern, listed_entries=entries)
     except ValueError as error:
         raise UsageError(f"{pattern}: {error}") from None
-    # In a shell `[^1]` excludes 1, but in fsspec it matches 1.
-    if "[^" in pattern and any("[^" not in path for path in paths):
-        raise UsageError(f"{pattern}: write [!...] instead of [^...] to exclude characters")
+    for path in paths:
+        check_glob_match(pattern, path)
     matches = [entries.get(path) or client.stat(path) for path in paths]
     return sorted(matches, key=lambda entry: (posixpath.dirname(entry.path), format_path(entry)))
 

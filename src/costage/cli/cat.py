@@ -15,9 +15,9 @@ from costage.model.paths import is_output_path, normalize_path
 from costage.protocol.user_api import Entry
 
 
-def _list_entries(client: Client, path: str) -> Iterable[Entry]:
-    if glob.has_magic(path) or is_output_path(path):
-        return expand_paths(client, [path])
+def _list_entries(client: Client, argument: str) -> Iterable[Entry]:
+    if glob.has_magic(path := normalize_path(argument)) or is_output_path(path):
+        return expand_paths(client, [argument])
     # An archive file is always complete, so it needs no `stat`.
     return [Entry(path, is_on_tape=True)]
 
@@ -29,7 +29,7 @@ def _list_entries(client: Client, path: str) -> Iterable[Entry]:
 def command(paths: tuple[str, ...], allow_incomplete: bool, timeout: float | None) -> None:
     """Write files to standard output. Recalls those that are only on tape. PATH may be a quoted glob."""
     client = Client(timeout=timeout, allow_incomplete=allow_incomplete)
-    entries = [entry for path in map(normalize_path, paths) for entry in _list_entries(client, path)]
+    entries = [entry for path in paths for entry in _list_entries(client, path)]
     request_recalls(client, entries)
     for entry in entries:
         if allow_incomplete and not entry.is_complete:

@@ -6,7 +6,13 @@ from costage.cli._copies import run_copies
 from costage.cli._files import allow_incomplete_option, complete_any_path, expand_paths, timeout_option
 from costage.cli._output import print_message
 from costage.client.client import Client
-from costage.client.copying import describe_incomplete_output, download_file, plan_download, request_recalls
+from costage.client.copying import (
+    describe_incomplete_output,
+    download_file,
+    mark_unfinished_download,
+    plan_download,
+    request_recalls,
+)
 from costage.client.reservation_monitor import refuse_read
 from costage.protocol.user_api import build_incomplete_error
 
@@ -27,14 +33,18 @@ def command(
     """
     client = Client(timeout=timeout, allow_incomplete=allow_incomplete)
     *paths, local = arguments if len(arguments) > 1 else (*arguments, ".")
-    copies = plan_download(client, list(expand_paths(client, paths)), local, recursive=recursive)
+    entries = list(expand_paths(client, paths))
+    copies = plan_download(client, entries, local, recursive=recursive)
     copies = [copy for copy in copies if not (no_clobber and copy.local_path.exists())]
     for path in (copy.entry.path for copy in copies if not copy.entry.is_complete):
         if not allow_incomplete:
             refuse_read(client.session, path, build_incomplete_error(path))
         print_message(describe_incomplete_output(path))
     request_recalls(client, [copy.entry for copy in copies])
-    run_copies(
-        copies,
-        lambda copy, on_progress: download_file(client, copy, on_progress, allow_incomplete=not copy.entry.is_complete),
-    )
+    with mark_unfinished_download(entries, local):
+        run_copies(
+            copies,
+            lambda copy, on_progress: download_file(
+                client, copy, on_progress, allow_incomplete=not copy.entry.is_complete
+            ),
+        )

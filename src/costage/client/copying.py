@@ -1,5 +1,7 @@
 """Copying files and directory trees inside the cluster, and between the cluster and the local disk."""
 
+import contextlib
+import hashlib
 import logging
 import math
 import os
@@ -98,6 +100,22 @@ def copy_file(
             target.abort()
 
 
+def _get_marker_path(entry: Entry, destination: str) -> Path:
+    return Path(destination, f".costage-{hashlib.sha256(entry.path.encode()).hexdigest()[:16]}.unfinished")
+
+
+@contextlib.contextmanager
+def mark_unfinished_download(entries: Sequence[Entry], destination: str) -> Iterator[None]:
+    """Mark a new `destination` as a directory's copy until the block succeeds, so that a repetition continues it."""
+    marker_path = _get_marker_path(entries[0], destination)
+    if len(entries) == 1 and entries[0].is_directory and not marker_path.parent.exists():
+        create_directory(marker_path.parent)
+        marker_path.touch()
+    yield
+    if marker_path.exists():
+        marker_path.unlink()
+
+
 def plan_download(client: Client, entries: Sequence[Entry], destination: str, *, recursive: bool) -> list[Copy]:
     """Map `entries` to local files as `cp` does: into `destination` if that is a directory, else onto it."""
     copies = []
@@ -105,7 +123,8 @@ def plan_download(client: Client, entries: Sequence[Entry], destination: str, *,
         if entry.is_directory and not recursive:
             raise PathIsDirectoryError(f"{entry.path} is a directory: use --recursive to copy its files")
         target = Path(destination)
-        if len(entries) > 1 or target.is_dir() or (destination.endswith("/") and not entry.is_directory):
+        is_into_directory = target.is_dir() and not _get_marker_path(entry, destination).exists()
+        if len(entries) > 1 or is_into_directory or (destination.endswith("/") and not entry.is_directory):
             target /= posixpath.basename(entry.path)
         files = client.list_complete_directory(entry.path, recursive=True) if entry.is_directory else [entry]
         copies += [Copy(file, target / Path(normalize_path(file.path)).relative_to(entry.path)) for file in files]
@@ -137,6 +156,15 @@ def request_recalls(client: Client, entries: Iterable[Entry]) -> None:
             return  # Each open requests its own recall.
 
 
+def _find_descriptor(path: Path) -> int | None:
+    """Return the descriptor of this process that `path` links to, as /dev/stdout does."""
+    while path.exists() and path.is_symlink():
+        if path.parent.resolve() == Path("/proc/self/fd").resolve():
+            return int(path.name)
+        path = path.parent / path.readlink()
+    return None
+
+
 def download_file(
     client: Client, copy: Copy, on_progress: ProgressCallback, *, allow_incomplete: bool, timeout: float | None = None
 ) -> None:
@@ -158,6 +186,11 @@ def download_file(
         if local_path.exists() and not local_path.is_file():
             # A rename would replace a pipe, or a device such as /dev/null.
             with local_path.open("wb") as target:
+                copy_content(target)
+            return
+        if (descriptor := _find_descriptor(local_path)) is not None:
+            # Opening /dev/stdout again would truncate the file that the shell has redirected it to.
+            with open(descriptor, "wb", closefd=False) as target:
                 copy_content(target)
             return
         # Waits for a recall before the temporary file exists, so that Ctrl-C during the wait leaves none.

@@ -1,6 +1,7 @@
 """Conversion of a user's arguments into a JobSpec, with the checks that must pass before any recall."""
 
 import ast
+import glob
 import itertools
 import numbers
 import os
@@ -78,10 +79,15 @@ class RetryOptions(TypedDict, total=False):
 _OPTION_TYPES = {JobKind.STAGE: StageOptions, JobKind.RESERVE: ReserveOptions, JobKind.COMPUTE: JobOptions}
 
 
+def _normalize_pattern(pattern: str) -> str:
+    """A glob with a final slash matches only directories, so it selects what they contain."""
+    return normalize_path(f"{pattern}*" if pattern.endswith("/") and glob.has_magic(pattern) else pattern)
+
+
 def normalize_dataset(dataset: DatasetArgument) -> tuple[str, ...]:
     """Return the distinct paths, globs and dataset names of `dataset`."""
     items = [os.fspath(item) for item in ([dataset] if isinstance(dataset, str | os.PathLike) else dataset)]
-    normalized = dict.fromkeys(normalize_path(item) if "/" in item else item for item in items)
+    normalized = dict.fromkeys(_normalize_pattern(item) if "/" in item else item for item in items)
     if not normalized or "" in normalized:
         raise UsageError(f"the dataset is empty: expected a path, a {URL_PREFIX} URL, a glob or a dataset name")
     return tuple(normalized)

@@ -35,6 +35,12 @@ def normalize_path(path: str) -> str:
     return "/" + "/".join(components)
 
 
+def check_glob_match(pattern: str, path: str) -> None:
+    """Refuse a match of `[^1]`, which excludes 1 in a shell but selects it in `fnmatch` and fsspec."""
+    if "[^" in pattern and "[^" not in path:
+        raise UsageError(f"{pattern}: write [!...] instead of [^...] to exclude characters")
+
+
 def escape_local_name(name: str) -> str:
     """Replace each byte that a path may not contain with `%XX`."""
     return _INVALID_CHARACTER.sub(lambda match: f"%{ord(match[0]) & 0xFF:02X}", name)

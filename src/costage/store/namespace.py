@@ -21,7 +21,7 @@ from costage.model.errors import (
     UsageError,
 )
 from costage.model.identity import Identity
-from costage.model.paths import OUTPUT_ROOT, URL_PREFIX, is_output_path, is_within, normalize_path
+from costage.model.paths import OUTPUT_ROOT, URL_PREFIX, check_glob_match, is_output_path, is_within, normalize_path
 from costage.model.records import FileInfo, Output, ReplicaState
 from costage.model.segments import CatalogSegment, OutputTombstone, SegmentKind
 from costage.model.state import Change, ClusterState
@@ -402,8 +402,14 @@ class Namespace:
         if file := self._find_file(pattern):
             return iter([file])
         if _WILDCARD.search(pattern) and not self.is_directory(pattern):
-            return _GlobSearch(self._scan_range, pattern).iterate_matches()
+            return self._iterate_glob(pattern)
         return self._scan_range(*_get_range(pattern))
+
+    def _iterate_glob(self, pattern: str) -> Iterator[File | str | None]:
+        for match in _GlobSearch(self._scan_range, pattern).iterate_matches():
+            if isinstance(match, File):
+                check_glob_match(pattern, match.path)
+            yield match
 
 
 class _GlobSearch:

@@ -24,7 +24,7 @@ def parse_digest_headers(headers: Mapping[str, str]) -> set[str]:
     """Return the checksums that a request claims for its body. Unknown algorithms are ignored, as the RFCs require."""
     items = [item for name in ("Digest", "Repr-Digest", "Content-Digest") for item in headers.get(name, "").split(",")]
     if "Content-MD5" in headers:
-        items.append(f"md5={headers['Content-MD5']}")
+        items += [f"md5={value.strip()}" for value in headers["Content-MD5"].split(",")]
     checksums = set()
     for item in items:
         name, _, value = item.partition("=")

@@ -4,6 +4,7 @@ from aiohttp import web
 
 from costage.access.entries import get_modification_time, get_version
 from costage.access.gateway.context import CLIENT, get_path, run_query
+from costage.access.gateway.headers import join_header_lines
 from costage.model.errors import PathNotFoundError
 from costage.protocol.user_api import ABSENT_CONTENT_ID, Entry
 
@@ -17,12 +18,13 @@ def _matches_etag(header: str, entry: Entry) -> bool:
 
 
 def check_preconditions(request: web.Request, entry: Entry) -> None:
-    if "If-Match" in request.headers:
-        if not _matches_etag(request.headers["If-Match"], entry):
+    headers = join_header_lines(request)
+    if "If-Match" in headers:
+        if not _matches_etag(headers["If-Match"], entry):
             raise web.HTTPPreconditionFailed(text=f"{entry.path}: its ETag is {format_etag(entry)}\n")
     elif (date := request.if_unmodified_since) and int(get_modification_time(entry)) > date.timestamp():
         raise web.HTTPPreconditionFailed(text=f"{entry.path}: it was modified after {date.isoformat()}\n")
-    if _matches_etag(request.headers.get("If-None-Match", "").replace('W/"', '"'), entry):
+    if _matches_etag(headers.get("If-None-Match", "").replace('W/"', '"'), entry):
         if request.method in ("GET", "HEAD"):
             raise web.HTTPNotModified(headers={"ETag": format_etag(entry)})
         raise web.HTTPPreconditionFailed(text=f"{entry.path}: the output exists, with the ETag {format_etag(entry)}\n")

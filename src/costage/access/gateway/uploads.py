@@ -10,6 +10,7 @@ from aiohttp import web
 
 from costage.access.gateway.context import CLIENT, IDENTITY, get_path
 from costage.access.gateway.digests import format_digest_headers, parse_digest_headers
+from costage.access.gateway.headers import join_header_lines
 from costage.access.gateway.preconditions import fetch_expected_content_id
 from costage.client.write.upload import Uploader
 from costage.model.checksums import Hasher, get_algorithm
@@ -31,7 +32,7 @@ async def handle_put(spool_directory: Path, request: web.Request) -> web.Respons
         if name in request.headers:
             raise UsageError(f"{path}: PUT does not support {name}")
     request[IDENTITY].require_write(path)
-    expected_checksums = parse_digest_headers(request.headers)
+    expected_checksums = parse_digest_headers(join_header_lines(request))
     _check_space(spool_directory, path, request.content_length or 0)
     uploader = Uploader(request[CLIENT].session, path, overwrite=True)
     uploader.expected_content_id = await fetch_expected_content_id(request)

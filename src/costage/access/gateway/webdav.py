@@ -1,6 +1,7 @@
 """The WebDAV methods of RFC 4918, without locks and writable properties."""
 
 import asyncio
+import contextlib
 import posixpath
 from urllib.parse import quote
 from xml.sax.saxutils import escape
@@ -69,18 +70,22 @@ async def handle_delete(request: web.Request) -> web.Response:
     client, path = request[CLIENT], get_path(request)
     request[IDENTITY].require_write(path, modify=True)
     content_id, task_index = await fetch_expected_content_id(request), client.session.get_task_index()
-    try:
-        paths = await run_query(lambda: [entry.path for entry in client.list_directory(path, recursive=True)])
-        if content_id is None:
-            await asyncio.to_thread(client.remove_outputs, paths)
-        else:
-            for file_path in paths:
-                await asyncio.to_thread(client.session.call, RemoveOutput(file_path, content_id, task_index))
-    except PathNotFoundError:
-        # Clients delete a collection after its last file, with which it has vanished.
-        if not request.path.endswith("/"):
-            raise
-    return web.Response(status=204)
+    while True:
+        try:
+            paths = await run_query(lambda: [entry.path for entry in client.list_directory(path, recursive=True)])
+        except PathNotFoundError:
+            # Clients delete a collection after its last file, with which it has vanished.
+            if not request.path.endswith("/"):
+                raise
+            return web.Response(status=204)
+        # A batch removes nothing if one of its files has gone since the listing.
+        with contextlib.suppress(PathNotFoundError):
+            if content_id is None:
+                await asyncio.to_thread(client.remove_outputs, paths)
+            else:
+                for file_path in paths:
+                    await asyncio.to_thread(client.session.call, RemoveOutput(file_path, content_id, task_index))
+            return web.Response(status=204)
 
 
 def _get_destination(request: web.Request) -> str:

@@ -1,0 +1,88 @@
+"""Commands and requests act on exactly the files that they name."""
+
+import subprocess
+from unittest.mock import AsyncMock, MagicMock, patch
+
+import pytest
+
+import costage
+from costage.access.gateway import webdav
+from costage.access.gateway.context import CLIENT, IDENTITY
+from costage.testbed import ArchiveFile
+from costage.testbed.interfaces import GatewayConnection
+from tests.programs import INTERFACE_TOPOLOGY
+
+PATHS = ["/data/run/t1/a1", "/data/run/t1/a2", "/data/run/total"]
+
+
+@pytest.fixture(scope="module")
+def topology():
+    return INTERFACE_TOPOLOGY
+
+
+@pytest.fixture(scope="module", autouse=True)
+def archive_files(testbed):
+    testbed.archive_files([ArchiveFile(path, size=100) for path in PATHS])
+
+
+def test_dataset_glob_with_a_caret_is_refused(testbed):
+    result = testbed.run_command("east", ["costage", "stage", "/data/run/t1/a[^1]"])
+    assert result.returncode and "write [!...]" in result.stderr
+
+
+def test_glob_with_a_final_slash_matches_only_directories(testbed):
+    status = testbed.run_function("east", lambda: costage.Client().stage("/data/run/t*/", dry_run=True).last_status)
+    assert status.file_count == 2
+    result = testbed.run_command("east", ["sh", "-c", "costage cat '/data/run/to*/' | wc -c"])
+    assert result.stdout.strip() == "0" and "no file matches" in result.stderr
+
+
+def test_get_to_redirected_standard_output_keeps_the_other_output(testbed, tmp_path):
+    script = f"(printf start; costage get {PATHS[0]} /dev/stdout; costage get {PATHS[1]} /dev/fd/1; printf end) > all"
+    testbed.run_command("east", ["sh", "-ec", script], cwd=tmp_path, check=True)
+    assert [path.name for path in tmp_path.iterdir()] == ["all"]
+    content = (tmp_path / "all").read_bytes()
+    assert (content[:5], len(content), content[-3:]) == (b"start", 208, b"end")
+
+
+def test_repeated_get_resumes_the_directory_that_it_created(testbed, tmp_path):
+    def copy_twice():
+        from costage.cli import get
+
+        arguments = ["-rn", "/data/run", str(tmp_path / "copy")]
+
+        def copy_first_file(copies, run_copy):
+            run_copy(copies[0], lambda size: None)
+            raise InterruptedError
+
+        with patch.object(get, "run_copies", copy_first_file), pytest.raises(InterruptedError):
+            get.command(arguments, standalone_mode=False)
+        subprocess.run(["costage", "get", *arguments], check=True)
+
+    testbed.run_function("east", copy_twice)
+    paths = sorted(str(path.relative_to(tmp_path)) for path in tmp_path.rglob("*"))
+    assert paths == ["copy", "copy/t1", "copy/t1/a1", "copy/t1/a2", "copy/total"]
+
+
+@pytest.mark.parametrize(
+    ("name", "values", "expected_status"),
+    [("Digest", ["unknown=1", "adler32=00000002"], 400), ("If-None-Match", ['"other"', "*"], 412)],
+)
+def test_gateway_reads_every_line_of_a_list_header(testbed, name, values, expected_status):
+    def save_twice():
+        fetch_reply, headers = GatewayConnection().fetch_reply, {name: values[0], name.lower(): values[1]}
+        fetch_reply("PUT", "/outputs/demo/headers", body=b"old")
+        return fetch_reply("PUT", "/outputs/demo/headers", body=b"new", headers=headers).status
+
+    assert testbed.run_function("east", save_twice) == expected_status
+
+
+async def test_delete_removes_the_other_files_if_a_listed_one_is_gone():
+    client = MagicMock()
+    client.list_directory.side_effect = [[MagicMock(path=path) for path in paths] for paths in (PATHS, PATHS[1:])]
+    client.remove_outputs.side_effect = [costage.PathNotFoundError(PATHS[0]), None]
+    request = MagicMock(path="/data/run/", raw_path="/data/run/", rel_url=MagicMock(raw_path="/data/run/"))
+    request.__getitem__.side_effect = {CLIENT: client, IDENTITY: MagicMock()}.get
+    with patch.object(webdav, "fetch_expected_content_id", AsyncMock(return_value=None)):
+        assert (await webdav.handle_delete(request)).status == 204
+    client.remove_outputs.assert_called_with(PATHS[1:])
