@@ -20,6 +20,7 @@ from costage.model.errors import (
     UnavailableError,
     UsageError,
 )
+from costage.model.imports import deferred_import_lock
 
 if TYPE_CHECKING:
     from costage.client.client import Client, open
@@ -50,6 +51,7 @@ def __getattr__(name: str) -> Any:
     # Every service and worker supervisor imports this package, and most never need the client.
     if name not in ("Client", "open"):
         raise AttributeError(f"module 'costage' has no attribute {name!r}")
-    from costage.client import client
+    with deferred_import_lock:
+        from costage.client import client
 
     return getattr(client, name)

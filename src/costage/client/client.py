@@ -26,6 +26,7 @@ from costage.client.snapshots import attach_snapshot
 from costage.client.worker_share import get_task_index, get_worker_id
 from costage.model.errors import ConflictError, UsageError
 from costage.model.identity import Identity, format_grantee
+from costage.model.imports import deferred_import_lock
 from costage.model.jobs import ANY_SITE, JobKind, JobSpec, JobState
 from costage.model.paths import normalize_path
 from costage.model.records import Dataset
@@ -96,12 +97,14 @@ class Client:
             return self.copy_allowing_incomplete().open(path, mode, timeout=timeout)
         timeout = self.timeout if timeout is None else timeout
         if mode == "rb":
-            from costage.client.read.file import open_input
+            with deferred_import_lock:
+                from costage.client.read.file import open_input
 
             return open_input(self.session, _normalize_argument(path), timeout=timeout)
         if "b" not in mode:
             raise UsageError(f"invalid mode {mode!r}: costage files are binary, so use a mode such as 'rb' or 'wb'")
-        from costage.client.write.output import open_output
+        with deferred_import_lock:
+            from costage.client.write.output import open_output
 
         return open_output(self.session, _normalize_argument(path), mode, timeout=timeout)
 

@@ -10,6 +10,8 @@ from typing import Any, TypeVar
 
 import uvloop
 
+from costage.client.interrupts import Event
+
 _ResultT = TypeVar("_ResultT")
 _SUSPENSION_TIMEOUT = 2.0
 
@@ -55,8 +57,17 @@ def submit_coroutine(coroutine: Coroutine[Any, Any, _ResultT]) -> concurrent.fut
 
 def run_coroutine(coroutine: Coroutine[Any, Any, _ResultT]) -> _ResultT:
     """Run `coroutine` on the I/O loop and return its result. An interrupt of the caller cancels it."""
-    future = submit_coroutine(coroutine)
+    loop, is_done = get_io_loop(), Event()
+    tasks: list[asyncio.Task[_ResultT]] = []
+
+    def start_task() -> None:
+        tasks.append(loop.create_task(coroutine))
+        tasks[0].add_done_callback(lambda _: is_done.set())
+
+    loop.call_soon_threadsafe(start_task)
     try:
-        return future.result()
-    finally:
-        future.cancel()
+        is_done.wait()
+    except BaseException:
+        loop.call_soon_threadsafe(lambda: tasks[0].cancel())
+        raise
+    return tasks[0].result()

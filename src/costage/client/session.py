@@ -28,6 +28,7 @@ from costage.model.errors import (
     UnavailableError,
     UsageError,
 )
+from costage.model.imports import deferred_import_lock
 from costage.protocol.incidents import record_incident
 from costage.protocol.rpc_base import BrokerRequest, ChangeRequest, ConditionalRequest, GetRevision, ReplyT, Request
 from costage.protocol.rpc_sync import RpcClient, TransportError, get_boot_time
@@ -174,7 +175,9 @@ class Session:
 
     def fail_task(self, message: str) -> None:
         """ROOT continues after a failed `unlink`, and `curl` exits with 0 after an error status."""
-        from costage.protocol.worker_api import ReportReadFailure  # Deferred: it would slow every command's start.
+        # Deferred: it would slow every command's start.
+        with deferred_import_lock:
+            from costage.protocol.worker_api import ReportReadFailure
 
         if not record_incident("output_failed", message, self.get_task_index()) and self.job_id is not None:
             # The report fails once the attempt has ended or its site is lost, and then no task finishes any more.

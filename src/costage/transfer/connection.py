@@ -36,6 +36,7 @@ from costage.protocol.capabilities import encode_authentication, select_write_gr
 from costage.transfer.buffers import allocate_bytes
 from costage.transfer.detour import PROBE_DELAY, choose_forwarder, is_host_reachable, wait_until_reachable
 from costage.transfer.detour import ServerEndpoint as ServerEndpoint
+from costage.transfer.sockets import connect_socket
 
 SILENCE_TIMEOUT = 6.0
 """A connection with pending requests fails after this long without a byte. A live server sends keepalives."""
@@ -58,7 +59,12 @@ TransportOpener = Callable[[asyncio.BufferedProtocol, str, int, ssl.SSLContext |
 async def open_loop_transport(
     protocol: asyncio.BufferedProtocol, host: str, port: int, tls_context: ssl.SSLContext | None
 ) -> None:
-    await asyncio.get_running_loop().create_connection(lambda: protocol, host, port, ssl=tls_context)
+    await asyncio.get_running_loop().create_connection(
+        lambda: protocol,
+        sock=await connect_socket(host, port),
+        ssl=tls_context,
+        server_hostname=host if tls_context else None,
+    )
 
 
 class PendingRequest:

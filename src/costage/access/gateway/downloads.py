@@ -1,6 +1,7 @@
 """GET and HEAD."""
 
 import asyncio
+import contextvars
 import email.utils
 import html
 import posixpath
@@ -24,6 +25,8 @@ from costage.access.gateway.tls_transport import TlsTransport
 from costage.client.client import Client
 from costage.client.read.file import InputFile
 from costage.client.read.ranges import Range
+from costage.client.session import current_caller_check
+from costage.model.errors import CostageError
 from costage.model.striping.geometry import BLOCK_SIZE
 from costage.model.striping.tags import Buffer
 from costage.protocol.tape_api import ARCHIVE_LOOKUP_LIFETIME
@@ -110,10 +113,21 @@ def _open_body(client: Client, entry: Entry, parts: list[_Part]) -> tuple[_Batch
 
 def _iterate_chunks(batch: _Batch | None, later_batches: _Batches) -> Generator[Buffer, None, None]:
     """For a sole download, a second thread reads the next batch. Several downloads are faster without theirs."""
+    check_caller = current_caller_check.get()
+
+    def check_connection(is_final: bool) -> None:
+        try:
+            check_caller(is_final)
+        except CostageError as error:
+            # A client may close the connection after any part of the body, so this is no failed read.
+            raise ConnectionResetError(str(error)) from None
+
+    context = contextvars.copy_context()
+    context.run(current_caller_check.set, check_connection)
     try:
         with ThreadPoolExecutor(1) as executor:
             while batch is not None:
-                read_batch: Callable[[], _Batch | None] = partial(next, later_batches, None)
+                read_batch: Callable[[], _Batch | None] = partial(context.run, next, later_batches, None)
                 if is_sole_download():
                     read_batch = executor.submit(read_batch).result
                 while batch:

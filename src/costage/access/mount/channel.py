@@ -147,8 +147,13 @@ class FuseChannel:
 
     def _require_waiting_caller(self, is_final: bool) -> None:
         thread = threading.get_ident()
-        if (request := self._active_requests.get(thread)) and request.id == self._abandoned_request_ids.get(thread):
-            number = errno.EINTR if request.opcode == Opcode.SETLKW else errno.EIO
+        if not (request := self._active_requests.get(thread)):
+            return
+        # Read-ahead gets no interrupt. If it fails, the kernel repeats it for any other process that needs the pages.
+        if request.opcode == Opcode.READ and request.thread_id and not os.path.exists(f"/proc/{request.thread_id}"):
+            raise ProcessLookupError(errno.ESRCH, f"thread {request.thread_id}, which requested the read, has exited")
+        if request.id == self._abandoned_request_ids.get(thread):
+            number = errno.EINTR if request.opcode in (Opcode.SETLKW, Opcode.OPEN, Opcode.READ) else errno.EIO
             raise OSError(number, f"a signal interrupted thread {request.thread_id}, which requested the change")
 
     def _run_thread(self) -> None:

@@ -14,7 +14,7 @@ from costage.client.queries import build_lookup_wait
 from costage.client.read.leases import LeaseRenewer
 from costage.client.read.locations import Locator, RemoteFile
 from costage.client.reservation_monitor import get_monitor
-from costage.client.session import Session
+from costage.client.session import Session, current_caller_check
 from costage.client.starvation import Cause
 from costage.client.wait_recorder import Wait
 from costage.client.worker_share import get_worker_thread_count
@@ -115,6 +115,7 @@ class ReadCall:
             cause = "; ".join(filter(None, causes)) or "no agent has answered the lookup"
             self.raise_failure(CostageTimeoutError(f"{file.path}: read timed out after {self.timeout:g} s: {cause}"))
         if wait_time >= _ANNOUNCEMENT_DELAY:
+            current_caller_check.get()(False)
             file.announce_wait()
 
     async def _describe_delay(self) -> str:

@@ -66,6 +66,7 @@ class InputFile(io.BufferedIOBase):
 
     mode = "rb"
     _state: _ProcessState | None = None
+    _context: ReadContext
     _stream: Stream
     _file: RemoteFile
 
@@ -176,9 +177,10 @@ class InputFile(io.BufferedIOBase):
         self._stream.attach_sink(sink)
 
     def close(self) -> None:
-        if self._state is _process_state and not self.closed:
-            self._stream.close()
+        if self._state and not self.closed:
             self._context.leases.remove_lease(id(self))
+            if self._state is _process_state:
+                self._stream.close()
         super().close()
 
     def _attach_to_process(self) -> None:
@@ -200,6 +202,8 @@ class InputFile(io.BufferedIOBase):
         if not (file.is_complete or file.is_reserved or self._session.allow_incomplete):
             call.raise_failure(build_incomplete_error(self.name))
         file.announce_wait()
+        if self._state:
+            self._context.leases.remove_lease(id(self))
         self._context, self._file, self.content_id = context, file, file.source.content_id
         if file.lease:
             context.leases.add_lease(id(self), file)

@@ -15,6 +15,7 @@ from pathlib import Path
 
 import msgspec
 
+from costage.client.interrupts import Event, start_daemon_thread
 from costage.client.reservation_monitor import ReservationMonitor
 from costage.client.session import Session
 from costage.client.worker_share import get_worker_thread_count
@@ -49,7 +50,7 @@ class RemoteFile:
     path: str
     source: SourceFile = field(init=False)
     is_located: bool = False
-    has_answer: threading.Event = field(default_factory=threading.Event)
+    has_answer: Event = field(default_factory=Event)
     """Set once the file is located, or has an `error`. An open clears it to confirm an old lookup."""
     lease: OutputLease | None = None
     is_complete: bool = True
@@ -171,18 +172,19 @@ class Locator:
         if file.is_queued:
             return
         if queue_key not in self._queues:
-            threading.Thread(target=self._run_lookups, args=(queue_key,), name="costage-locator", daemon=True).start()
-        self._queues.setdefault(queue_key, []).append(file)
+            # In this order, an interrupt leaves a thread without a queue, and never the reverse.
+            start_daemon_thread(self._run_lookups, queue_key)
+        files = self._queues.setdefault(queue_key, [])
         file.is_queued = True
+        files.append(file)
 
     def _run_lookups(self, queue_key: Hashable) -> None:
         while True:
             with self._lock:
-                files = self._queues[queue_key][:LOOKUP_BATCH_SIZE]
-                del self._queues[queue_key][:LOOKUP_BATCH_SIZE]
-                if not files:
-                    del self._queues[queue_key]
+                if not (files := self._queues.get(queue_key, [])[:LOOKUP_BATCH_SIZE]):
+                    self._queues.pop(queue_key, None)
                     return
+                del self._queues[queue_key][:LOOKUP_BATCH_SIZE]
             self._locate_files(files)
             with self._lock:
                 for file in files:

@@ -6,6 +6,7 @@ import threading
 from collections.abc import Callable
 from typing import NamedTuple, Protocol
 
+from costage.client.interrupts import Event
 from costage.client.read.budget import BlockBudget
 from costage.client.read.context import ReadCall, ReadContext
 from costage.client.read.locations import RemoteFile
@@ -113,7 +114,7 @@ class Window:
             -(-source.size // self.block_size),
             source.block_size // self.block_size,
         )
-        self._has_changed = threading.Condition(lock)
+        self._lock = lock
         self._target: Target | None = None
         self._requested = range(0)
         self._charged = range(0)
@@ -121,7 +122,8 @@ class Window:
         self._hole_blocks: dict[int, Buffer] = {}
         """The offered blocks that the sink has not taken whole."""
         self._loaded_end = self._offered_end = self._stored_end = 0
-        self._awaited_numbers: list[int] = []
+        self._waiters: dict[Event, int] = {}
+        """The number of the block that each waiting thread needs."""
 
     @property
     def fetched_size(self) -> int:
@@ -139,15 +141,16 @@ class Window:
 
     def wait_for_block(self, call: ReadCall, number: int, unpredicted_size: int) -> Buffer | None:
         """Return None if the block is not in the window, or leaves it meanwhile."""
-        with self._has_changed:
-            if number not in self._requested:
-                return None
-            self._awaited_numbers.append(number)
-            self._send_requests([(self._get_key(number), 0.0)], [])
+        has_changed = Event()
         try:
-            call.wait_until(functools.partial(self._poll_block, number), unpredicted_size)
+            with self._lock:
+                if number not in self._requested:
+                    return None
+                self._waiters[has_changed] = number
+                self._send_requests([(self._get_key(number), 0.0)], [])
+            call.wait_until(functools.partial(self._poll_block, has_changed, number), unpredicted_size)
         finally:
-            self._awaited_numbers.remove(number)
+            self._waiters.pop(has_changed, None)
         return self.find_block(number)
 
     def move_window(self, target: Target) -> None:
@@ -239,8 +242,7 @@ class Window:
     def _set_ranges(self, requested: range, charged: range) -> None:
         self._requested, self._charged = range(requested.start, min(requested.stop, charged.stop)) or range(0), charged
         self._budget.set_holding(self, (len(charged) + len(self._hole_blocks)) * self.block_size)
-        if self._awaited_numbers:
-            self._has_changed.notify_all()
+        self._wake_waiters()
 
     def _send_requests(self, requests: _Requests, loads: list[dict[int, float]]) -> None:
         reader, count = self._context.reader, self._division_count
@@ -252,14 +254,26 @@ class Window:
         part = self.read.parts.get(self._get_key(number))
         return bool(part and (part.data or not part.may_defer)) or number in self._hole_blocks
 
-    def _poll_block(self, number: int, timeout: float) -> bool:
-        with self._has_changed:
-            return self._has_changed.wait_for(lambda: number not in self._requested or self._has_reply(number), timeout)
+    def _is_wait_over(self, number: int) -> bool:
+        return number not in self._requested or self._has_reply(number)
+
+    def _wake_waiters(self) -> None:
+        for has_changed, number in self._waiters.copy().items():
+            if self._is_wait_over(number):
+                has_changed.set()
+
+    def _poll_block(self, has_changed: Event, number: int, timeout: float) -> bool:
+        with self._lock:
+            if self._is_wait_over(number):
+                return True
+            has_changed.clear()
+        has_changed.wait(timeout)
+        with self._lock:
+            return self._is_wait_over(number)
 
     def _handle_part(self, part: Part) -> None:
-        with self._has_changed:
-            if any(map(self._has_reply, self._awaited_numbers.copy())):
-                self._has_changed.notify_all()
+        with self._lock:
+            self._wake_waiters()
             self._offer_blocks()
 
     def _offer_blocks(self) -> None:
@@ -281,7 +295,7 @@ class Window:
     def _record_store(self, number: int) -> None:
         """Release each stripe that the sink has stored, so that the budget does not limit the read-ahead."""
         if self.releases_stored_blocks and (number + 1) % self._stripe_width == 0:
-            with self._has_changed:
+            with self._lock:
                 if self._target and self._stored_end <= number < self._offered_end:
                     self._stored_end = number + 1
                     self.move_window(self._target)

@@ -11,6 +11,9 @@ import threading
 from collections.abc import Iterable, Iterator
 from typing import TYPE_CHECKING, Any
 
+from costage.model.imports import deferred_import_lock
+from costage.transfer.sockets import connect_socket
+
 if TYPE_CHECKING:
     from costage.transfer.write.tls_socket import TlsSocket
 
@@ -24,12 +27,12 @@ _MAX_RECORD_SIZE = 1 << 14
 async def open_threaded_transport(
     protocol: asyncio.BufferedProtocol, host: str, port: int, tls_context: ssl.SSLContext | None
 ) -> None:
-    loop, connection = asyncio.get_running_loop(), await _connect_socket(host, port)
+    loop, connection = asyncio.get_running_loop(), await connect_socket(host, port)
     tls_socket = None
     try:
-        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
         if tls_context is not None:
-            from costage.transfer.write.tls_socket import TlsSocket  # Deferred: small saves do not need it.
+            with deferred_import_lock:
+                from costage.transfer.write.tls_socket import TlsSocket  # Deferred: small saves need none.
 
             tls_socket = TlsSocket(connection, tls_context)
             is_readable = asyncio.Event()
@@ -46,21 +49,6 @@ async def open_threaded_transport(
     protocol.connection_made(_ThreadedTransport(connection, tls_socket, protocol))
     # A write is never cancelled, so the kernel may take a whole block in one call.
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _MAX_UNSENT_SIZE)
-
-
-async def _connect_socket(host: str, port: int) -> socket.socket:
-    loop, errors = asyncio.get_running_loop(), []
-    for family, _, _, _, address in await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM):
-        try:
-            with contextlib.ExitStack() as stack:
-                connection = stack.enter_context(socket.socket(family))
-                connection.setblocking(False)
-                await loop.sock_connect(connection, address)
-                stack.pop_all()
-                return connection
-        except OSError as error:
-            errors.append(error)
-    raise errors[0]
 
 
 def _continue_handshake(connection: "TlsSocket") -> bool:
