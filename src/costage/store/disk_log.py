@@ -5,11 +5,13 @@ import contextlib
 import logging
 import sqlite3
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from costage.model.errors import CostageError
+from xxhash import xxh3_64_intdigest
+
+from costage.model.errors import CostageError, IntegrityError
 from costage.protocol.store_api import Position
 from costage.store.codec import decode_value, encode_value
 from costage.store.database import erase_deleted_rows, open_database, remove_database
@@ -27,6 +29,18 @@ _RETRY_INTERVAL = 10.0
 _logger = logging.getLogger(__name__)
 
 
+def _hash_pages(pages: Iterable[tuple[str, bytes]]) -> dict[str, int]:
+    return {name: xxh3_64_intdigest(data, xxh3_64_intdigest(name.encode())) for name, data in pages}
+
+
+def _compute_digest(page_hashes: dict[str, int]) -> int:
+    """Return the database's `user_version`. Each page has a checksum, but only this shows a hidden or misnamed one.
+
+    It is never 0, the value of a database without a checkpoint and of one from an earlier release.
+    """
+    return sum(page_hashes.values()) % (2**31 - 1) + 1
+
+
 class DiskLog:
     """Writes in order in its own thread. A full or failed disk leaves an older copy, and does not stop the caller."""
 
@@ -36,6 +50,7 @@ class DiskLog:
         self._connection: sqlite3.Connection | None = None
         self._failed_at: float | None = None
         self._is_confirmed = False
+        self._page_hashes: dict[str, int] = {}
 
     def _open_database(self) -> sqlite3.Connection:
         self._connection = self._connection or open_database(self._path, _SCHEMA)
@@ -54,10 +69,16 @@ class DiskLog:
             with contextlib.closing(open_database(self._path, _SCHEMA)) as connection:
                 pages = dict(connection.execute("SELECT * FROM pages"))
                 entries = [data for (data,) in connection.execute("SELECT data FROM entries ORDER BY sequence")]
+                (digest,) = connection.execute("PRAGMA user_version").fetchone()
+            self._page_hashes = _hash_pages(pages.items())
+            if digest and digest != _compute_digest(self._page_hashes):
+                raise IntegrityError("its pages differ from those of its latest checkpoint")
             checkpoint = decode_value(pages.pop(_CHECKPOINT_NAME, b""), Checkpoint) if pages else Checkpoint()
             return load_image(Image(checkpoint, pages, entries))
-        except (sqlite3.Error, CostageError) as error:
+        # A damaged row can have values of any type, and SQLite's message can quote bytes that are not UTF-8.
+        except (sqlite3.Error, CostageError, TypeError, AttributeError, UnicodeDecodeError) as error:
             _logger.error("discarding the control state in %s: %s", self._path, error)
+            self._page_hashes = {}
             remove_database(self._path)
             return LoggedState()
 
@@ -109,12 +130,19 @@ class DiskLog:
         connection.execute("DELETE FROM entries")
         if is_full:
             connection.execute("DELETE FROM pages")
-        connection.execute("REPLACE INTO pages VALUES (?,?)", (_CHECKPOINT_NAME, encode_value(checkpoint)))
+            self._page_hashes = {}
+        connection.execute("REPLACE INTO pages VALUES (?,?)", row := (_CHECKPOINT_NAME, encode_value(checkpoint)))
+        self._page_hashes |= _hash_pages([row])
         index: int | None = 0
         while index is not None:
             pages, index = snapshot.encode_pages(index, max_count=1024, max_size=2**24)
             connection.executemany("DELETE FROM pages WHERE name = ?", ((name,) for name in pages))
-            connection.executemany("INSERT INTO pages VALUES (?,?)", (page for page in pages.items() if page[1]))
+            for name in pages:
+                self._page_hashes.pop(name, None)
+            rows = [(name, data) for name, data in pages.items() if data]
+            connection.executemany("INSERT INTO pages VALUES (?,?)", rows)
+            self._page_hashes |= _hash_pages(rows)
+        connection.execute(f"PRAGMA user_version = {_compute_digest(self._page_hashes)}")
         connection.commit()
         erase_deleted_rows(connection)
 
