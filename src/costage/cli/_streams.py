@@ -9,6 +9,7 @@ from typing import Any
 class BlockingStream(io.RawIOBase):
     def __init__(self, descriptor: int, mode: str) -> None:
         self._file = io.FileIO(descriptor, mode, closefd=False)
+        self.name = "<stdin>" if self._file.readable() else "<stdout>"
 
     def fileno(self) -> int:
         return self._file.fileno()
