@@ -52,3 +52,24 @@ def test_drain_moves_no_block_while_a_running_job_needs_the_bandwidth(create_mod
     assert (model.state.layouts.get(layout_id) == layout) == is_blocked
     model.wait_for_state(job_id, "completed")
     drain_servers(model, request.servers)
+
+
+@pytest.mark.parametrize(("is_drain", "has_other_space"), [(True, True), (True, False), (False, True), (False, False)])
+def test_retained_files_make_space_for_moved_cells(create_model, is_drain, has_other_space):
+    other_site = Site("archive", 0, (Server(3, 10**9 if has_other_space else 10**6),))
+    sites = other_site, Site("east", 20, (Server(12, 2 * 10**8),))
+    model = create_model({"a": 33}, sites=sites, server_lost_timeout=5.0, recall_window=86400)
+    model.run_job("/data/a", kind=JobKind.STAGE)
+    names = ("server-east-0", "server-east-1")
+    if is_drain:
+        model.call(SetDraining(names, True), Identity("admin", is_admin=True))
+    else:
+        model.sites["east"].stopped_servers = set(names)
+    for _ in range(40):
+        model.state.sequence += 1
+        model.advance(1)
+    stored_ids = {each.file_id for each in model.state.files.iterate_replicas() if each.is_readable}
+    assert (len(stored_ids) == 33) == (is_drain or has_other_space)
+    assert (model.count_sealed("east") < 33) == (has_other_space or not is_drain)
+    if is_drain and not has_other_space:
+        model.assert_space_is_within_capacity = lambda: None

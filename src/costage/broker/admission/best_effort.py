@@ -41,6 +41,7 @@ class BestEffortStager:
         self._unchecked_ids: set[int] | None = None
         """The files whose recalls may lack a destination; None for all."""
         self._context.state.observers.append(self._observe_change)
+        stager.copy_replicas = self.copy_replicas
 
     def _observe_change(self, old: Change | None, new: Change | None) -> None:
         is_tombstone = (

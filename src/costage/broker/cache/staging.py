@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from functools import partial
 from typing import NamedTuple
 
@@ -58,6 +58,10 @@ class Stager:
         self._shortages: dict[str, OutputShortage] = {}
         self._repair_times: dict[str, float] = {}
         """By site, when the repair of an output last found no space."""
+        self.copy_replicas: Callable[[float, str, list[int]], None] = lambda now, site, file_ids: None
+        """Requests replicas of a site's files at other sites that have spare space."""
+        self._overflows: dict[str, tuple[float, list[int]]] = {}
+        """By overfull site, when retained files were last on their way to another site, and the latest of them."""
         self._pending_sizes: Counter[str] = Counter()
         self._demands: dict[str, tuple[list[Layout], Counter[str]]] = {}
         self._remaining_count = _MAX_REPLICAS_PER_TICK
@@ -354,10 +358,33 @@ class Stager:
             }
             # At a large site, the candidates of one pass may cover only a part of the shortage.
             select_victims = partial(self._space.select_victims, now, site, demand, allows_shortfall=True)
-            self._evict_batch(now, site, select_victims(allowance) or select_victims(UNRETAINED) or [])
+            if not demand:
+                self._overflows.pop(site, None)
+            elif victims := select_victims(allowance) or select_victims(UNRETAINED):
+                self._evict_batch(now, site, victims)
+            elif self._move_retained_files(now, site, select_victims(UNPINNED) or []):
+                self._evict_batch(now, site, select_victims(UNNEEDED) or [])
             if not self._remaining_eviction_count:
                 self._next_rebuild_check_time = now
                 return
+
+    def _move_retained_files(self, now: float, site: str, file_ids: list[int]) -> bool:
+        """Copy last replicas to other sites, which makes them surplus. Return whether they must be evicted instead."""
+        context, index = self._context, self._index
+
+        def has_transfer(file_ids: list[int]) -> bool:
+            ids = np.array(file_ids, np.int64)
+            return bool(((index.get_filling(ids) | index.pending[ids]) & index.get_live_mask()).any())
+
+        moved_at, moving_ids = self._overflows.get(site, (now, []))
+        if not has_transfer(moving_ids):
+            self.copy_replicas(now, site, moving_ids := file_ids)
+        moved_at = now if has_transfer(moving_ids) else moved_at
+        self._overflows[site] = moved_at, moving_ids
+        # A drain can wait for space, but the blocks of a lost server cannot.
+        draining_names = context.servers.draining - context.servers.retired
+        is_draining = any(context.state.servers[name].site == site for name in draining_names)
+        return not is_draining and now - moved_at >= _SHORTAGE_LIFETIME
 
     def handle_tick(self, now: float, *, is_idle: bool) -> None:
         """`is_idle` says that no job is going to release space."""
