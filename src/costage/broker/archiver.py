@@ -3,7 +3,10 @@
 import asyncio
 import itertools
 import logging
+from collections import Counter
 from collections.abc import Iterator
+
+from msgspec.structs import replace
 
 from costage.broker.core_runner import CoreRunner
 from costage.model.errors import UnavailableError
@@ -44,19 +47,25 @@ def select_outputs(state: ClusterState) -> Segment | None:
     )
 
 
-def iterate_archivals(state: ClusterState, segment: Segment) -> Iterator[Archival]:
+def iterate_archivals(state: ClusterState, segment: Segment) -> Iterator[Change]:
     """Yield a change for each record of the committed `segment` that has not changed since it was selected."""
     for job, status in segment.jobs:
         if (state.jobs.get(job.job_id), state.job_statuses.get(job.job_id)) == (job, status):
             yield Archival("JobStatus", job.job_id)
             yield Archival("Job", job.job_id)
     outputs = dict.fromkeys(segment.removed_output_paths) | {output.path: output for output in segment.outputs}
+    job_sizes: Counter[int] = Counter()
     for path, output in outputs.items():
         if state.outputs.get(path) == output:
             if path in state.output_tombstones:
                 yield Archival("OutputTombstone", path)
             if output is not None:
+                job_sizes[output.job_id or 0] += output.size
                 yield Archival("Output", path)
+    for job_id, size in job_sizes.items():
+        if size and job_id in state.jobs and state.jobs[job_id].spec.output_size:
+            status = state.job_statuses[job_id]
+            yield replace(status, archived_output_size=status.archived_output_size + size)
 
 
 def list_expired_segments(state: ClusterState) -> list[Archival]:

@@ -289,6 +289,8 @@ class JobStatus(Record, frozen=True):
     """The tasks that have appended to, or updated, another writer's output outside the job's directory."""
     appended_paths: tuple[str, ...] | None = ()
     """Those outputs, while moving them aside undoes only this job's writes. Otherwise None."""
+    archived_output_size: int = 0
+    """The part of `output_size` that outputs in segments use."""
 
 
 class RecallCharge(Record, frozen=True):

@@ -2,11 +2,13 @@
 
 import pytest
 
+from costage.broker.archiver import iterate_archivals
 from costage.broker.storage.output_reservations import OutputReservations
 from costage.model.errors import JobRefusedError, QuotaExceededError
 from costage.model.identity import Identity
 from costage.model.jobs import JobSpec
 from costage.model.records import Output, UserPolicy
+from costage.model.segments import Segment
 from costage.protocol.admin_api import SetUserPolicy
 from costage.protocol.job_api import CancelJob, RetryJob
 from costage.protocol.upload_api import ReserveUpload, UploadSpec
@@ -94,3 +96,14 @@ def test_version_that_a_retry_keeps_still_uses_the_quota(create_model):
     with pytest.raises(QuotaExceededError):
         model.core.handle_request(model.now, Identity("demo", job_id=job_id, attempt=1), request)
     model.core.handle_request(model.now, Identity("demo", job_id=job_id, attempt=0), request)
+
+
+def test_output_in_a_segment_still_uses_its_jobs_reservation(create_model):
+    model = create_model({"a": 10})
+    job_id = model.submit("/data/a", output_size=1000, runtime=1000)
+    output = Output("/outputs/demo/a", model.state.next_file_id, 900, 7, "adler32:00000001", "demo", 0.0, True, job_id)
+    model.state.apply(output)
+    for change in list(iterate_archivals(model.state, Segment(outputs=(output,)))):
+        model.state.apply(change)
+    assert not model.state.outputs and model.call(GetQuota(), USER).reserved_output_size == 100
+    assert OutputReservations(model.state).get_reserved_size("demo") == 100

@@ -13,7 +13,7 @@ class OutputReservations:
     def __init__(self, state: ClusterState) -> None:
         self._state = state
         self._used_sizes: Counter[int] = Counter()
-        """By job id. An output that has moved into a segment no longer counts, which errs towards reserving more."""
+        """By job id, without the outputs that have moved into a segment."""
         self._reservations: dict[int | None, tuple[str, int]] = {}
         self._user_sizes: Counter[str] = Counter()
         for table in (state.outputs, state.uploads, state.jobs):
@@ -41,12 +41,16 @@ class OutputReservations:
             self._reservations[job_id] = job.user, size
             self._user_sizes[job.user] += size
 
+    def _get_used_size(self, job: Job) -> int:
+        status = self._state.job_statuses.get(job.job_id)
+        return self._used_sizes[job.job_id] + (status.archived_output_size if status else 0)
+
     def get_unused_size(self, job: Job) -> int:
-        return max((job.spec.output_size or 0) - self._used_sizes[job.job_id], 0)
+        return max((job.spec.output_size or 0) - self._get_used_size(job), 0)
 
     def covers_outputs(self, job: Job) -> bool:
         """Return whether the job's outputs and open uploads are within its reservation."""
-        return 0 < self._used_sizes[job.job_id] <= (job.spec.output_size or 0)
+        return 0 < self._get_used_size(job) <= (job.spec.output_size or 0)
 
     def get_reserved_size(self, user: str, excluded_job_id: int | None = None) -> int:
         return self._user_sizes[user] - self._reservations.get(excluded_job_id, ("", 0))[1]
