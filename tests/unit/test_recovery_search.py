@@ -310,6 +310,8 @@ def test_name_waits_for_a_version_whose_blocks_are_on_late_servers(cluster, has_
     cluster.restore_backup(backup, has_present_state=True)
     with pytest.raises(UnavailableError, match="latest version"):
         cluster.reserve_upload("append", overwrite=True)
+    with pytest.raises(UnavailableError, match="latest version"):
+        cluster.call(RemoveOutput(PATH))
     cluster.stopped.clear()
     cluster.run_search()
     require_latest_version(cluster.core.context.namespace, cluster.state, PATH)
