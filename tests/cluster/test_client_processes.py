@@ -121,3 +121,18 @@ def test_blocked_read_ends_when_its_caller_has_gone(testbed):
                 ReadCall(file._context, file._file, 20).wait_until(time.sleep)
 
     testbed.run_function("east", wait_for_data)
+
+
+def test_saves_with_many_tokens_keep_a_bounded_number_of_connections(testbed):
+    def count_descriptors():
+        descriptor_counts = []
+        for index in range(40):
+            client = costage.Client()
+            client.session.key = (*client.session.key, index)
+            with client.open("/outputs/demo/tokens", "wb") as file:
+                file.write(bytes(1_200_000))
+            descriptor_counts.append(len(os.listdir("/proc/self/fd")))
+        return descriptor_counts
+
+    descriptor_counts = testbed.run_function("east", count_descriptors)
+    assert min(descriptor_counts[-10:]) < 1.5 * max(descriptor_counts[:12])

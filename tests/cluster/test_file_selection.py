@@ -3,6 +3,7 @@
 import subprocess
 from unittest.mock import AsyncMock, MagicMock, patch
 
+import fsspec
 import pytest
 
 import costage
@@ -86,3 +87,20 @@ async def test_delete_removes_the_other_files_if_a_listed_one_is_gone():
     with patch.object(webdav, "fetch_expected_content_id", AsyncMock(return_value=None)):
         assert (await webdav.handle_delete(request)).status == 204
     client.remove_outputs.assert_called_with(PATHS[1:])
+
+
+def test_fsspec_put_takes_an_existing_directory_literally_and_skips_no_linked_one(testbed, tmp_path):
+    for name in ("run[1]", "run1"):
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "file").write_text(name)
+    (tmp_path / "link").symlink_to(tmp_path / "run1")
+
+    def upload_files():
+        filesystem = fsspec.filesystem("costage")
+        filesystem.put(f"{tmp_path}/run[1]/*", "/outputs/demo/literal/")
+        assert filesystem.cat("/outputs/demo/literal/file") == b"run[1]"
+        with pytest.raises(costage.UsageError, match="link to a directory"):
+            filesystem.put(str(tmp_path), "/outputs/demo/tree", recursive=True)
+        assert not filesystem.exists("/outputs/demo/tree")
+
+    testbed.run_function("east", upload_files)

@@ -130,6 +130,14 @@ def _is_literal_name(filesystem: AbstractFileSystem, path: str) -> bool:
         return False  # A glob such as /outputs/*/a names no path that the token covers.
 
 
+def _escape_existing_prefix(filesystem: AbstractFileSystem, pattern: str) -> tuple[str, str]:
+    """Return the longest prefix that exists or has no wildcard, and a glob that takes it literally."""
+    prefix = pattern
+    while glob.has_magic(prefix) and not _is_literal_name(filesystem, prefix):
+        prefix = posixpath.dirname(prefix)
+    return prefix, glob.escape(prefix) + pattern.removeprefix(prefix)
+
+
 def _resolve_target(
     source_filesystem: AbstractFileSystem, source: Any, target_filesystem: AbstractFileSystem, target: Any
 ) -> tuple[Any, Any]:
@@ -355,12 +363,8 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
 
         `listed_entries` receives the entries that the search has fetched.
         """
-        prefix = pattern = self._strip_protocol(path)
-        while glob.has_magic(prefix) and not _is_literal_name(self, prefix):
-            prefix = posixpath.dirname(prefix)
-        search = _GlobSearch(
-            glob.escape(prefix) + pattern.removeprefix(prefix), {} if listed_entries is None else listed_entries
-        )
+        prefix, pattern = _escape_existing_prefix(self, self._strip_protocol(path))
+        search = _GlobSearch(pattern, {} if listed_entries is None else listed_entries)
         matches = super().glob(search.pattern + "/" * path.endswith("/"), maxdepth, search=search, **options)
         # fsspec also searches directories that cannot match.
         job_entries = [each for each in search.entries.values() if each.partial_result and each.partial_result.job_id]
@@ -430,12 +434,20 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
         lpath, rpath = _resolve_target(local := LocalFileSystem(), lpath, self, rpath)
 
         def escape_name(path: Any) -> Any:
-            return glob.escape(local._strip_protocol(path)) if _is_literal_name(local, os.fspath(path)) else path
+            name = local._strip_protocol(path)
+            if (pattern := _escape_existing_prefix(local, name)[1]) == name:
+                return path
+            return pattern + "/" * (os.fspath(path).endswith("/") and not local.exists(name))
 
         if not isinstance(rpath, list):
             lpath = escape_name(lpath) if isinstance(lpath, str) else list(map(escape_name, lpath))
         pairs: _Pairs = []
         super().put(lpath, rpath, recursive, maxdepth=maxdepth, pairs=pairs)
+        parents = {os.path.dirname(path) for path, _ in pairs}
+        for path, _ in pairs if recursive else ():
+            # fsspec lists a link to a directory, but not the files below it.
+            if path not in parents and os.path.islink(path) and os.path.isdir(path) and os.listdir(path):
+                raise UsageError(f"cannot save {path}: it is a link to a directory; put that directory itself")
         _transfer_files(partial(self.put_file, **options), pairs, callback, UPLOAD_CANCEL_TIMEOUT)
 
     def copy(self, path1: Any, path2: Any, *arguments: Any, **options: Any) -> None:

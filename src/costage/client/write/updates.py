@@ -13,6 +13,7 @@ import time
 
 from costage.client.write.upload import Uploader
 from costage.model.errors import PathNotFoundError, VersionConflictError
+from costage.model.imports import deferred_import_lock
 from costage.model.records import OpenWriters, Output
 from costage.model.striping.geometry import BLOCK_SIZE
 from costage.protocol.unfinished_outputs import is_output_marked, remove_own_marker
@@ -92,8 +93,9 @@ class UpdateUploader(Uploader):
     ) -> tuple[int | None, OpenWriters | None]:
         """Fill `target` with the latest version. Return its id or `ABSENT_CONTENT_ID`, and its unfinished writers."""
         # Deferred: the read path would double the CPU time of a job's supervisor, which only saves.
-        from costage.client.read.context import expects_replacement
-        from costage.client.read.file import open_input
+        with deferred_import_lock:
+            from costage.client.read.context import expects_replacement
+            from costage.client.read.file import open_input
 
         session = copy.copy(self._session)
         session.allow_incomplete |= allow_incomplete

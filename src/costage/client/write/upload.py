@@ -9,7 +9,7 @@ import os
 import secrets
 import time
 import weakref
-from collections.abc import Callable, Hashable, Iterator
+from collections.abc import Callable, Iterator
 
 from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
@@ -17,6 +17,7 @@ from xxhash import xxh3_64_intdigest
 from costage.client.io_thread import get_io_loop, submit_coroutine
 from costage.client.session import LOOKUP_ATTEMPT_TIMEOUT, Session, current_caller_check
 from costage.client.worker_share import get_task_index, get_worker_id
+from costage.client.write.pools import get_pool
 from costage.model.checksums import Hasher
 from costage.model.errors import (
     AccessDeniedError,
@@ -47,9 +48,7 @@ from costage.protocol.upload_api import (
     UploadSpec,
     UploadTicket,
 )
-from costage.transfer.pool import ConnectionPool
-from costage.transfer.write.transport import open_threaded_transport
-from costage.transfer.write.writer import ReplicaWriter, StragglerSet
+from costage.transfer.write.writer import ReplicaWriter
 
 _NOTICE_DELAY = 10.0
 _RENEWAL_INTERVAL = 60.0
@@ -59,7 +58,6 @@ _INCONCLUSIVE_ERRORS = CostageTimeoutError, OutcomeUnknownError, AuthenticationE
 """They do not tell whether an earlier copy of a commit took effect."""
 
 _logger = logging.getLogger(__name__)
-_pools: dict[Hashable, tuple[ConnectionPool, StragglerSet]] = {}
 
 
 class _Source:
@@ -284,7 +282,7 @@ class Uploader:
                 ticket = self._open_upload(request, failed_sites)
                 request = replace(request, reservation=replace(request.reservation, is_renewal=True))
                 replicas = ticket.location.replicas
-                get_io_loop().call_soon_threadsafe(self._get_pool, ticket)
+                get_io_loop().call_soon_threadsafe(get_pool, self._session, ticket.capability)
                 for replica in writes.keys() - replicas:
                     writes.pop(replica).cancel()
                 for replica in set(replicas) - writes.keys():
@@ -312,21 +310,6 @@ class Uploader:
             for write in writes.values():
                 write.cancel()
 
-    def _get_pool(self, ticket: UploadTicket) -> tuple[ConnectionPool, StragglerSet]:
-        """Return this process's pool for outputs, renewed with the ticket's capability. Runs on the I/O loop."""
-        key = (os.getpid(), self._session.key)
-        if key not in _pools:
-            pool = ConnectionPool(
-                self._session.site or "",
-                ticket.capability,
-                self._session.get_ssl_context(),
-                self._session.config.servers,
-                open_threaded_transport,
-            )
-            _pools[key] = pool, StragglerSet()
-        _pools[key][0].set_capability(ticket.capability)
-        return _pools[key]
-
     async def _write_replica(self, ticket: UploadTicket, replica: ReplicaLocation, source: _Source) -> None:
         location, cluster_map = ticket.location, ticket.cluster_map
 
@@ -336,9 +319,9 @@ class Uploader:
                 self._report_progress(sum(get_block_extent(source.size, number)))
             return source.read_block(location.content_id, number)
 
-        pool, stragglers = self._get_pool(ticket)
+        pool = get_pool(self._session, ticket.capability)
         servers = {name: server for name, server in cluster_map.servers.items() if server.state is ServerState.UP}
         key = PieceKey(location.content_id, replica.generation)
         layout = cluster_map.layouts[replica.layout_id]
         writer = ReplicaWriter(pool, layout, servers, key, source.size, read_block, location.grant, ticket.manifest)
-        await writer.seal(stragglers)
+        await pool.seal_replica(writer)
