@@ -6,11 +6,11 @@
 
 **Cause.** Moving an earlier attempt's output aside was the only rename that ignored the jobs which use it.
 
-**Fix.** A running job that has the output as an input fails with `input_removed`. A waiting job keeps the file, under
-its new path.
+**Fix.** The retry is refused while such a job runs. An automatic requeue fails it with `input_removed`. A waiting job
+keeps the file, under its new path.
 
-**Test.** `test_retry_fails_a_running_job_whose_input_it_moves_aside`.
+**Test.** `test_no_job_keeps_running_on_an_input_that_moves_aside`.
 
-**Cost.** None.
+**Cost.** A retry lists the job's outputs once more.
 
-**Rejected or open.** Delaying the retry could deadlock: the reader may need the slots that the retry holds.
+**Rejected or open.** Delaying a requeue could deadlock: the reader may need the slots that it holds.

@@ -1,6 +1,7 @@
 """The publication of a task's outputs, and the files of earlier attempts."""
 
 import itertools
+from contextlib import nullcontext
 from unittest.mock import Mock
 
 import pytest
@@ -270,16 +271,21 @@ def test_retry_waits_for_the_workers_of_the_last_attempt(model):
     assert job.retry().last_status.attempt == 1
 
 
-@pytest.mark.parametrize(("task_index", "expected"), [(0, ("running", "")), (1, ("failed", "input_removed"))])
-def test_retry_fails_a_running_job_whose_input_it_moves_aside(model, task_index, expected):
+@pytest.mark.parametrize(
+    ("task_index", "reason_code", "expected"),
+    [(0, "", ("running", "")), (1, "", ("running", "")), (1, TASKS_LOST_CODE, ("failed", "input_removed"))],
+)
+def test_no_job_keeps_running_on_an_input_that_moves_aside(model, task_index, reason_code, expected):
     attempt = Attempt(model)
-    output = attempt.save_file(f"1/{task_index}/result")
+    output = attempt.save_file(f"1/{task_index}/result", task_index=task_index)
     reader_id = model.submit("/data/a", worker_count=1, runtime=1000)
     model.wait_for_state(reader_id, "running")
     reader = model.state.jobs[reader_id]
     model.core.context.apply(replace(reader, file_ids=(*reader.file_ids, output.file_id), secondary_count=1))
-    attempt.report_state(JobState.FAILED, failed_worker_indexes=(1,))
-    model.call(RetryJob("1"), USER)
+    attempt.report_state(JobState.FAILED, reason_code=reason_code, failed_worker_indexes=(1,))
+    if not reason_code:
+        with pytest.raises(ConflictError, match=f"input of job {reader_id}") if task_index else nullcontext():
+            model.call(RetryJob("1"), USER)
     model.core.handle_tick(model.now)
     status = model.state.job_statuses[reader_id]
     assert (status.state, status.reason_code) == expected

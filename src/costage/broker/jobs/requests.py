@@ -14,7 +14,7 @@ from costage.broker.jobs.inputs import JobInput
 from costage.broker.jobs.lifecycle import JobLifecycle
 from costage.broker.jobs.reasons import Assessment, Reason, WaitCause, WaitReason
 from costage.broker.jobs.repetitions import check_repetition
-from costage.broker.jobs.retries import change_resources, exclude_files, reopen_shared_tasks
+from costage.broker.jobs.retries import change_resources, exclude_files, reopen_shared_tasks, require_unread_outputs
 from costage.broker.jobs.specs import (
     MAX_NAME_LENGTH,
     assign_files,
@@ -293,6 +293,7 @@ class JobRequests:
         job, status = update_replaced_inputs(self._context.namespace, job, status)
         if request.exclude:
             job, status = exclude_files(self._context.namespace, identity, job, status, request.exclude)
+        require_unread_outputs(self._context, job, status)
         job = change_resources(self._context, job, request.resources)
         check_access(self._context.namespace, self._index, identity, job)
         check_output_size(self._context, job)

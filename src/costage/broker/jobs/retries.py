@@ -1,6 +1,7 @@
 """What a retry may change about a job: its resources, and the files of its unfinished tasks."""
 
 import contextlib
+import itertools
 
 from msgspec.structs import asdict, replace
 
@@ -9,7 +10,8 @@ from costage.broker.jobs.specs import count_worker_slots, validate_spec
 from costage.broker.tape.catalog_changes import get_file_sizes
 from costage.model.errors import ConflictError, PathNotFoundError, UsageError
 from costage.model.identity import Identity
-from costage.model.jobs import ANY_SITE, ExcludedFile, Job, JobKind, JobStatus
+from costage.model.jobs import ANY_SITE, ExcludedFile, Job, JobKind, JobState, JobStatus
+from costage.model.paths import get_job_output_directory
 from costage.model.patterns import may_select_path
 from costage.model.tasks import (
     count_tasks,
@@ -21,7 +23,7 @@ from costage.model.tasks import (
     update_excluded_tasks,
 )
 from costage.protocol.job_api import ResourceChanges
-from costage.store.namespace import Namespace
+from costage.store.namespace import MAX_SCANNED_ENTRY_COUNT, Namespace
 
 
 def reopen_shared_tasks(namespace: Namespace, job: Job, status: JobStatus) -> JobStatus:
@@ -31,6 +33,17 @@ def reopen_shared_tasks(namespace: Namespace, job: Job, status: JobStatus) -> Jo
     if not all(output and output.job_id == job.job_id for output in outputs):
         status = replace(status, appended_paths=None)
     return reopen_coupled_tasks(job, status)
+
+
+def require_unread_outputs(context: BrokerContext, job: Job, status: JobStatus) -> None:
+    """Raise if the retry would move aside an input of a running job."""
+    indexes = {None, *list_unfinished_tasks(job, status), *job.excluded_tasks}
+    outputs = context.namespace.iterate_outputs(get_job_output_directory(job.user, job.job_id))
+    outputs = itertools.islice(outputs, MAX_SCANNED_ENTRY_COUNT)
+    paths = {each.file_id: each.path for each in outputs if each.job_id == job.job_id and each.task_index in indexes}
+    for reader_id, reader in context.state.job_statuses.items() if paths else ():
+        if reader.state is JobState.RUNNING and (file_ids := paths.keys() & context.state.jobs[reader_id].file_ids):
+            raise ConflictError(f"{paths[min(file_ids)]} is an input of job {reader_id}: retry when that has ended")
 
 
 def change_resources(context: BrokerContext, job: Job, resources: ResourceChanges) -> Job:
