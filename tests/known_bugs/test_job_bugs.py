@@ -1,0 +1,120 @@
+"""Jobs that complete with a wrong result, or fail with a right one."""
+
+import sys
+
+import pytest
+
+import costage
+from costage.testbed import wait_until
+from costage.worker.collisions import MAX_DIRECTORY_COUNT
+from tests.known_bugs.support import (
+    TIMEOUT,
+    archive_dataset,
+    check_promise,
+    mark_known_bug,
+    read_output,
+    run_costage,
+    run_script,
+    submit_script,
+    wait_for_job,
+)
+
+
+@pytest.fixture(scope="module", autouse=True)
+def dataset(testbed):
+    archive_dataset(testbed)
+
+
+def check_rows(status, path):
+    row_count = len(path.read_text().split())
+    check_promise(
+        status.state != "completed" or row_count == 2, f"completed, but {path.name} has {row_count} of 2 rows"
+    )
+
+
+@mark_known_bug("T5-8")
+def test_retried_task_does_not_overwrite_a_finished_tasks_file(testbed, tmp_path):
+    script = "test {index} = 0 -o -e repaired; cat $COSTAGE_FILE_LIST > result.txt"
+    status = run_script(testbed, script, tmp_path, files_per_task=1)
+    assert status.reason_code == "worker_failed"
+    (tmp_path / "repaired").touch()
+    run_costage(testbed, "retry", status.id)
+    check_rows(wait_for_job(testbed, status.id), tmp_path / "result.txt")
+
+
+@mark_known_bug("physicist 11")
+def test_tasks_do_not_overwrite_numbered_files_that_a_program_names(testbed, tmp_path):
+    (tmp_path / "analyze.sh").write_text("for year in 2017 2018; do cat $COSTAGE_FILE_LIST > sums_$year.txt; done")
+    check_rows(run_script(testbed, "sh analyze.sh", tmp_path, files_per_task=1), tmp_path / "sums_2017.txt")
+
+
+@mark_known_bug("K9")
+def test_tasks_do_not_overwrite_a_file_in_a_large_directory_tree(testbed, tmp_path):
+    directory = tmp_path.joinpath(*"d" * (MAX_DIRECTORY_COUNT + 1))
+    directory.mkdir(parents=True)
+    status = run_script(testbed, f"cat $COSTAGE_FILE_LIST > {directory}/result.txt", tmp_path, files_per_task=1)
+    check_rows(status, directory / "result.txt")
+
+
+@mark_known_bug("K3")
+def test_tasks_do_not_overwrite_a_file_below_a_linked_directory(testbed, tmp_path):
+    (source := tmp_path / "source").mkdir()
+    (tmp_path / "scratch").mkdir()
+    (source / "tables").symlink_to(tmp_path / "scratch")
+    script = "tee tables/rows.csv < $COSTAGE_FILE_LIST > sum.txt"
+    check_rows(run_script(testbed, script, source, files_per_task=1, output="sum.txt"), source / "tables/rows.csv")
+
+
+@mark_known_bug("T5-3")
+def test_unclosed_append_fails_its_job_after_another_append_of_its_process(testbed, tmp_path):
+    (tmp_path / "append.py").write_text(
+        "import os, costage\n"
+        "path = os.environ['COSTAGE_OUTPUT_DIRECTORY'] + '/rows'\n"
+        "first, second = costage.open(path, 'ab'), costage.open(path, 'ab')\n"
+        "first.write(b'1'), second.write(b'2'), second.close(), os._exit(0)\n"
+    )
+    status = run_script(testbed, f"{sys.executable} append.py", tmp_path)
+    assert status.state == "completed" or status.reason_code == "output_failed", status.reason
+    content, _ = read_output(testbed, f"/outputs/demo/{status.id}/0/rows")
+    check_promise(status.state != "completed" or len(content) == 2, f"completed with the rows {content!r}")
+
+
+@mark_known_bug("K10")
+def test_data_file_with_an_absolute_path_is_read_as_submitted(testbed, tmp_path):
+    (source := tmp_path / "source").mkdir()
+    (source / "cuts.txt").write_text("submitted")
+    script = f"until test -e {tmp_path}/edited; do sleep 0.1; done; sed s/^/cut=/ $0 > result"
+    command = ["sh", "-ec", script, f"{source}/cuts.txt"]
+    options = {"workers": 1, "rate": "1MB/s", "output": "result", "directory": source}
+    job_id = testbed.run_function("east", lambda: costage.Client().submit("/data/run", command, **options).id)
+    (source / "cuts.txt").write_text("edited")
+    (tmp_path / "edited").touch()
+    status = wait_for_job(testbed, job_id)
+    content, _ = read_output(testbed, f"/outputs/demo/{job_id}/0/result")
+    check_promise(status.state != "completed" or content == b"cut=submitted", f"completed with {content!r}")
+
+
+@mark_known_bug("K26")
+def test_script_reads_a_neighbor_of_the_submit_directory(testbed, tmp_path):
+    (source := tmp_path / "source").mkdir()
+    (tmp_path / "cuts.txt").write_text("1")
+    status = run_script(testbed, "cp ../cuts.txt result", source, output="result")
+    assert status.state == "completed" or status.reason_code == "worker_failed"
+    check_promise(status.state == "completed", status.reason)
+
+
+@mark_known_bug("K8")
+def test_job_that_skips_an_unreachable_gateway_does_not_complete(testbed, tmp_path):
+    (tmp_path / "read.py").write_text(
+        "import http.client, pathlib, costage\n"
+        "from costage.testbed.interfaces import get_gateway_address\n"
+        "address = get_gateway_address(costage.Client().session.config, 'west')\n"
+        "try:\n"
+        "    http.client.HTTPSConnection(address, timeout=5).request('GET', '/data/run/0')\n"
+        "except (ConnectionError, TimeoutError):\n"
+        "    pathlib.Path('skipped').touch()\n"
+    )
+    testbed.faults.kill_process("gateway-west")
+    job_id = submit_script(testbed, f"{sys.executable} read.py", tmp_path)
+    wait_until((tmp_path / "skipped").exists, TIMEOUT)
+    check_promise(wait_for_job(testbed, job_id).state != "completed", "completed without its input")

@@ -1,0 +1,82 @@
+"""Open bugs of the mount and of globs."""
+
+import sys
+
+import pytest
+
+from costage.testbed.interfaces import run_mount
+from tests.known_bugs.support import (
+    TIMEOUT,
+    archive_dataset,
+    check_promise,
+    mark_known_bug,
+    read_output,
+    run_script,
+    save_output,
+)
+from tests.programs import require_programs
+
+pytestmark = require_programs("fusermount3")
+
+
+@pytest.fixture(scope="module", autouse=True)
+def mounts(testbed):
+    archive_dataset(testbed)
+    directories = [testbed.directory / name for name in ("first", "second")]
+    with run_mount(testbed, "east", directories[0]), run_mount(testbed, "east", directories[1]):
+        yield directories
+
+
+def run_job_pair(testbed, directory, failing_script):
+    """Return a glob component that matches a completed job with `count.txt`, and a job that ran `failing_script`."""
+    completed = run_script(testbed, "echo 1 | costage put - $COSTAGE_OUTPUT_DIRECTORY/count.txt", directory)
+    failed = run_script(testbed, f"{failing_script}; exit 1", directory)
+    assert (completed.state, failed.state) == ("completed", "failed")
+    return f"[{completed.id}{failed.id}]"
+
+
+@mark_known_bug("clients 5")
+@pytest.mark.parametrize("ending", ["1 / 0", "sys.exit(3)"], ids=["exception", "exit"])
+def test_failed_python_program_leaves_its_open_output_incomplete(testbed, mounts, tmp_path, ending):
+    path = f"/outputs/demo/{tmp_path.name}"
+    program = f"import sys; file = open(sys.argv[1], 'w'); file.write('row 1'); file.flush(); {ending}"
+    assert testbed.run_command("east", [sys.executable, "-c", program, f"{mounts[0]}{path}"]).returncode
+    content, is_complete = read_output(testbed, path)
+    check_promise(not is_complete, f"the partial content {content!r} is complete")
+
+
+@mark_known_bug("clients 11")
+def test_shell_wildcard_does_not_skip_a_failed_job(testbed, mounts, tmp_path):
+    job_pattern = run_job_pair(testbed, tmp_path, "echo 1 | costage put - $COSTAGE_OUTPUT_DIRECTORY/log.txt")
+    script = f"cat {mounts[0]}/outputs/demo/{job_pattern}*/?/count*.txt"
+    result = testbed.run_command("east", ["sh", "-c", script], timeout=TIMEOUT)
+    check_promise(result.returncode, f"cat exits with 0 and prints {result.stdout!r} for two jobs")
+
+
+@mark_known_bug("K14")
+def test_glob_does_not_skip_a_failed_job_without_outputs(testbed, tmp_path):
+    pattern = f"/outputs/demo/{run_job_pair(testbed, tmp_path, 'true')}/*/count.txt"
+    result = testbed.run_command("east", ["costage", "cat", pattern], timeout=TIMEOUT)
+    check_promise(result.returncode, f"cat exits with 0 and prints {result.stdout!r} for two jobs")
+
+
+@mark_known_bug("K1")
+@pytest.mark.parametrize("is_new", [True, False], ids=["creation", "update"])
+def test_updates_under_a_lock_on_two_mounts_are_kept_or_fail(testbed, mounts, tmp_path, is_new):
+    path = f"/outputs/demo/{tmp_path.name}"
+    if not is_new:
+        save_output(testbed, path, b"old")
+    # The second mount updates the file between the first one's open for writing and its close.
+    script = """
+        text=$(test ! -e "$0" || cat "$0")
+        {
+            flock -w 5 "$1.lock" sh -ec 'text=$(test ! -e "$0" || cat "$0"); printf "$text second" > "$0"' "$1"
+            printf "$text first"
+        } > "$0"
+    """
+    first_path, second_path = (f"{mount}{path}" for mount in mounts)
+    command = ["flock", f"{first_path}.lock", "sh", "-ec", script, first_path, second_path]
+    result = testbed.run_command("east", command, timeout=TIMEOUT)
+    content, _ = read_output(testbed, path)
+    is_whole = b"first" in content and b"second" in content
+    check_promise(result.returncode or is_whole, f"both updates exit with 0, and the content is {content!r}")

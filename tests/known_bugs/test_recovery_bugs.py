@@ -1,0 +1,214 @@
+"""Open bugs after restores, outages and the loss of state. Each test has its own testbed."""
+
+import json
+import sys
+from pathlib import Path
+
+import pytest
+
+import costage
+from costage.model.segments import ArchiveFile
+from costage.testbed import wait_until
+from costage.testbed.archiving import register_entries
+from tests.known_bugs.support import (
+    DATASET,
+    TIMEOUT,
+    archive_dataset,
+    check_promise,
+    mark_known_bug,
+    read_output,
+    run_costage,
+    run_script,
+    save_output,
+    submit_script,
+    wait_for_job,
+)
+from tests.programs import pause_processes
+
+
+@pytest.fixture
+def testbed(start_testbed, topology):
+    testbed = start_testbed(topology)
+    archive_dataset(testbed)
+    return testbed
+
+
+def list_process_names(testbed, *roles):
+    return [process.name for role in roles for process in testbed.list_processes(role)]
+
+
+def apply_faults(names, *actions):
+    for action in actions:
+        for name in names:
+            action(name)
+
+
+@mark_known_bug("operator 6")
+def test_retry_after_a_restore_does_not_repeat_an_append(testbed, tmp_path):
+    path = "/outputs/demo/rows"
+    (tmp_path / "append.py").write_text(f"import costage\nwith costage.open({path!r}, 'ab') as file: file.write(b'1')")
+    script = f"touch started; until test -e resumed; do sleep 0.1; done; {sys.executable} append.py"
+    job_id = submit_script(testbed, script, tmp_path, files_per_task=1)
+    wait_until((tmp_path / "started").exists, TIMEOUT)
+    run_costage(testbed, "admin", "backup", tmp_path / "backup.zip", user="admin")
+    (tmp_path / "resumed").touch()
+    assert wait_for_job(testbed, job_id).state == "completed"
+    run_costage(testbed, "admin", "restore", "--force", tmp_path / "backup.zip", user="admin")
+    if wait_for_job(testbed, job_id).state != "completed":
+        run_costage(testbed, "retry", job_id)
+    status, (content, _) = wait_for_job(testbed, job_id), read_output(testbed, path)
+    check_promise(status.state != "completed" or content == b"11", f"two tasks completed with the rows {content!r}")
+
+
+@mark_known_bug("T4-3")
+def test_listing_after_a_restore_does_not_omit_an_output_of_late_servers(testbed, tmp_path):
+    def list_outputs():
+        try:
+            return [entry.path for entry in costage.Client(timeout=15).list_directory("/outputs/demo")]
+        except costage.CostageTimeoutError:
+            return None
+
+    save_output(testbed, "/outputs/demo/earlier", b"1")
+    run_costage(testbed, "admin", "backup", tmp_path / "backup.zip", user="admin")
+    save_output(testbed, "/outputs/demo/later", b"2")
+    apply_faults(list_process_names(testbed, "blockserver"), testbed.faults.kill_process)
+    run_costage(testbed, "admin", "restore", "--force", tmp_path / "backup.zip", user="admin")
+    paths = testbed.run_function("east", list_outputs)
+    check_promise(paths is None or "/outputs/demo/later" in paths, f"the listing has only {paths}")
+
+
+@mark_known_bug("K4")
+def test_rename_during_a_server_outage_survives_the_loss_of_all_control_state(testbed, tmp_path):
+    faults, server_names = testbed.faults, list_process_names(testbed, "blockserver")
+    run_costage(testbed, "admin", "backup", tmp_path / "backup.zip", user="admin")
+    save_output(testbed, "/outputs/demo/old", b"1")
+    apply_faults(server_names, faults.kill_process)
+    testbed.run_function("east", lambda: costage.Client().rename_output("/outputs/demo/old", "/outputs/demo/new"))
+    control_names = list_process_names(testbed, "etcd", "broker", "agent")
+    apply_faults(control_names, faults.kill_process, faults.erase_disk, faults.restart_process)
+    apply_faults(server_names, faults.restart_process)
+    testbed.wait_until_ready()
+    run_costage(testbed, "admin", "restore", "--force", tmp_path / "backup.zip", user="admin")
+    listing = run_costage(testbed, "ls", "/outputs/demo")
+    check_promise(read_output(testbed, "/outputs/demo/new") == (b"1", True), f"the outputs are {listing!r}")
+
+
+@mark_known_bug("K6")
+def test_removal_with_expired_markers_survives_the_loss_of_all_control_state(testbed, tmp_path):
+    faults, path = testbed.faults, "/outputs/demo/removed"
+    directories = [Path(server.data_directory) for server in testbed.config.servers]
+    save_output(testbed, "/outputs/demo/kept", b"1")
+    kept_pieces = {piece for directory in directories for piece in directory.glob("pieces/*")}
+    save_output(testbed, path, b"2")
+    run_costage(testbed, "admin", "backup", tmp_path / "backup.zip", user="admin")
+    run_costage(testbed, "rm", path)
+    wait_until(lambda: {piece for directory in directories for piece in directory.glob("pieces/*")} == kept_pieces)
+    control_names = list_process_names(testbed, "etcd", "broker", "agent")
+    server_names = list_process_names(testbed, "blockserver")
+    apply_faults(control_names + server_names, faults.kill_process)
+    apply_faults(control_names, faults.erase_disk)
+    # The servers delete these markers after 7 days.
+    for directory in directories:
+        for marker in directory.glob("deleted/*"):
+            marker.unlink()
+    apply_faults(control_names + server_names, faults.restart_process)
+    testbed.wait_until_ready()
+    run_costage(testbed, "admin", "restore", "--force", tmp_path / "backup.zip", user="admin")
+    listing = run_costage(testbed, "ls", "/outputs/demo")
+    check_promise(path not in listing, f"the removed output is listed: {listing}")
+
+
+@mark_known_bug("K5")
+def test_waiting_job_survives_the_loss_of_etcd_and_a_restart_of_the_brokers(testbed, tmp_path):
+    faults = testbed.faults
+    blocker_id = submit_script(testbed, "until test -e resumed; do sleep 0.1; done", tmp_path)
+    job_id = submit_script(testbed, "true", tmp_path, after=[blocker_id])
+    apply_faults(list_process_names(testbed, "broker", "etcd"), faults.kill_process)
+    apply_faults(list_process_names(testbed, "etcd"), faults.erase_disk)
+    apply_faults(list_process_names(testbed, "etcd", "broker"), faults.restart_process)
+    testbed.wait_until_ready()
+    (tmp_path / "resumed").touch()
+    status = wait_for_job(testbed, job_id)
+    assert status.state == "completed" or "environment" in status.reason, status.reason
+    check_promise(status.state == "completed", status.reason)
+
+
+@mark_known_bug("K48")
+def test_result_of_a_job_after_the_backup_stays_complete(testbed, tmp_path):
+    run_costage(testbed, "admin", "backup", tmp_path / "backup.zip", user="admin")
+    status = run_script(testbed, "echo 1 | costage put - $COSTAGE_OUTPUT_DIRECTORY/count.txt", tmp_path)
+    assert status.state == "completed"
+    run_costage(testbed, "admin", "restore", "--force", tmp_path / "backup.zip", user="admin")
+    pattern = f"/outputs/demo/{status.id}/*/count.txt"
+    assert run_costage(testbed, "cat", "--allow-incomplete", pattern) == "1\n"
+    result = testbed.run_command("east", ["costage", "cat", pattern], timeout=TIMEOUT)
+    check_promise(result.returncode == 0, result.stderr)
+
+
+@mark_known_bug("K16")
+def test_process_without_an_agent_does_not_reopen_a_replaced_file(testbed, tmp_path):
+    def read_twice():
+        assert len(costage.open(DATASET[0]).read()) == 1000
+        (tmp_path / "started").touch()
+        wait_until((tmp_path / "resumed").exists, TIMEOUT)
+        try:
+            return costage.open(DATASET[0], timeout=15).size
+        except costage.CostageTimeoutError:
+            return None
+
+    reader = testbed.start_function("east", read_twice)
+    wait_until((tmp_path / "started").exists, TIMEOUT)
+    entries = [ArchiveFile(DATASET[0], 2000, "adler32:024d0127")]
+    testbed.run_function("east", register_entries, testbed.config, entries, user="admin")
+    assert testbed.run_function("east", lambda: costage.Client().stat(DATASET[0]).size) == 2000
+    with pause_processes(testbed, testbed.list_processes("agent")):
+        (tmp_path / "resumed").touch()
+        size = reader.wait_for_result()
+    check_promise(size in (None, 2000), f"the reopened file has the previous size {size}")
+
+
+@mark_known_bug("K15")
+def test_reservation_does_not_complete_after_an_isolated_worker_has_failed(testbed, tmp_path):
+    def hold_reservation():
+        try:
+            with costage.Client().reserve(DATASET, site="east", workers=1, rate="1MB/s", time="10m") as reservation:
+                (tmp_path / "options.json").write_text(json.dumps(reservation.storage_options))
+                (tmp_path / "reserved").touch()
+                wait_until((tmp_path / "failed").exists, TIMEOUT)
+        except costage.ReservationRevokedError:
+            return False
+        return True
+
+    def read_files():
+        client = costage.Client(**json.loads((tmp_path / "options.json").read_text()))
+        client.open(DATASET[0]).read()
+        (tmp_path / "started").touch()
+        wait_until((tmp_path / "partitioned").exists, TIMEOUT)
+        with pytest.raises(costage.ReservationRevokedError):
+            client.open(DATASET[1], timeout=TIMEOUT).read()
+
+    holder = testbed.start_function("east", hold_reservation)
+    wait_until((tmp_path / "reserved").exists, TIMEOUT)
+    worker = testbed.start_function("west", read_files)
+    wait_until((tmp_path / "started").exists, TIMEOUT)
+    testbed.faults.partition_network("west")
+    with pause_processes(testbed, testbed.list_processes("agent", "west")):
+        (tmp_path / "partitioned").touch()
+        worker.wait_for_result()
+        (tmp_path / "failed").touch()
+        is_completed = holder.wait_for_result()
+    check_promise(not is_completed, "the reservation ends without an error, although its worker's read failed")
+
+
+@mark_known_bug("T6-4")
+def test_agent_starts_with_a_corrupt_attempt_store(testbed):
+    testbed.faults.kill_process("agent-east")
+    for path in Path(testbed.get_process("agent-east").data_directory).glob("attempts-v1.sqlite*"):
+        with path.open("r+b") as file:
+            file.write(bytes(4096))
+    testbed.faults.restart_process("agent-east")
+    try:
+        wait_until(lambda: testbed.get_process("agent-east").state == "exited", 20)
+    except TimeoutError:
+        testbed.wait_until_ready()
+    check_promise(testbed.get_process("agent-east").state == "running", "agent-east exits at its start")
