@@ -1,6 +1,7 @@
 # Journal
 
 One entry for each design decision, with its options, numbers and failures. Start with [the open faults](open-faults.md).
+Each `bug-*.md` file describes one bug: who found it, how it showed, its cause, its fix and its test.
 
 | Entry | Subject |
 | --- | --- |
@@ -54,10 +55,11 @@ One entry for each design decision, with its options, numbers and failures. Star
 | [mount](mount.md) | The mount |
 | [one-read-ahead](one-read-ahead.md) | One read-ahead for every scan |
 | [page-cache-fills](page-cache-fills.md) | How the mount fills the page cache |
-| [open-faults](open-faults.md) | Known faults and misses after the rewrites |
+| [open-faults](open-faults.md) | Open faults, their tests, and missed speed targets |
 | [parity-or-copies](parity-or-copies.md) | Parity or copies, and the block size |
 | [planning-slices](planning-slices.md) | Planning in short slices |
 | [prefetching](prefetching.md) | Random and sparse readers beside a straggler |
+| [promise-coverage](promise-coverage.md) | Which promises were checked, at which commit and how |
 | [read-ahead](read-ahead.md) | Read-ahead |
 | [read-deadlines](read-deadlines.md) | The deadline of a read |
 | [read-efficiency](read-efficiency.md) | The cost of a cached read |
@@ -65,6 +67,7 @@ One entry for each design decision, with its options, numbers and failures. Star
 | [recall-benchmarks](recall-benchmarks.md) | Benchmarks that can detect thrash, the stampede and idle drives |
 | [recovery](recovery.md) | Outputs after the loss of control state |
 | [redundancy](redundancy.md) | Restoring redundancy |
+| [reported-finds](reported-finds.md) | Reported finds that are still open |
 | [restriping](restriping.md) | Draining a server whose rows have no spare |
 | [review](review.md) | Review against external sources |
 | [read-cost](read-cost.md) | The cost of a read after the rewrite |

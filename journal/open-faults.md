@@ -1,34 +1,83 @@
-# Known faults and misses after the rewrites
+# Open faults
 
-## Wrong results and failed reads
+Worst first. The tests are expected failures in `tests/known_bugs`. A fault without one has no test yet, and is known from reading the
+code unless its row says otherwise. The `bug-*.md` entries have the partial fixes and the rejected options.
 
-- Which gateways a job uses is partly an inference; see [gateway failures](gateway-failures.md).
-- Detection of workers that overwrite a file of the submit directory is an inference; see [worker results](worker-results.md).
-- With `--output`, tasks still share linked directories, and a data file named by its absolute path is read as edited; see
-  [the copy of the submit directory](submit-directory-copy.md).
-- Locks on the mount exclude nothing on other machines, so concurrent updates of one output can still be lost there.
-- Rollbacks that go undetected: a virtual machine reverted with its memory, and a block device reverted under a mounted file system.
-- A merge completes on what remains if the owner removes an output of its dependency while it waits.
-- From reading only: if two appenders fsync and one is killed, the other's close marks the output complete; the gateway does not check
-  that an HTTP/1.0 client is still connected; an excluded task's marker can hide another task's missing log.
-- Seen once, with the logs lost: two remote jobs with `--on-revoke continue` that failed; all brokers on standby, perhaps on a full disk.
+## Lost data
 
-## Jobs
+| Id | Trigger and effect | Test |
+| --- | --- | --- |
+| K1 | Two mounts create one file under a lock, and the last replacement wins. If another mount saves between a lock holder's open and its close, the close fails with `EIO`, which a shell outside a job ignores. | `test_updates_under_a_lock_on_two_mounts_are_kept_or_fail` |
+| K3 | Tasks overwrite one file below a linked directory that does not match `--output`. The job completes. | `test_tasks_do_not_overwrite_a_file_below_a_linked_directory` |
+| K9 | Workers overwrite a file of the submit directory past its first 256 directories, or are alone on their machines. The job completes. | `test_tasks_do_not_overwrite_a_file_in_a_large_directory_tree` |
+| physicist 11 | Tasks overwrite at least as many numbered files as there are tasks, named only inside a program. The job completes. | `test_tasks_do_not_overwrite_numbered_files_that_a_program_names` |
+| T5-8 | A retried task overwrites a finished task's file in the submit directory. The job completes. | `test_retried_task_does_not_overwrite_a_finished_tasks_file` |
+| K4 | All control state is lost before a label reaches a block server; a reply waits only 2 s for that. The output has its old name, or a `recovered-` one. | `test_rename_during_a_server_outage_survives_the_loss_of_all_control_state` |
+| K5 | The brokers restart while etcd's data is lost. A queued job has no environment, and fails at its launch. | `test_waiting_job_survives_the_loss_of_etcd_and_a_restart_of_the_brokers` |
+| K2 | A virtual machine is reverted with its memory, or a block device under a mounted file system. Its etcd member votes, and can lose commits. | |
+| outside 3 | A record's revision number is damaged on a running etcd member, and is believed until the next comparison. An external cluster's members are never compared. | |
 
-- With `--output`, `sh -c 'cp ../cuts.txt o'` fails, and an output that begins with a local file's whole content is refused as an append.
-- One corrupt tape file can end a task job before any task has finished, and only the first such file is named.
-- Submission accepts `python missing.py` and `--memory 9TB`, and with `--after` also a mistyped dataset. A refused job's copy of its
-  directory counts against the quota. `after=job` instead of `job.id` raises a bare `TypeError`.
-- A sparse or random job that is too large for its disks is admitted and then revoked. A congested link is not probed before a launch.
+## Wrong answers
+
+| Id | Trigger and effect | Test |
+| --- | --- | --- |
+| clients 5 | A Python program with an output open on the mount dies of an exception, `sys.exit(3)` or SIGINT. The partial output is complete. | `test_failed_python_program_leaves_its_open_output_incomplete` |
+| K14 | A glob covers several jobs, and an unfinished one has saved nothing. That job is omitted. | `test_glob_does_not_skip_a_failed_job_without_outputs` |
+| clients 11 | Outside a job, a shell's wildcard on the mount matches no alias of an unfinished job, as in `*/?/x`. That job is omitted. | `test_shell_wildcard_does_not_skip_a_failed_job` |
+| operator 6 | Tasks append outside their job's directory after a backup, or a job that had failed at the backup was retried with shared appends. A retry after the restore doubles or drops rows. | `test_retry_after_a_restore_does_not_repeat_an_append` |
+| T4-3 | An output's blocks are on servers that are late for a restore. Listings and datasets omit it. | `test_listing_after_a_restore_does_not_omit_an_output_of_late_servers` |
+| K6 | All control state is lost, and the backup has an output that was removed over 7 days ago. It is listed, and its reads wait. | `test_removal_with_expired_markers_survives_the_loss_of_all_control_state` |
+| K8 | A program skips a request that never reached a gateway, or that timed out in an outage under 10 s. The job completes. | `test_job_that_skips_an_unreachable_gateway_does_not_complete` |
+| T5-3 | One process has two appends to a file open, closes one and dies. The job completes without the other. | `test_unclosed_append_fails_its_job_after_another_append_of_its_process` |
+| K15 | A worker of `reserve()` reaches no agent until after the release. It raises its error, but the reservation completes. | `test_reservation_does_not_complete_after_an_isolated_worker_has_failed` |
+| K10 | With `--output`, a data file that is named by its absolute path is edited after the submission. Tasks read the edit. | `test_data_file_with_an_absolute_path_is_read_as_submitted` |
+| K16 | A process reaches no agent after a catalog replacement. It reopens the old version. | `test_process_without_an_agent_does_not_reopen_a_replaced_file` |
+| K12 | An HTTP client's FIN is in transit at the commit. The change takes effect after the client has gone. | |
+| control 15 | A delta is held in the network across an etcd election, and the only lookups come from an agent that has just connected, or follow a held heartbeat. It can commit up to 20 s after the election. | |
+| physicist 12 | A background process has the working directory `/` and no file of its job open. It is killed as a daemon, and the job completes. | |
+| physicist 15, T5-5 | A program ignores a refused `O_RDWR` open of an existing file, or a refused `MOVE`. The job completes. | |
+| physicist 25 | A single task appends to a file outside its job's directory, and runs again. The file has both runs' appends. | |
+
+## Failures and hangs
+
+| Id | Trigger and effect | Test |
+| --- | --- | --- |
+| T6-4 | `attempts-v1.sqlite` is corrupt. Its agent exits at each start until the file is deleted. | `test_agent_starts_with_a_corrupt_attempt_store` |
+| K26 | With `--output`, a script reads `../x`, or an output begins with a copied match's whole content. A correct job fails. | `test_script_reads_a_neighbor_of_the_submit_directory` |
+| K48 | A job is newer than the restored backup. Its outputs need `--allow-incomplete`. | `test_result_of_a_job_after_the_backup_stays_complete` |
+| control 16, K52 | Outputs or repairs need the space, or an idle cluster's caches are full of parts of waiting datasets. A last copy is evicted, and its readers wait for the end of the recall window. | |
+| K28 | A recall always fails with an unknown message before 16 KiB of data, or with any unknown REST error. The file is deferred until an operator acts. Several missing files of a remote archive are deferred until another is delivered. | |
+| outside 9, 11 | Only one file is requested while a remote archive calls every file missing, or a door answers with a page that is not HTML. The intact file fails for a recall window. | |
+| outside 24 | The format version in a ledger's header is damaged. The mover refuses to start. | |
+| K21 | All control state is lost, or cells have moved since the backup, and there is no space for copies. The restore's search stays open. | |
+| K22 | A just-started etcd member's only partner dies in that second. A third member that is behind waits for a restart or the partner. | |
+| K23 | One tick makes a delta above 64 MiB. The broker resigns, and drops its uncommitted changes. | |
+| K27 | A job with tasks has one corrupt tape file. It ends before its other tasks have run. | |
+| K54 | An open output is replaced. It is not repaired, and its lease ends at [the limits](../docs/guarantees.md). | |
+| storage 16 | Many repairs share a very slow link. None times out, but all finish late. | |
+| operator 16 | A drain during a restore's search, on servers of 2 MB/s, once showed no progress for 141 s. The cause is unknown. | |
+| K19, K20, K24, K25 | Seen once, causes unknown: two remote jobs with `--on-revoke continue` failed; all brokers were on standby, probably on a full disk, which is fixed; a backlog with tasks timed out; block servers were killed for memory in fills. | |
+
+## Other promises
+
+None has a test yet.
+
+| Id | Trigger and effect |
+| --- | --- |
+| K31 | A modified client sends its granted blocks to every server, and stores more than it declared. |
+| K32 to K34 | One token cannot be revoked, and located files stay readable for up to an hour after a ban. Services share their keys, and the tasks of a job trust each other. |
+| K41 | Two users fill their default quotas, or one saves many tiny outputs. Others cannot save. |
+| K35 to K38, K40 | Jobs miss their rate: a sparse job that is too large for its disks is admitted and then revoked, a congested link is not probed, fills and repairs may hold 7/8 of a server's buffers, and a forwarded connection has no reservation. See also [speed](#speed). |
+| control 13 | A failover occurs while a requested file waits for cache space. Its recall is charged twice. |
+| outside 4 | A file comes online between a poll and its cancellation. It is released, and a later request reads it again. |
+| copies_lost | A restarted mover logs the first reads of its orders as `copies_lost`. One real second recall with that cause, in a random history, was not reproduced. |
+| K39 | Submission accepts `python missing.py`, `--memory 9TB`, and with `--after` a mistyped dataset. A refused job's copy of its directory counts against the quota. |
+| K42, K44 | A job on thousands of small cold files is told "now", and takes 26 s. A removed server's record stays. |
 
 ## Checks
 
-The [latest history on separate machines](histories-after-the-rewrites.md) was not clean. Open in restores:
-
-- An output that was removed after the backup gets its name back if both of its sites have since lost their disks, and with them
-  its tombstones. Its reads block instead of failing.
-- Replicas in layouts that the backup lacks are copied, cached files first. Without space for the outputs' copies, the search
-  stays open. A failover between a cached file's copy and the deletion of its old pieces leaves both until the search ends.
+[Promise coverage](promise-coverage.md) lists what was checked. The [latest history on separate machines](histories-after-the-rewrites.md)
+was not clean, and has not been repeated since the fixes. Many fixes have a regression test, but no second run of the case that showed the bug.
 
 Less strict than in the release, because their mechanisms are gone: hot-file spreading covers only one-block files, and random page reads
 around a failed server may fetch 15 MiB instead of 8. The new test of overlapping datasets got a limit of two thirds after it measured 58%.
