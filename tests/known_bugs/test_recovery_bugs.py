@@ -1,7 +1,6 @@
 """Open bugs after restores, outages and the loss of state. Each test has its own testbed."""
 
 import json
-import sys
 from pathlib import Path
 
 import pytest
@@ -14,7 +13,9 @@ from tests.known_bugs.support import (
     DATASET,
     TIMEOUT,
     archive_dataset,
+    build_append_command,
     check_promise,
+    check_retried_appends,
     mark_known_bug,
     read_output,
     run_costage,
@@ -43,21 +44,30 @@ def apply_faults(names, *actions):
             action(name)
 
 
-@mark_known_bug("operator 6")
+@mark_known_bug("R2-6")
 def test_retry_after_a_restore_does_not_repeat_an_append(testbed, tmp_path):
     path = "/outputs/demo/rows"
-    (tmp_path / "append.py").write_text(f"import costage\nwith costage.open({path!r}, 'ab') as file: file.write(b'1')")
-    script = f"touch started; until test -e resumed; do sleep 0.1; done; {sys.executable} append.py"
+    script = f"touch started; until test -e resumed; do sleep 0.1; done; {build_append_command(tmp_path)} {path}"
     job_id = submit_script(testbed, script, tmp_path, files_per_task=1)
     wait_until((tmp_path / "started").exists, TIMEOUT)
     run_costage(testbed, "admin", "backup", tmp_path / "backup.zip", user="admin")
     (tmp_path / "resumed").touch()
     assert wait_for_job(testbed, job_id).state == "completed"
     run_costage(testbed, "admin", "restore", "--force", tmp_path / "backup.zip", user="admin")
-    if wait_for_job(testbed, job_id).state != "completed":
-        run_costage(testbed, "retry", job_id)
-    status, (content, _) = wait_for_job(testbed, job_id), read_output(testbed, path)
-    check_promise(status.state != "completed" or content == b"11", f"two tasks completed with the rows {content!r}")
+    check_retried_appends(testbed, job_id, path)
+
+
+@mark_known_bug("R2-3")
+def test_second_retry_after_a_restore_keeps_a_finished_tasks_append(testbed, tmp_path):
+    script = f"test {{index}} = 0 -o -e repaired; {build_append_command(tmp_path)} /outputs/demo/$COSTAGE_JOB_ID/rows"
+    status = run_script(testbed, script, tmp_path, files_per_task=1)
+    assert status.reason_code == "worker_failed"
+    run_costage(testbed, "admin", "backup", tmp_path / "backup.zip", user="admin")
+    (tmp_path / "repaired").touch()
+    run_costage(testbed, "retry", status.id)
+    assert wait_for_job(testbed, status.id).state == "completed"
+    run_costage(testbed, "admin", "restore", "--force", tmp_path / "backup.zip", user="admin")
+    check_retried_appends(testbed, status.id, f"/outputs/demo/{status.id}/rows")
 
 
 @mark_known_bug("T4-3")
