@@ -24,7 +24,9 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | clients 5 | A Python program with an output open on the mount dies of an exception, `sys.exit(3)` or SIGINT. The partial output is complete. | `test_failed_python_program_leaves_its_open_output_incomplete` |
 | K14 | A glob covers several jobs, and an unfinished one has saved nothing. That job is omitted. | `test_glob_does_not_skip_a_failed_job_without_outputs` |
 | clients 11 | Outside a job, a shell's wildcard on the mount matches no alias of an unfinished job, as in `*/?/x`. That job is omitted. | `test_shell_wildcard_does_not_skip_a_failed_job` |
-| operator 6 | Tasks append outside their job's directory after a backup, or a job that had failed at the backup was retried with shared appends. A retry after the restore doubles or drops rows. | `test_retry_after_a_restore_does_not_repeat_an_append` |
+| R2-4 | Only one task has appended to a file outside its job's directory when it runs again. Its append is repeated, and the job completes. | `test_retry_does_not_repeat_the_first_append_to_a_shared_file` |
+| R2-5 | A job appends to a file that has another writer's data. A manual retry then undoes none of its appends outside its directory, and repeats them. | `test_retry_undoes_a_shared_append_beside_an_append_to_an_older_log` |
+| R2-6 | Tasks append outside their job's directory after a backup. A retry after the restore doubles every row. | `test_retry_after_a_restore_does_not_repeat_an_append` |
 | T4-3 | An output's blocks are on servers that are late for a restore. Listings and datasets omit it. | `test_listing_after_a_restore_does_not_omit_an_output_of_late_servers` |
 | K6 | All control state is lost, and the backup has an output that was removed over 7 days ago. It is listed, and its reads wait. | `test_removal_with_expired_markers_survives_the_loss_of_all_control_state` |
 | K8 | A program skips a request that never reached a gateway, or that timed out in an outage under 10 s. The job completes. | `test_job_that_skips_an_unreachable_gateway_does_not_complete` |
@@ -36,7 +38,6 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | control 15 | A delta is held in the network across an etcd election, and the only lookups come from an agent that has just connected, or follow a held heartbeat. It can commit up to 20 s after the election. | |
 | physicist 12 | A background process has the working directory `/` and no file of its job open. It is killed as a daemon, and the job completes. | |
 | physicist 15, T5-5 | A program ignores a refused `O_RDWR` open of an existing file, or a refused `MOVE`. The job completes. | |
-| physicist 25 | A single task appends to a file outside its job's directory, and runs again. The file has both runs' appends. | |
 
 ## Failures and hangs
 
@@ -53,7 +54,8 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | K22 | A just-started etcd member's only partner dies in that second. A third member that is behind waits for a restart or the partner. | |
 | K23 | One tick makes a delta above 64 MiB. The broker resigns, and drops its uncommitted changes. | |
 | K27 | A job with tasks has one corrupt tape file. It ends before its other tasks have run. | |
-| K54 | An open output is replaced. It is not repaired, and its lease ends at [the limits](../docs/guarantees.md). | |
+| K54 | An open output is replaced. It is not repaired, and its lease ends at [the limits](../docs/guarantees.md), or at a restore. | |
+| T3-3 | A host is drained in a full cache, and no other site has space. The drain waits, with overfull servers. | |
 | storage 16 | Many repairs share a very slow link. None times out, but all finish late. | |
 | operator 16 | A drain during a restore's search, on servers of 2 MB/s, once showed no progress for 141 s. The cause is unknown. | |
 | K19, K20, K24, K25 | Seen once, causes unknown: two remote jobs with `--on-revoke continue` failed; all brokers were on standby, probably on a full disk, which is fixed; a backlog with tasks timed out; block servers were killed for memory in fills. | |
@@ -78,9 +80,22 @@ None has a test yet.
 
 [Promise coverage](promise-coverage.md) lists what was checked. The [latest history on separate machines](histories-after-the-rewrites.md)
 was not clean, and has not been repeated since the fixes. Many fixes have a regression test, but no second run of the case that showed the bug.
+Two such cases end in an error instead of a verdict: the drain of operator 16 outlasts its timeout, and the repeated close of clients 27
+can no longer set up its trigger.
+
+A model reviewed the checks that had been loosened. Each of these can hide a bug:
+
+- K56: the test of overlapping datasets has a limit of two thirds, set after it measured 58%.
+- K57: `delayed_read` counts a copy only once a later write has committed.
+- K59: `_is_refused_append` lets histories accept `recovered-` names.
+- K60: the simulator's user has an unlimited quota.
+- K62: two tests that count bytes set the failover delays to 20 s.
+- K63: the test with a slow server accepts failed jobs.
+
+The disk audit's wait for leases (K58) and the changes to the planted defects (K61) are justified.
 
 Less strict than in the release, because their mechanisms are gone: hot-file spreading covers only one-block files, and random page reads
-around a failed server may fetch 15 MiB instead of 8. The new test of overlapping datasets got a limit of two thirds after it measured 58%.
+around a failed server may fetch 15 MiB instead of 8.
 
 ## Speed
 

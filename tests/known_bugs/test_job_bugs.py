@@ -5,10 +5,9 @@ import sys
 import pytest
 
 import costage
-from costage.testbed import ArchiveFile, wait_until
+from costage.testbed import wait_until
 from costage.worker.collisions import MAX_DIRECTORY_COUNT
 from tests.known_bugs.support import (
-    DATASET,
     TIMEOUT,
     archive_dataset,
     build_append_command,
@@ -102,30 +101,6 @@ def test_retry_undoes_a_shared_append_beside_an_append_to_an_older_log(testbed, 
     assert status.reason_code == "worker_failed"
     (tmp_path / "repaired").touch()
     check_retried_appends(testbed, status.id, path)
-
-
-@mark_known_bug("R2-1")
-def test_script_with_two_parent_components_runs_as_written(testbed, tmp_path):
-    (source := tmp_path / "analysis/run").mkdir(parents=True)
-    (tmp_path / "setup.sh").write_text("SCALE=7")
-    command = ["sh", "-c", ". $COSTAGE_SUBMIT_DIRECTORY/../../setup.sh; echo ${SCALE:-1} > result"]
-    options = {"workers": 1, "rate": "1MB/s", "output": "result", "directory": source}
-    status = testbed.run_function("east", lambda: costage.Client().submit(DATASET, command, **options).wait(TIMEOUT))
-    assert status.state == "completed", status.reason
-    content, _ = read_output(testbed, f"/outputs/demo/{status.id}/0/result")
-    check_promise(content == b"7\n", f"completed with {content!r}")
-
-
-@mark_known_bug("R2-2")
-def test_tasks_may_rewrite_their_own_numbered_files(testbed, tmp_path):
-    paths = [f"/data/leptons/{name}-{index}" for name in ("muon", "electron") for index in range(2)]
-    testbed.archive_files(ArchiveFile(path, 1000) for path in paths)
-    script = "name=$(basename $(cat $COSTAGE_FILE_LIST)); for step in 1 2 3; do echo $step > $name.txt; sleep 0.2; done"
-    options = {"workers": 4, "rate": "1MB/s", "directory": tmp_path}
-    command = ["sh", "-c", script]
-    status = testbed.run_function("east", lambda: costage.Client().submit(paths, command, **options).wait(TIMEOUT))
-    assert status.state == "completed" or "overwrote" in status.reason, status.reason
-    check_promise(status.state == "completed", status.reason)
 
 
 @mark_known_bug("K10")

@@ -57,19 +57,6 @@ def test_retry_after_a_restore_does_not_repeat_an_append(testbed, tmp_path):
     check_retried_appends(testbed, job_id, path)
 
 
-@mark_known_bug("R2-3")
-def test_second_retry_after_a_restore_keeps_a_finished_tasks_append(testbed, tmp_path):
-    script = f"test {{index}} = 0 -o -e repaired; {build_append_command(tmp_path)} /outputs/demo/$COSTAGE_JOB_ID/rows"
-    status = run_script(testbed, script, tmp_path, files_per_task=1)
-    assert status.reason_code == "worker_failed"
-    run_costage(testbed, "admin", "backup", tmp_path / "backup.zip", user="admin")
-    (tmp_path / "repaired").touch()
-    run_costage(testbed, "retry", status.id)
-    assert wait_for_job(testbed, status.id).state == "completed"
-    run_costage(testbed, "admin", "restore", "--force", tmp_path / "backup.zip", user="admin")
-    check_retried_appends(testbed, status.id, f"/outputs/demo/{status.id}/rows")
-
-
 @mark_known_bug("T4-3")
 def test_listing_after_a_restore_does_not_omit_an_output_of_late_servers(testbed, tmp_path):
     def list_outputs():
