@@ -80,3 +80,68 @@ def test_updates_under_a_lock_on_two_mounts_are_kept_or_fail(testbed, mounts, tm
     content, _ = read_output(testbed, path)
     is_whole = b"first" in content and b"second" in content
     check_promise(result.returncode or is_whole, f"both updates exit with 0, and the content is {content!r}")
+
+
+def run_in_new_directory(testbed, mount, name, script):
+    """Run `script` in a shell, in the directory /outputs/demo/`name` of `mount`."""
+    directory = f"{mount}/outputs/demo/{name}"
+    command = ["sh", "-ec", f"mkdir -p {directory}; cd {directory}; {script}"]
+    return testbed.run_command("east", command, timeout=TIMEOUT)
+
+
+@mark_known_bug("R1-1")
+def test_earlier_writers_close_does_not_undo_a_replacement(testbed, mounts, tmp_path):
+    script = f"""
+        wait_for_file() {{ until test -e {tmp_path}/$1; do sleep 0.05; done; }}
+        (echo old; touch {tmp_path}/written; wait_for_file replaced) > log &
+        wait_for_file written
+        exec 3< log
+        echo replacement > log
+        touch {tmp_path}/replaced
+        wait
+    """
+    assert run_in_new_directory(testbed, mounts[0], tmp_path.name, script).returncode == 0
+    content, _ = read_output(testbed, f"/outputs/demo/{tmp_path.name}/log")
+    check_promise(content == b"replacement\n", f"the content is {content!r}")
+
+
+@mark_known_bug("R1-2")
+def test_read_only_sqlite_connection_sees_committed_rows(testbed, mounts, tmp_path):
+    (tmp_path / "count.py").write_text("""if True:
+        import sqlite3, subprocess, sys
+        def execute_script(script):
+            program = f"import sqlite3; c = sqlite3.connect('db'); c.executescript({script!r}); c.close()"
+            subprocess.run([sys.executable, "-c", program], check=True)
+        execute_script("pragma journal_mode=wal; create table rows (data)")
+        reader = sqlite3.connect("file:db?mode=ro", uri=True)
+        for _ in range(3):
+            print(reader.execute("select count(*) from rows").fetchall()[0][0])
+            execute_script("insert into rows values (zeroblob(5000000))")
+    """)
+    result = run_in_new_directory(testbed, mounts[0], tmp_path.name, f"{sys.executable} {tmp_path}/count.py")
+    assert result.returncode == 0, result.stderr
+    check_promise(result.stdout.split() == ["0", "1", "2"], f"the row counts are {result.stdout.split()}")
+
+
+@mark_known_bug("R1-3")
+def test_redirection_that_ends_with_a_false_condition_is_complete(testbed, mounts, tmp_path):
+    script = "{ /bin/echo row; if /bin/false; then echo equal; fi; } > out; echo finished"
+    assert run_in_new_directory(testbed, mounts[0], tmp_path.name, script).returncode == 0
+    version = read_output(testbed, f"/outputs/demo/{tmp_path.name}/out")
+    check_promise(version == (b"row\n", True), f"the content and is_complete are {version}")
+
+
+@mark_known_bug("R1-4")
+def test_output_is_complete_after_its_writer_has_added_mode_bits(testbed, mounts, tmp_path):
+    program = "import os\nwith open('out', 'w') as file: file.write('1'); os.chmod('out', os.stat('out').st_mode | 48)"
+    assert run_in_new_directory(testbed, mounts[0], tmp_path.name, f'{sys.executable} -c "{program}"').returncode == 0
+    version = read_output(testbed, f"/outputs/demo/{tmp_path.name}/out")
+    check_promise(version == (b"1", True), f"the content and is_complete are {version}")
+
+
+@mark_known_bug("R1-5")
+def test_write_after_a_directory_rename_under_a_lock_succeeds(testbed, mounts, tmp_path):
+    script = "mkdir d; echo 1 > d/f; flock lock sh -ec 'cat d/f; mv d d.old; mkdir d; echo renamed; echo 2 > d/f'"
+    result = run_in_new_directory(testbed, mounts[0], tmp_path.name, script)
+    assert "renamed" in result.stdout, result.stderr
+    check_promise(result.returncode == 0, result.stderr)
