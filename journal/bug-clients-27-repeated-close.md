@@ -17,3 +17,6 @@ counts as the commit's refusal, and a commit whose outcome the broker has forgot
 
 **Cost.** A whole replacement whose commit stays unanswered for over an hour now raises `OutcomeUnknownError`, unless it
 is the present version.
+
+**The report's script** now ends in an error. It pauses etcd before `close()` and needs that call to commit, but a save now
+reserves first, and so times out before its commit. The tests above lose the commit's reply instead.

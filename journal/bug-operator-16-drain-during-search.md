@@ -12,3 +12,6 @@ outputs.
 **Test.** `tests/unit/test_recovery_search.py`: `test_drain_waits_for_an_open_search`.
 
 **Cost.** A drain also waits for every other server that the search awaits.
+
+**The report's script** now ends in an error: its drain outlasts the command's 150 s on servers slowed to 2 MB/s. A copy without
+that limit held twice, with drains of 229 and 347 s. The second showed no progress for 141 s, and the cause is unknown.

@@ -167,7 +167,12 @@ def test_restore_finishes_when_lost_servers_return(testbed, tmp_path):
     assert removed_paths and testbed.run_function("west", list_small_outputs) == small_paths - removed_paths
 
 
-def test_outputs_in_a_layout_that_the_backup_lacks_survive_lost_servers_at_each_site(testbed, tmp_path):
+@pytest.mark.parametrize("keeps_layouts", [True, False])
+def test_outputs_in_a_layout_that_the_backup_lacks_survive_lost_servers_at_each_site(
+    testbed, start_testbed, topology, tmp_path, keeps_layouts
+):
+    if keeps_layouts:
+        testbed = start_testbed(topology)
     seeds = {f"layout/{index}": str(index) for index in range(6)}
     run_admin_command(testbed, "backup", tmp_path / "backup")
     names = {testbed.faults.add_server(site) for site in ("east", "west")}
@@ -176,7 +181,10 @@ def test_outputs_in_a_layout_that_the_backup_lacks_survive_lost_servers_at_each_
     testbed.run_function("east", write_outputs, seeds)
     for name in ("server-east-0", "server-west-0", "server-west-1"):
         testbed.faults.kill_process(name)
-    restore_without_present_layouts(testbed, tmp_path / "backup")
+    if keeps_layouts:
+        run_admin_command(testbed, "restore", "--force", tmp_path / "backup")
+    else:
+        restore_without_present_layouts(testbed, tmp_path / "backup")
     wait_for_state(testbed, lambda state: all(f"/outputs/demo/{name}" in state.outputs for name in seeds))
     testbed.run_function("west", check_directory, "layout", seeds)
 

@@ -46,12 +46,18 @@ def check_statuses(history):
                 yield Violation("missing_reason", "expected a reason code, and a reason with numbers", status)
                 break
         final = history.find_final_status(job_id)
+        has_ended = any(each.state in FINAL_STATES and each.attempt >= statuses[-1].attempt for each in statuses)
+        if not has_ended and history.list_events("list_jobs"):
+            yield Violation("unfinished_job", "the job did not end after all faults had ended", statuses[-1])
         if final is None:
-            if history.list_events("list_jobs"):
-                yield Violation("unfinished_job", "the job did not end after all faults had ended", statuses[-1])
             continue
+        latest = final
         for status in statuses:
-            if job_id in retried_ids and status.attempt > final.attempt:
+            if status.attempt < latest.attempt and status.start > latest.end + CLOCK_TOLERANCE:
+                yield Violation("final_state_changed", f"the job had reached attempt {latest.attempt}", status)
+                break
+            latest = status if status.attempt > latest.attempt else latest
+            if job_id in retried_ids and final.state in ("failed", "revoked") and status.attempt > final.attempt:
                 final = status if status.state in FINAL_STATES else final
             elif status.start > final.end + CLOCK_TOLERANCE and status.state != final.state:
                 description = f"the job had been {final.state} {status.start - final.end:.1f} s earlier"
