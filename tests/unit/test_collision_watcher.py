@@ -5,7 +5,7 @@ import os
 import msgspec
 import pytest
 
-from costage.agent.compute.directories import read_outcome
+from costage.agent.compute.directories import _fail_colliding_shares, read_outcome
 from costage.testbed import wait_until
 from costage.worker import collisions
 from costage.worker.job_directory import JobDirectory, ShareResult
@@ -35,6 +35,15 @@ def test_numbered_files_belong_to_single_tasks_only_if_each_task_has_one(
     assert any(result.replaced_files for result in results)
     directory.get_results_path(0).write_bytes(msgspec.json.Encoder().encode_lines(results))
     assert [result.reason_code for result in read_outcome(directory)[0]] == [expected_code] * task_count
+
+
+@pytest.mark.parametrize(
+    ("names", "expected_code"),
+    [(["mu-0", "mu-1", "el-0", "el-1"], ""), (["own-0", "own-1", "own-2", "own-3", "h0", "h1"], "output_overwritten")],
+)
+def test_tasks_may_name_their_own_files_after_several_patterns(names, expected_code):
+    results = [ShareResult(index, replaced_files=tuple(names), numbered_files=tuple(names)) for index in range(4)]
+    assert {result.reason_code for result in _fail_colliding_shares(results)} == {expected_code}
 
 
 def test_no_mount_below_the_submit_directory_is_listed(tmp_path, monkeypatch):

@@ -213,3 +213,5 @@ def test_argument_names_the_original_only_if_it_leaves_the_directory(tmp_path, a
     directory = PrivateDirectory(tmp_path / "jobs/work", snapshot, str(tmp_path / "source"))
     subprocess.run(directory.translate_command(["tee", argument]), cwd=directory.path, input=b"text", check=True)
     assert (tmp_path / expected_name).read_text() == "text"
+    command = ["sh", "-c", ". $COSTAGE_SUBMIT_DIRECTORY/../../setup.sh; true"]
+    assert list(directory.translate_command(command)) == command

@@ -193,7 +193,9 @@ class PrivateDirectory:
         for argument in command:
             option = match[0] if (match := _OPTION_PREFIX.match(argument)) else ""
             value = argument.removeprefix(option)
-            if Path(os.path.normpath(value)).parts[:1] == ("..",):
+            # Text such as a script can contain `/../` too, but does not begin with an existing directory.
+            directory = self._submit_directory / value.rpartition("../")[0]
+            if Path(os.path.normpath(value)).parts[:1] == ("..",) and os.path.isdir(directory):
                 value = str(self._submit_directory / value)
             translated = self._translate_code_path(value)
             # Inside other text, only a path that needs no quoting is safe.

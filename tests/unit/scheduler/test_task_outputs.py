@@ -233,7 +233,8 @@ def test_task_whose_append_cannot_be_undone_is_not_requeued(model, writers):
 
 
 @pytest.mark.parametrize(("name", "expected_count"), [("1/rows-{index}", 1), ("1/rows", 0)])
-def test_retry_after_a_restore_reruns_the_tasks_that_have_shared_a_file_since(model, name, expected_count):
+@pytest.mark.parametrize("reason_code", ["restored", "worker_failed"])
+def test_retry_after_a_restore_reruns_the_tasks_that_have_shared_a_file_since(model, name, expected_count, reason_code):
     attempt = Attempt(model)
     append_as_tasks(attempt, name.format(index=0), 0)
     attempt.call(FinishTask(0, ()))
@@ -241,7 +242,8 @@ def test_retry_after_a_restore_reruns_the_tasks_that_have_shared_a_file_since(mo
     append_as_tasks(attempt, name.format(index=1), 1)
     model.sites["east"].runs.clear()
     attempt.report_state(JobState.FAILED, failed_worker_indexes=(1,))
-    model.core.context.apply(replace(saved_status, state=JobState.FAILED, reason_code="restored", ended_at=model.now))
+    model.core.context.apply(replace(saved_status, state=JobState.FAILED, reason_code=reason_code, ended_at=model.now))
+    model.state.recovered_at = model.now if reason_code != "restored" else 0.0
     assert model.call(RetryJob("1"), USER).completed_task_count == expected_count
 
 

@@ -145,7 +145,10 @@ def _fail_colliding_shares(results: list[ShareResult]) -> list[ShareResult]:
     numbered_names = {name for result in results for name in result.numbered_files}
     pattern_counts = Counter(re.sub(r"\d+", "0", name) for name in numbered_names)
     success_count = max(sum(not result.reason_code for result in results), 2)
-    shared_names = sorted(name for name in names if pattern_counts[re.sub(r"\d+", "0", name)] < success_count)
+    # Inputs of several name patterns divide the tasks among those patterns.
+    divided_count = sum(count for count in pattern_counts.values() if 1 < count < success_count)
+    min_count = 2 if divided_count >= success_count else success_count
+    shared_names = sorted(name for name in names if pattern_counts[re.sub(r"\d+", "0", name)] < min_count)
     if len(results) < 2 or not shared_names:
         return results
     reason = (

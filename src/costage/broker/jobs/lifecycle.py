@@ -135,7 +135,7 @@ class JobLifecycle:
 
     def _couple_restored_tasks(self, job: Job, status: JobStatus) -> JobStatus:
         """A restore loses the record of which tasks have shared a file since the backup, so all of them may have."""
-        if status.reason_code != "restored":
+        if status.reason_code != "restored" and not 0 < job.submitted_at <= self._context.state.recovered_at:
             return status
         outputs = self._context.namespace.iterate_outputs(get_job_output_directory(job.user, job.job_id))
         if not any(output.has_several_writers for output in itertools.islice(outputs, MAX_SCANNED_ENTRY_COUNT)):
