@@ -7,7 +7,6 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 
 | Id | Trigger and effect | Test |
 | --- | --- | --- |
-| R1-1 | An output has a reader and a writer on a mount, and is replaced there. The earlier writer's close restores its old content. | `test_earlier_writers_close_does_not_undo_a_replacement` |
 | K1 | Two mounts create one file under a lock, and the last replacement wins. If another mount saves between a lock holder's open and its close, the close fails with `EIO`, which a shell outside a job ignores. | `test_updates_under_a_lock_on_two_mounts_are_kept_or_fail` |
 | K3 | Tasks overwrite one file below a linked directory that does not match `--output`. The job completes. | `test_tasks_do_not_overwrite_a_file_below_a_linked_directory` |
 | K9 | Workers overwrite a file of the submit directory past its first 256 directories, or are alone on their machines. The job completes. | `test_tasks_do_not_overwrite_a_file_in_a_large_directory_tree` |
@@ -22,7 +21,6 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 
 | Id | Trigger and effect | Test |
 | --- | --- | --- |
-| R1-2 | A read-only SQLite connection in WAL mode stays open on the mount while a writer makes a checkpoint. It omits committed rows. | `test_read_only_sqlite_connection_sees_committed_rows` |
 | clients 5 | A Python program with an output open on the mount dies of an exception, `sys.exit(3)` or SIGINT. The partial output is complete. | `test_failed_python_program_leaves_its_open_output_incomplete` |
 | K14 | A glob covers several jobs, and an unfinished one has saved nothing. That job is omitted. | `test_glob_does_not_skip_a_failed_job_without_outputs` |
 | clients 11 | Outside a job, a shell's wildcard on the mount matches no alias of an unfinished job, as in `*/?/x`. That job is omitted. | `test_shell_wildcard_does_not_skip_a_failed_job` |
@@ -47,7 +45,6 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | --- | --- | --- |
 | R1-3 | The last program of a shell's redirection on the mount is a false condition. The whole output stays incomplete. | `test_redirection_that_ends_with_a_false_condition_is_complete` |
 | R1-4 | A writer on the mount adds bits to the mode that `stat` gave it. The whole output stays incomplete. | `test_output_is_complete_after_its_writer_has_added_mode_bits` |
-| R1-5 | A lock's holder reads a file on the mount, renames its directory, and writes the same path. The open fails with `EIO`. | `test_write_after_a_directory_rename_under_a_lock_succeeds` |
 | T6-4 | `attempts-v1.sqlite` is corrupt. Its agent exits at each start until the file is deleted. | `test_agent_starts_with_a_corrupt_attempt_store` |
 | K26 | With `--output`, a script reads `../x`, or an output begins with a copied match's whole content. A correct job fails. | `test_script_reads_a_neighbor_of_the_submit_directory` |
 | K48 | A job is newer than the restored backup. Its outputs need `--allow-incomplete`. | `test_result_of_a_job_after_the_backup_stays_complete` |

@@ -3,17 +3,14 @@
 Models that tested the unchanged programs reported these, and each control passed. [Open faults](open-faults.md) names their tests.
 A find with a partial fix, or with rejected options, has its own `bug-*.md` entry.
 
-## R1-1 to R1-5: regressions of the mount's fixes
+## R1-3 and R1-4: regressions of the mount's fixes
 
 Each showed in 2 of 2 runs at 883336d, without a fault, and not at f949805. The causes are from reading the code.
 
 | Id | Steps and result | Cause | Possible fix |
 | --- | --- | --- | --- |
-| R1-1 | `(echo old; sleep 6) > log &`, `tail -f log &`, `echo new > log`. The output ends as `old`. | `_open_for_writing` supersedes a node with readers even if it has writers, so one path has two spools. | Join the writers' spool. |
-| R1-2 | A `mode=ro` SQLite connection counts rows between inserts of 5 MB. It gets 0, 0, 0. | A reader moves to a new version only at a lock on that file, and in WAL mode it locks only `-shm`. | A writer joins readers that hold a lock. |
 | R1-3 | `{ cat a; if cmp -s a b; then echo equal; fi; } > out` leaves `out` incomplete. | `classify_close` counts each failed process that inherited the descriptor, and the shell closes it before its own exit. | Count only signals, which reopens clients 4. |
 | R1-4 | A writer's `chmod` of `st_mode` plus group bits leaves its output incomplete. | `stat` shows the sticky bit during the write, and `mark_incomplete` stores it. | Hide the bit from the file's writers. |
-| R1-5 | `flock lock sh -c 'cat d/f; mv d d.old; mkdir d; echo 2 > d/f'` fails with `EIO`. | `_rename_path` records a change only for its two exact paths. | Drop the versions below both paths. |
 
 ## R2-4: a retry repeats the first append to a shared file
 

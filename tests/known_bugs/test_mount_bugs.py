@@ -89,7 +89,6 @@ def run_in_new_directory(testbed, mount, name, script):
     return testbed.run_command("east", command, timeout=TIMEOUT)
 
 
-@mark_known_bug("R1-1")
 def test_earlier_writers_close_does_not_undo_a_replacement(testbed, mounts, tmp_path):
     script = f"""
         wait_for_file() {{ until test -e {tmp_path}/$1; do sleep 0.05; done; }}
@@ -105,7 +104,6 @@ def test_earlier_writers_close_does_not_undo_a_replacement(testbed, mounts, tmp_
     check_promise(content == b"replacement\n", f"the content is {content!r}")
 
 
-@mark_known_bug("R1-2")
 def test_read_only_sqlite_connection_sees_committed_rows(testbed, mounts, tmp_path):
     (tmp_path / "count.py").write_text("""if True:
         import sqlite3, subprocess, sys
@@ -139,7 +137,6 @@ def test_output_is_complete_after_its_writer_has_added_mode_bits(testbed, mounts
     check_promise(version == (b"1", True), f"the content and is_complete are {version}")
 
 
-@mark_known_bug("R1-5")
 def test_write_after_a_directory_rename_under_a_lock_succeeds(testbed, mounts, tmp_path):
     script = "mkdir d; echo 1 > d/f; flock lock sh -ec 'cat d/f; mv d d.old; mkdir d; echo renamed; echo 2 > d/f'"
     result = run_in_new_directory(testbed, mounts[0], tmp_path.name, script)

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from costage.access.mount.locks import LockTable
 from costage.access.mount.processes import get_process_id, list_ancestors
+from costage.model.paths import is_within
 
 
 class _SeenVersion(NamedTuple):
@@ -55,3 +56,6 @@ class CriticalSections:
         for section in list(self._sections.values()):
             if (version := section.versions.pop(path, None)) and content_id is not None:
                 section.versions[path] = version._replace(content_id=content_id)
+            for child_path in list(section.versions) if content_id is None else ():
+                if is_within(child_path, path):
+                    section.versions.pop(child_path, None)

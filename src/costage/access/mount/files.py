@@ -1,7 +1,7 @@
 """The handlers of requests about open files.
 
-The handles of one node share the kernel's pages, and so their content. A node's first writer, or one that
-truncates it, therefore never joins its readers: its open fails with ESTALE, and the kernel repeats it on a new node.
+The handles of one node share the kernel's pages, and so their content. A writer therefore does not join the readers
+of a finished version: its open fails with ESTALE, and the kernel repeats it on a new node.
 """
 
 import contextlib
@@ -189,9 +189,7 @@ class OpenFiles:
             with self._nodes.lock_paths(path := node.path), node.lock:
                 if node.path != path:
                     continue
-                has_readers = any(not each.is_writable for each in self._list_handles(node))
-                disturbs_readers = has_readers and (not node.has_writers or flags & os.O_TRUNC)
-                if not is_final and (disturbs_readers or not self._nodes.is_current(node)):
+                if not is_final and (self._disturbs_readers(node, flags) or not self._nodes.is_current(node)):
                     # Editors and SQLite check that the file which they update in place is the one that they examined.
                     self._nodes.supersede_node(node, keep_inode_number=not flags & (os.O_TRUNC | os.O_APPEND))
                     raise OSError(errno.ESTALE, f"the inode of {path} belongs to its readers")
@@ -207,6 +205,17 @@ class OpenFiles:
                 node.spool = handle.spool = spool
                 if not spool.is_unlinked:
                     self._nodes.restore_node(node)
+
+    def _disturbs_readers(self, node: Node, flags: int) -> bool:
+        """Return whether an open for writing with `flags` must leave `node` to its readers."""
+        reader_ids = [key for key, each in list(self._handles.items()) if each.node is node and not each.is_writable]
+        if flags & os.O_TRUNC:
+            # With a second spool for the path, the unfinished one would later replace this writer's content.
+            return bool(reader_ids) and not node.is_being_written
+        if not flags & os.O_APPEND:
+            # A database's reader keeps its lock, and agrees with its writers through other files, as SQLite's WAL does.
+            reader_ids = [key for key in reader_ids if not self._locks.has_lock(key)]
+        return bool(reader_ids) and not node.has_writers
 
     def _list_handles(self, node: Node) -> list[_Handle]:
         return [handle for handle in list(self._handles.values()) if handle.node is node]

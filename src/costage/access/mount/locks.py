@@ -58,6 +58,10 @@ class LockTable:
         with self._has_changed:
             return next(self._iterate_conflicts(lock), None)
 
+    def has_lock(self, handle_id: int) -> bool:
+        with self._has_changed:
+            return any(each.handle_id == handle_id for each in self._locks)
+
     def has_exclusive_lock(self, handle_id: int) -> bool:
         with self._has_changed:
             return any(each.handle_id == handle_id and each.lock_type == fcntl.F_WRLCK for each in self._locks)
