@@ -15,3 +15,5 @@ outputs.
 
 **The report's script** now ends in an error: its drain outlasts the command's 150 s on servers slowed to 2 MB/s. A copy without
 that limit held twice, with drains of 229 and 347 s. The second showed no progress for 141 s, and the cause is unknown.
+A reviewer rejected a replacement that only raised the limit, since it would hide that stall. Its own proposal keeps the 150 s and
+restores the servers' speed 30 s into the drain; that held in one run, with 12 of 12 outputs intact.
