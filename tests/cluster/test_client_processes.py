@@ -29,7 +29,7 @@ FORK_DURING_IMPORT = """
 import costage, multiprocessing, os, sys, threading
 client, is_importing, is_forking = costage.Client(), threading.Event(), threading.Event()
 def block_import(event, arguments):
-    if event == "import" and arguments[0] == "costage.client.read.ranges" and not is_importing.is_set():
+    if event == "import" and arguments[0] == "costage.client.read.locations" and not is_importing.is_set():
         is_importing.set()
         is_forking.wait()
 sys.addaudithook(block_import)

@@ -1,5 +1,9 @@
 """Makes deferred imports fork-safe."""
 
+# These take locks before a fork. Handlers run in the reverse order of their registration, so the one below
+# waits first, while the importing thread can still take those locks.
+import concurrent.futures.thread  # noqa: F401
+import logging  # noqa: F401
 import os
 import threading
 
