@@ -7,9 +7,7 @@ A model that read the fixes and tried them on a testbed found each of these.
   job ran without its set-up and completed. The text before the last `../` must now be an existing directory.
   Test: `test_argument_names_the_original_only_if_it_leaves_the_directory` in `tests/unit/test_snapshots.py`.
 - **Tasks with their own files failed as colliding.** The check expected one name pattern with a file for each task, but inputs
-  such as `muon-N` and `electron-N` give two. Patterns that together have a file for each task now count. This stays a guess from
-  names: inotify does not name the writer. Test: `test_tasks_may_name_their_own_files_after_several_patterns` in
-  `tests/unit/test_collision_watcher.py`.
+  such as `muon-N` and `electron-N` give two. Each write is now [attributed to its task](bug-k9-local-writes.md).
 - **A retry after a restore dropped a finished task's shared rows**, if the job had already failed at the backup. Only the reason
   `restored` made all tasks rerun. Now any job from before the latest recovery does, if its directory has a shared file.
   Test: `test_retry_after_a_restore_reruns_the_tasks_that_have_shared_a_file_since` in `tests/unit/scheduler/test_task_outputs.py`.

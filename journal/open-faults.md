@@ -8,10 +8,6 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | Id | Trigger and effect | Test |
 | --- | --- | --- |
 | K1 | Two mounts create one file under a lock, and the last replacement wins. If another mount saves between a lock holder's open and its close, the close fails with `EIO`, which a shell outside a job ignores. | `test_updates_under_a_lock_on_two_mounts_are_kept_or_fail` |
-| K3 | Tasks overwrite one file below a linked directory that does not match `--output`. The job completes. | `test_tasks_do_not_overwrite_a_file_below_a_linked_directory` |
-| K9 | Workers overwrite a file of the submit directory past its first 256 directories, or are alone on their machines. The job completes. | `test_tasks_do_not_overwrite_a_file_in_a_large_directory_tree` |
-| physicist 11 | Tasks overwrite at least as many numbered files as there are tasks, named only inside a program. The job completes. | `test_tasks_do_not_overwrite_numbered_files_that_a_program_names` |
-| T5-8 | A retried task overwrites a finished task's file in the submit directory. The job completes. | `test_retried_task_does_not_overwrite_a_finished_tasks_file` |
 | K4 | All control state is lost before a label reaches a block server; a reply waits only 2 s for that. The output has its old name, or a `recovered-` one. | `test_rename_during_a_server_outage_survives_the_loss_of_all_control_state` |
 | K5 | The brokers restart while etcd's data is lost. A queued job has no environment, and fails at its launch. | `test_waiting_job_survives_the_loss_of_etcd_and_a_restart_of_the_brokers` |
 | K2 | A virtual machine is reverted with its memory, or a block device under a mounted file system. Its etcd member votes, and can lose commits. | |

@@ -34,11 +34,8 @@ scanner answers "not a word" for every construct that it does not know, which se
 
 ## Workers that write one file (A35)
 
-Exact attribution of an `open` needs ptrace (slow), fanotify (root), or seccomp notifications, which need `no_new_privs`
-and so break setuid container runtimes and `fusermount3`. Private directories for all jobs would break the promise that
-jobs run in the submit directory. What remains is inference from inotify, which has no process ids. It misses workers
-that are each alone on their machine, and directories past the first 256. It can wrongly fail a job in which one process
-rewrites one file three times or more just before a worker's end; that error is explicit, where the old one was silent.
+The first check inferred collisions from inotify, which has no process ids. It missed some and invented others, and
+[a seccomp filter](bug-k9-local-writes.md) has replaced it.
 
 ## Tasks that use one name under `/outputs`
 

@@ -131,6 +131,34 @@ def test_workers_that_overwrite_each_other_fail_the_job(run_script, write):
     assert result.returncode == 1 and "overwrote 'histos'" in result.stderr
 
 
+@pytest.mark.parametrize(
+    ("script", "options"),
+    [
+        ("for year in 2017 2018; do cat $COSTAGE_FILE_LIST > sums_$year.txt; done", []),
+        ("path=$(printf 'd/%.0s' $(seq 257)); mkdir -p $path; cat $COSTAGE_FILE_LIST > $path/result.txt", []),
+        ("tee tables/rows.csv < $COSTAGE_FILE_LIST > sum.txt", ["--output=sum.txt"]),
+        ("tee $COSTAGE_SUBMIT_DIRECTORY/rows.csv < $COSTAGE_FILE_LIST > sum.txt", ["--output=sum.txt"]),
+    ],
+)
+def test_consecutive_tasks_that_overwrite_a_file_fail_the_job(run_script, tmp_path, tmp_path_factory, script, options):
+    (tmp_path / "tables").symlink_to(tmp_path_factory.mktemp("scratch"))
+    (tmp_path / "analyze.sh").write_text(script)
+    result = run_script("sh analyze.sh", "--files-per-task=2", *options)
+    assert result.returncode == 1 and "several workers overwrote" in result.stderr
+
+
+def test_retried_task_does_not_overwrite_a_finished_tasks_file(run_script, run_costage, tmp_path):
+    script = "test {index} = 0 -o -e repaired && cat $COSTAGE_FILE_LIST > result.txt"
+    submission = run_script(script, "--files-per-task=2", "--wait", verb="submit")
+    assert "exit status 1" in submission.stderr
+    (tmp_path / "repaired").touch()
+    job_id = submission.stdout.strip()
+    for _ in range(2):
+        assert run_costage("retry", job_id).returncode == 0
+        result = run_costage("wait", job_id)
+        assert result.returncode == 1 and "overwrote 'result.txt'" in result.stderr
+
+
 def test_workers_may_append_to_one_file_and_rewrite_their_own(run_script, tmp_path):
     script = "touch started; for n in 1 2 3 4; do echo $n >> log; echo $n > state-{index}; sleep 0.1; done"
     assert run_script(script, worker_count=4).returncode == 0
@@ -167,7 +195,7 @@ def test_other_accounts_can_read_no_file_of_a_service(testbed):
         mode = path.lstat().st_mode
         if stat.S_ISDIR(mode):
             return [file for child in path.iterdir() for file in list_readable_files(child)] if mode & 0o011 else []
-        return [path] if mode & 0o044 and path.name != "handle" else []
+        return [path] if mode & 0o044 and path.stem != "handle" else []
 
     assert [file for path in (testbed.directory / "data").iterdir() for file in list_readable_files(path)] == []
     assert list((testbed.directory / "data").glob("*/attempts-v1.sqlite"))

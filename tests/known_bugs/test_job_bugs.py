@@ -6,7 +6,6 @@ import pytest
 
 import costage
 from costage.testbed import wait_until
-from costage.worker.collisions import MAX_DIRECTORY_COUNT
 from tests.known_bugs.support import (
     TIMEOUT,
     archive_dataset,
@@ -26,46 +25,6 @@ from tests.known_bugs.support import (
 @pytest.fixture(scope="module", autouse=True)
 def dataset(testbed):
     archive_dataset(testbed)
-
-
-def check_rows(status, path):
-    row_count = len(path.read_text().split())
-    check_promise(
-        status.state != "completed" or row_count == 2, f"completed, but {path.name} has {row_count} of 2 rows"
-    )
-
-
-@mark_known_bug("T5-8")
-def test_retried_task_does_not_overwrite_a_finished_tasks_file(testbed, tmp_path):
-    script = "test {index} = 0 -o -e repaired; cat $COSTAGE_FILE_LIST > result.txt"
-    status = run_script(testbed, script, tmp_path, files_per_task=1)
-    assert status.reason_code == "worker_failed"
-    (tmp_path / "repaired").touch()
-    run_costage(testbed, "retry", status.id)
-    check_rows(wait_for_job(testbed, status.id), tmp_path / "result.txt")
-
-
-@mark_known_bug("physicist 11")
-def test_tasks_do_not_overwrite_numbered_files_that_a_program_names(testbed, tmp_path):
-    (tmp_path / "analyze.sh").write_text("for year in 2017 2018; do cat $COSTAGE_FILE_LIST > sums_$year.txt; done")
-    check_rows(run_script(testbed, "sh analyze.sh", tmp_path, files_per_task=1), tmp_path / "sums_2017.txt")
-
-
-@mark_known_bug("K9")
-def test_tasks_do_not_overwrite_a_file_in_a_large_directory_tree(testbed, tmp_path):
-    directory = tmp_path.joinpath(*"d" * (MAX_DIRECTORY_COUNT + 1))
-    directory.mkdir(parents=True)
-    status = run_script(testbed, f"cat $COSTAGE_FILE_LIST > {directory}/result.txt", tmp_path, files_per_task=1)
-    check_rows(status, directory / "result.txt")
-
-
-@mark_known_bug("K3")
-def test_tasks_do_not_overwrite_a_file_below_a_linked_directory(testbed, tmp_path):
-    (source := tmp_path / "source").mkdir()
-    (tmp_path / "scratch").mkdir()
-    (source / "tables").symlink_to(tmp_path / "scratch")
-    script = "tee tables/rows.csv < $COSTAGE_FILE_LIST > sum.txt"
-    check_rows(run_script(testbed, script, source, files_per_task=1, output="sum.txt"), source / "tables/rows.csv")
 
 
 @mark_known_bug("T5-3")

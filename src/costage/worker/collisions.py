@@ -1,146 +1,166 @@
-"""Notices files of the submit directory that workers without `--output` replace one after the other.
+"""The rule for local files: a task fails if it destroys data that another task of its job has written.
 
-No unprivileged interface says which process opened a file. So supervisors record the files that were replaced about
-once a command, shortly before a command's end or while one had them open. The agent discards those of single workers.
+Each write is attributed to its task before it happens. If the file then holds another task's data, that content is
+recorded, and the file must have it again when the task ends.
 """
 
 import contextlib
-import itertools
 import os
-import re
-import select
-import threading
+import stat
 import time
-from collections.abc import Sequence
-from dataclasses import dataclass
-from pathlib import Path
+from collections.abc import Iterator
 
-from costage.model.processes import list_descendants, list_process_directory, read_process_link
-from costage.worker.inotify import IN_CLOSE_WRITE, IN_CREATE, IN_ISDIR, IN_MOVED_TO, Inotify
-from costage.worker.mount import MOUNT_PREFIX
+from costage.model.tasks import decode_task_set, encode_task_set, subtract_task_set, unite_task_sets
+from costage.worker.errors import OverwriteError
+from costage.worker.file_operations import FileOperation, WriteMode, is_below
+from costage.worker.overwrites import hash_prefix
+from costage.worker.submit_tree import SubmitTree
+from costage.worker.write_records import ExpectedContent, FileRecord, WriteRecords
 
-MAX_DIRECTORY_COUNT = 256
-_SAMPLE_SIZE = 1 << 16
-_EXIT_DELAY_MAX = 5.0
-"""A file that was written longer before a command's end is attributed to a worker only if one had it open."""
-
-
-@dataclass
-class _FileHistory:
-    write_count: int = 0
-    size: int = 0
-    sample_hash: int = hash(b"")
-    is_replaced: bool = False
-    is_attributed: bool = False
-    is_reported: bool = False
-    written_at: float = 0.0
+CLOSE_TIMEOUT = 3.0
+"""How long a write waits for another task to close the file, whose content is final only then."""
+_POLL_INTERVAL = 0.01
+_SQLITE_HEADER = b"SQLite format 3\0"
 
 
-def read_sample(descriptor: int, size: int) -> bytes:
-    length = min(size, _SAMPLE_SIZE)
-    return os.pread(descriptor, length, 0) + os.pread(descriptor, length, size - length)
+def get_file_status(path: str) -> os.stat_result | None:
+    try:
+        return os.lstat(path)
+    except OSError:
+        return None
 
 
-class CollisionWatcher:
-    def __init__(self, directory: Path, job_root: Path) -> None:
-        """`job_root` holds the supervisors' own files, and may be below `directory`."""
-        self._job_root = job_root.resolve()
-        self._root = directory
-        self._histories: dict[Path, _FileHistory] = {}
-        self._numbered_paths: list[Path] = []
-        self._lock = threading.Lock()
-        self._inotify: Inotify | None = None
-        # A host can run out of inotify instances, which is no reason to fail the job.
-        with contextlib.suppress(OSError):
-            self._inotify = Inotify(IN_CLOSE_WRITE | IN_MOVED_TO | IN_CREATE)
-            self._watch_directory(directory)
-            threading.Thread(target=self._watch_forever, args=[self._inotify.descriptor], daemon=True).start()
+def _is_sqlite_database(path: str) -> bool:
+    """SQLite updates a shared file in place, under its own locks."""
+    with contextlib.suppress(OSError), open(path, "rb") as file:
+        return file.read(len(_SQLITE_HEADER)) == _SQLITE_HEADER
+    return False
 
-    def _watch_directory(self, directory: Path) -> None:
-        is_own = directory.resolve().is_relative_to(self._job_root)
-        if self._inotify and not is_own and self._inotify.count_watches() < MAX_DIRECTORY_COUNT:
-            self._inotify.add_watch(directory)
 
-    def _watch_forever(self, descriptor: int) -> None:
-        for parent, names, _ in itertools.islice(os.walk(self._root), MAX_DIRECTORY_COUNT):
-            # A refused listing on a job's mount would fail that job.
-            names[:] = [name for name in names if not (_is_ignored(name) or os.path.ismount(Path(parent, name)))]
-            for name in names:
-                with self._lock, contextlib.suppress(OSError):
-                    self._watch_directory(Path(parent, name))
-            self._handle_events()
-        poller = select.poll()
-        poller.register(descriptor, select.POLLIN)
-        while poller.poll():
-            self._handle_events()
+def _read_size(path: str) -> int:
+    """Over NFS, only an open revalidates the cached size."""
+    with open(path, "rb") as file:
+        return os.fstat(file.fileno()).st_size
 
-    def _handle_events(self) -> None:
-        with self._lock:
-            for path, mask in self._inotify.read_events() if self._inotify else ():
-                if mask & (IN_CLOSE_WRITE | IN_MOVED_TO | IN_CREATE) and not _is_ignored(path.name):
-                    with contextlib.suppress(OSError):
-                        self._handle_event(path, mask)
 
-    def _handle_event(self, path: Path, mask: int) -> None:
-        if mask & IN_ISDIR:
-            self._watch_directory(path)
+def _has_content(path: str, expected: ExpectedContent) -> bool:
+    if not os.path.isfile(path):
+        return False
+    if expected.is_update and _is_sqlite_database(path):
+        return True
+    return (expected.may_grow or _read_size(path) == expected.size) and hash_prefix(
+        path, expected.size
+    ) == expected.digest
+
+
+class TaskWrites:
+    """Thread-safe."""
+
+    def __init__(self, records: WriteRecords, tree: SubmitTree, task_index: int) -> None:
+        self._records = records
+        self._tree = tree
+        self._index = task_index
+        self._own_task = encode_task_set([task_index])
+
+    def _find_concurrent_writers(self, record: FileRecord, path: str, mode: WriteMode) -> set[int]:
+        keeps_content = mode in (WriteMode.APPEND, WriteMode.UPDATE)
+        tasks = {index for index, appends in record.open_tasks.items() if not (appends and keeps_content)}
+        tasks.discard(self._index)
+        is_exempt = tasks and (not self._tree.contains_file(path) or (keeps_content and _is_sqlite_database(path)))
+        return set() if is_exempt else tasks
+
+    @contextlib.contextmanager
+    def _lock_closed_file(self, path: str, mode: WriteMode) -> Iterator[tuple[FileRecord, bool]]:
+        """Yield the record, and whether a concurrent writer has outlasted `CLOSE_TIMEOUT`."""
+        deadlines: dict[int, float] = {}
+        while True:
+            with self._records.lock_record(path) as record:
+                tasks, now = self._find_concurrent_writers(record, path, mode), time.monotonic()
+                deadlines = {index: deadlines.get(index, now + CLOSE_TIMEOUT) for index in tasks}
+                if not tasks or now >= min(deadlines.values()):
+                    yield record, bool(tasks)
+                    return
+            time.sleep(_POLL_INTERVAL)
+
+    @contextlib.contextmanager
+    def record_operation(self, operation: FileOperation) -> Iterator[bool]:
+        """Execute `operation` inside the block. It gets False if the operation will change no regular file."""
+        path, mode, flags, source_path = operation
+        writers = self._own_task
+        if source_path and self._records.has_record(source_path):
+            with self._records.lock_record(source_path) as source:
+                writers = unite_task_sets(writers, source.writers)
+        with self._lock_closed_file(path, WriteMode.APPEND if flags & os.O_EXCL else mode) as (record, is_open):
+            status = get_file_status(path)
+            if (flags & os.O_EXCL) if status else (not flags & os.O_CREAT):
+                yield False
+                return
+            size = status.st_size if status and stat.S_ISREG(status.st_mode) else 0
+            if status and size and mode is not WriteMode.APPEND and not record.writers:
+                self._require_known_writer(operation, status)
+            other_writers = subtract_task_set(record.writers, self._own_task)
+            if other_writers and record.replacing_task != self._index:
+                record.replacing_task = None
+                is_unsaved = status and stat.S_ISREG(status.st_mode) and not self._records.is_saved(status)
+                if not (is_unsaved and self._tree.contains_file(path)):
+                    record.writers = b""
+                elif is_open or mode is not WriteMode.APPEND:
+                    self._protect_content(record, operation, other_writers, is_open)
+            previous_writers, record.writers = record.writers, unite_task_sets(record.writers, writers)
+            if mode is WriteMode.REMOVE:
+                record.writers = subtract_task_set(record.writers, self._own_task)
+            elif flags & os.O_ACCMODE:
+                record.open_tasks[self._index] = bool(flags & os.O_APPEND) and record.open_tasks.get(self._index, True)
+            yield True
+            if is_below(path, self._tree.root) and (record.writers != previous_writers or source_path or not status):
+                self._records.label_file(path, record.writers)
+
+    def _protect_content(self, record: FileRecord, operation: FileOperation, writers: bytes, is_open: bool) -> None:
+        path, is_update = operation.path, operation.mode is WriteMode.UPDATE
+        if not (size := _read_size(path)) and not is_open:
+            record.writers = encode_task_set(record.open_tasks)
             return
-        if path not in self._histories and re.search(r"\d", str(path.relative_to(self._root))):
-            self._numbered_paths.append(path)
-        if mask & IN_CREATE:
-            # ROOT's RECREATE unlinks a file that another worker may still be writing.
-            if history := self._histories.get(path):
-                history.is_replaced = True
-                history.is_attributed = history.is_attributed or _is_open_in_descendant(path)
-            self._histories.setdefault(path, _FileHistory())
+        # Two descriptors without O_APPEND write over each other, so any growth may then have destroyed data.
+        digest, may_grow = hash_prefix(path, size), is_update and not is_open
+        content = ExpectedContent(self._records.attempt, os.fsencode(path), writers, size, digest, is_update, may_grow)
+        self._records.add_expected_content(self._index, content)
+        record.replacing_task = self._index
+
+    def _require_known_writer(self, operation: FileOperation, status: os.stat_result) -> None:
+        path, records = operation.path, self._records
+        if (
+            not records.unrecorded_tasks
+            or status.st_mtime < records.submitted_at
+            or not is_below(path, self._tree.root)
+        ):
             return
-        history = self._histories.setdefault(path, _FileHistory())
-        history.write_count += 1
-        history.written_at = time.monotonic()
-        if not (path.is_file() and path.stat().st_size):
-            return
-        with path.open("rb") as file:
-            # SQLite updates a shared file in place, under a lock.
-            if (sample := read_sample(file.fileno(), history.size)) and not sample.startswith(b"SQLite format"):
-                history.is_replaced |= hash(sample) != history.sample_hash
-            size = os.fstat(file.fileno()).st_size
-            if sample := read_sample(file.fileno(), size):
-                history.size, history.sample_hash = size, hash(sample)
+        if not (
+            records.has_own_label(path, self._index)
+            or (operation.mode is WriteMode.UPDATE and _is_sqlite_database(path))
+        ):
+            raise OverwriteError(
+                f"the task may not overwrite {self._format_name(path)!r}, because a finished task may have written it, "
+                "in an attempt whose records are not at this site: remove that file if it is no result, and retry"
+            )
 
-    def list_replaced_files(self, worker_count: int, command_count: int) -> list[str]:
-        """Call it when a command has ended. `command_count` is the job's total. Each file is returned once."""
-        self._handle_events()
-        now, names = time.monotonic(), []
-        with self._lock:
-            for path, history in self._histories.items():
-                history.is_attributed |= history.is_replaced and now - history.written_at < _EXIT_DELAY_MAX
-                # Libraries create a file and then reopen it. A checkpoint is written more often than that.
-                is_written_by_all = min(worker_count, 3) <= history.write_count <= 3 * command_count
-                is_new = history.is_attributed and not history.is_reported
-                if is_new and history.size and is_written_by_all and path.exists():
-                    history.is_reported = True
-                    names.append(self._format_name(path))
-        return names
+    def _format_name(self, path: str) -> str:
+        return path.removeprefix(f"{self._tree.root}/")
 
-    def take_numbered_files(self, command: Sequence[str]) -> list[str]:
-        """Return the new files whose names have digits, except those that `command` gives to all tasks."""
-        with self._lock:
-            paths, self._numbered_paths = self._numbered_paths, []
-        words = {os.path.normpath(word) for word in re.findall(r"[\w./+${}-]+", " ".join(command))}
-        return [name for name in map(self._format_name, paths) if name not in words]
-
-    def _format_name(self, path: Path) -> str:
-        return os.fsencode(path.relative_to(self._root)).decode(errors="replace")
-
-
-def _is_ignored(name: str) -> bool:
-    return name.startswith((".", MOUNT_PREFIX)) or name == "__pycache__"
-
-
-def _is_open_in_descendant(path: Path) -> bool:
-    target = os.path.realpath(path)
-    return any(
-        read_process_link(process_id, f"fd/{number}") == target
-        for process_id in list_descendants(os.getpid())
-        for number in list_process_directory(process_id, "fd")
-    )
+    def check_contents(self) -> None:
+        """Raise if the task, in any of its runs, has destroyed data that counts. Call this after its last command."""
+        names, overwritten_tasks = [], set()
+        for expected in self._records.list_expected_contents(self._index):
+            if writers := self._records.remove_reruns(expected.writers, expected.attempt):
+                if _has_content(path := os.fsdecode(expected.path), expected):
+                    continue
+                # A third task may be writing the same bytes again.
+                with self._lock_closed_file(path, WriteMode.UPDATE):
+                    if not _has_content(path, expected):
+                        names.append(self._format_name(path))
+                        overwritten_tasks |= decode_task_set(writers)
+        if names:
+            raise OverwriteError(
+                f"several workers overwrote {names[0]!r} in the submit directory, or one removed it: "
+                "put {index} in the file's name, or match it with --output, and submit the job again",
+                overwritten_tasks,
+            )

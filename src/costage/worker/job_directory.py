@@ -38,6 +38,8 @@ class Launch(msgspec.Struct, frozen=True, kw_only=True):
     task_count: int = 1
     supervisor_width: int | None = None
     """With `files_per_task`, the workers of each supervisor, which take `shares` in turn."""
+    attempt: int = 0
+    submitted_at: float = 0.0
 
 
 class Assignments(msgspec.Struct, frozen=True):
@@ -54,11 +56,9 @@ class ShareResult(msgspec.Struct, frozen=True):
     reason_code: str = ""
     """Empty if the share succeeded and its outputs are saved."""
     reason: str = ""
-    replaced_files: tuple[str, ...] = ()
-    """Files of the submit directory that several workers seem to have overwritten."""
     version: Literal[1] = 1
-    numbered_files: tuple[str, ...] = ()
-    """Written files of the submit directory whose names have digits, and may thus belong to single tasks."""
+    overwritten_tasks: tuple[int, ...] = ()
+    """The tasks whose local files this one has destroyed."""
 
 
 class JobDirectory:
@@ -80,6 +80,7 @@ class JobDirectory:
         self.stop_path = path / f"stop{self.suffix}"
         """Exists once the agent has asked the backend to end the supervisors."""
         self.run_path = path / "run"
+        self.write_records_path = self.run_path / "writes"
         self.supervisor_log_path = self.run_path / f"supervisor{self.suffix}.log"
 
     def list_ranks(self) -> list[int]:

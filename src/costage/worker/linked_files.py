@@ -7,8 +7,9 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from costage.client.snapshots import DirectorySnapshot
-from costage.worker.collisions import read_sample
 from costage.worker.errors import ShareError
+
+_SAMPLE_SIZE = 1 << 16
 
 
 class _FileVersion(NamedTuple):
@@ -19,8 +20,9 @@ class _FileVersion(NamedTuple):
 
 
 def _hash_sample(path: bytes, size: int) -> int:
+    length = min(size, _SAMPLE_SIZE)
     with open(path, "rb") as file:
-        return hash(read_sample(file.fileno(), size))
+        return hash(os.pread(file.fileno(), length, 0) + os.pread(file.fileno(), length, size - length))
 
 
 class LinkedFiles:

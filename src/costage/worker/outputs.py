@@ -65,8 +65,8 @@ def find_outputs(
     return sorted(str(path.relative_to(directory)) for path in paths)
 
 
-def has_linked_output(directory: Path, output_globs: Sequence[str], is_excluded: PathFilter) -> bool:
-    """Return whether a match may also have a name outside `directory`, through which another task can change it."""
+def list_linked_outputs(directory: Path, output_globs: Sequence[str], is_excluded: PathFilter) -> list[Path]:
+    """Return the matches that may have a name outside `directory`, through which another task can change them."""
     paths = (path for pattern in output_globs for path in match_files(directory, pattern, is_excluded))
     real_directory = directory.resolve()
-    return any(path.stat().st_nlink > 1 or not path.resolve().is_relative_to(real_directory) for path in paths)
+    return [path for path in paths if path.stat().st_nlink > 1 or not path.resolve().is_relative_to(real_directory)]

@@ -14,9 +14,9 @@ from costage.worker.outputs import PathFilter, is_output_name
 _HASH_CHUNK_SIZE = 2**20
 
 
-def _hash_prefix(path: Path, size: int) -> bytes:
+def hash_prefix(path: str | Path, size: int) -> bytes:
     digest = hashlib.sha256()
-    with path.open("rb") as file:
+    with open(path, "rb") as file:
         while chunk := file.read(min(size - file.tell(), _HASH_CHUNK_SIZE)):
             digest.update(chunk)
     return digest.digest()
@@ -101,13 +101,13 @@ def detect_overwrites(
                 is_changed = (change_time, size) != (status.st_ctime_ns, status.st_size)
                 is_written = path in finder.written_paths or (finder.has_scanned and is_changed)
                 if is_written or not finder.has_scanned:
-                    if size and _hash_prefix(path, size) != digest:
+                    if size and hash_prefix(path, size) != digest:
                         raise _build_error("overwrote", name)
                     if name not in versions or status.st_size > size:
                         has_own_result = True
                     elif size and is_written:
                         rewritten_names.append(name)
-                    versions[name] = status.st_ctime_ns, status.st_size, _hash_prefix(path, status.st_size)
+                    versions[name] = status.st_ctime_ns, status.st_size, hash_prefix(path, status.st_size)
             # Beside a result of the run, equal bytes are a constant file such as a copy of the configuration.
             if rewritten_names and not has_own_result:
                 raise _build_error("overwrote", rewritten_names[0])

@@ -11,13 +11,13 @@ import msgspec
 
 from costage.worker.errors import ShareError
 from costage.worker.process_tree import signal_processes
-from costage.worker.reaper import KILL_REQUEST_SIGNAL, CommandReply, CommandRequest, Reaper
+from costage.worker.reaper import KILL_REQUEST_SIGNAL, CommandReply, CommandRequest, Reaper, TracerFactory
 
 
 class WorkerProcess:
     """Runs commands in turn. `reaper_id` is an ancestor of every process of this worker, and of no other's."""
 
-    def __init__(self) -> None:
+    def __init__(self, create_tracer: TracerFactory | None = None) -> None:
         """Fork the reaper, so this process must have one thread."""
         own_socket, reaper_socket = socket.socketpair()
         self.peak_memory_size = 0
@@ -27,7 +27,7 @@ class WorkerProcess:
                 # A reaper exits at the end of its channel, so it must not hold the supervisor's end of any.
                 os.closerange(3, reaper_socket.fileno())
                 os.closerange(reaper_socket.fileno() + 1, os.sysconf("SC_OPEN_MAX"))
-                Reaper().serve_requests(cast(BinaryIO, reaper_socket.makefile("rwb")))
+                Reaper(create_tracer).serve_requests(cast(BinaryIO, reaper_socket.makefile("rwb")))
             except ConnectionError:
                 pass
             except BaseException:
@@ -55,9 +55,9 @@ class WorkerProcess:
 
 
 class ProcessSet:
-    def __init__(self, worker_count: int) -> None:
+    def __init__(self, worker_count: int, create_tracer: TracerFactory | None = None) -> None:
         self.is_stopping = False
-        self.workers = [WorkerProcess() for _ in range(worker_count)]
+        self.workers = [WorkerProcess(create_tracer) for _ in range(worker_count)]
 
     def raise_if_stopping(self) -> None:
         if self.is_stopping:

@@ -7,6 +7,7 @@ import selectors
 import signal
 import subprocess
 import time
+from collections.abc import Callable
 from pathlib import Path
 from typing import BinaryIO
 
@@ -25,6 +26,9 @@ from costage.worker.errors import ShareError
 from costage.worker.log import ErrorLog, OutputLog
 from costage.worker.mount import MOUNT_PREFIX
 from costage.worker.process_tree import kill_descendants, signal_processes
+from costage.worker.write_tracer import WriteTracer
+
+TracerFactory = Callable[[], WriteTracer]
 
 DRAIN_TIMEOUT = 1.0
 """How long a descendant, such as `tee`, may keep writing after its command has failed."""
@@ -41,6 +45,7 @@ class CommandRequest(msgspec.Struct, frozen=True):
     stdout_path: str
     stderr_path: str
     is_directory_private: bool
+    task_index: int = 0
 
 
 class CommandReply(msgspec.Struct, frozen=True):
@@ -53,7 +58,7 @@ class CommandReply(msgspec.Struct, frozen=True):
 
 
 class Reaper:
-    def __init__(self) -> None:
+    def __init__(self, create_tracer: TracerFactory | None = None) -> None:
         self._is_stopping = False
         self._signal_descriptor, wakeup_descriptor = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
         signal.set_wakeup_fd(wakeup_descriptor, warn_on_full_buffer=False)
@@ -62,11 +67,14 @@ class Reaper:
         signal.signal(KILL_REQUEST_SIGNAL, self._kill_descendants)
         set_parent_death_signal(KILL_REQUEST_SIGNAL)
         become_subreaper()
+        self._tracer = create_tracer() if create_tracer else None
 
     def serve_requests(self, channel: BinaryIO) -> None:
         for line in channel:
+            request = msgspec.json.decode(line, type=CommandRequest)
             try:
-                reply = CommandReply(self._run_command(msgspec.json.decode(line, type=CommandRequest)))
+                with self._tracer.trace_command(request.task_index) if self._tracer else contextlib.nullcontext():
+                    reply = CommandReply(self._run_command(request))
             except ShareError as error:
                 reply = CommandReply(reason_code=error.reason_code, reason=str(error))
             except OSError as error:

@@ -5,6 +5,7 @@ the client library only to save outputs, so a launch costs one interpreter start
 """
 
 import contextlib
+import functools
 import os
 import signal
 import sys
@@ -20,18 +21,18 @@ from costage.client.counters import COUNTER_DIRECTORY_VARIABLE
 from costage.model.durable import sync_directory
 from costage.model.jobs import NOTICE_PERIOD, STARVATION_CODE, Notice, format_notice
 from costage.model.linux import become_subreaper
-from costage.model.shares import list_placeholders, needs_mount
+from costage.model.shares import needs_mount
 from costage.protocol.incidents import INCIDENT_FILE_VARIABLE, read_first_incident
 from costage.protocol.unfinished_outputs import find_unfinished_output
 from costage.protocol.worker_api import Reservation, TaskStart
-from costage.worker.collisions import CollisionWatcher
+from costage.worker.collisions import TaskWrites
 from costage.worker.command import expand_commands
-from costage.worker.errors import ShareError
+from costage.worker.errors import OverwriteError, ShareError
 from costage.worker.first_reads import load_first_blocks
 from costage.worker.job_directory import LOSS_CODES, STREAMS, JobDirectory, Launch, Share, ShareResult
 from costage.worker.meter import SupervisorMeter
 from costage.worker.mount import MAX_MOUNT_RATE, UNMOUNT_TIMEOUT, Mount
-from costage.worker.outputs import find_outputs, has_linked_output
+from costage.worker.outputs import find_outputs, list_linked_outputs
 from costage.worker.overwrites import detect_overwrites
 from costage.worker.private_directory import PrivateDirectories, PrivateDirectory
 from costage.worker.process_tree import kill_descendants
@@ -39,8 +40,11 @@ from costage.worker.processes import ProcessSet
 from costage.worker.publication import preload_client, publish_outputs
 from costage.worker.reaper import DRAIN_TIMEOUT, CommandRequest
 from costage.worker.stale_mounts import remove_stale_mounts
+from costage.worker.submit_tree import SubmitTree
 from costage.worker.task_queue import ProgressRecorder, TaskQueue
 from costage.worker.task_tokens import TaskTokens
+from costage.worker.write_records import WriteRecords
+from costage.worker.write_tracer import TRACE_VARIABLE, WriteTracer
 
 _POLL_INTERVAL = 0.05
 _MAX_PENDING_SAVE_COUNT = 4
@@ -64,7 +68,12 @@ class WorkerSupervisor:
         self._mount_incident_path = directory.run_path / f"{rank}.mount_incidents"
         self._mounts: dict[int, Mount] = {}
         """By worker index."""
-        self._collision_watcher: CollisionWatcher | None = None
+        self._submit_tree = SubmitTree(launch.working_directory, str(directory.path.parent))
+        self._write_records: WriteRecords | None = None
+        create_tracer = None
+        if launch.task_count > 1 and launch.environment.get(TRACE_VARIABLE) != "0":
+            self._write_records = WriteRecords(directory.write_records_path, launch)
+            create_tracer = functools.partial(WriteTracer, self._write_records, self._submit_tree)
         self._recorder = ProgressRecorder(directory.get_progress_path(rank))
         self._queue = TaskQueue(directory, launch, rank, self._recorder) if launch.supervisor_width else None
         self._task_indexes: dict[int, int] = {}
@@ -72,7 +81,7 @@ class WorkerSupervisor:
         self._has_failed = False
         """A reaper or the job directory has failed, so further tasks would fail too."""
         become_subreaper()
-        self._processes = ProcessSet(len(shares))
+        self._processes = ProcessSet(len(shares), create_tracer)
         self._workers = {share.index: worker for share, worker in zip(shares, self._processes.workers, strict=True)}
         reservation = msgspec.json.decode(launch.environment["COSTAGE_RESERVATION"], type=Reservation)
         self._rate = reservation.rate
@@ -102,10 +111,6 @@ class WorkerSupervisor:
                     self._start_mounts(stack)
                 if self._launch.output_globs:
                     preload_client()
-                elif self._launch.task_count > 1:
-                    self._collision_watcher = CollisionWatcher(
-                        Path(self._launch.working_directory), self._directory.path.parent
-                    )
                 self._run_threads(os.fstat(results.fileno()))
             except ShareError as error:
                 print(error, file=sys.stderr)
@@ -215,18 +220,20 @@ class WorkerSupervisor:
         for task, next_task in self._iterate_tasks(worker):
             self._task_indexes[worker.index] = task.index
             self._meter.resume_share(worker.index)
-            is_linked = False
+            linked_files = []
             with self._record_failure(task):
                 with self._check_gateways(worker.index, task.index):
                     private_directory = self._run_task(worker.index, task, next_task)
                 if private_directory and self._queue:
                     globs = self._launch.output_globs
-                    is_linked = has_linked_output(private_directory.path, globs, private_directory.is_unchanged)
-                saves.append(threading.Thread(target=self._finish_task, args=[task, private_directory], daemon=True))
+                    paths = list_linked_outputs(private_directory.path, globs, private_directory.is_unchanged)
+                    linked_files = [path.stat() for path in paths]
+                arguments = task, private_directory, linked_files
+                saves.append(threading.Thread(target=self._finish_task, args=arguments, daemon=True))
                 saves[-1].start()
             self._meter.finish_share(worker.index, self._workers[worker.index].peak_memory_size)
             self._recorder.record_exit(task.index)
-            while len(saves) > (0 if is_linked else _MAX_PENDING_SAVE_COUNT):
+            while len(saves) > (0 if linked_files else _MAX_PENDING_SAVE_COUNT):
                 saves.popleft().join()
         for thread in saves:
             thread.join()
@@ -241,6 +248,10 @@ class WorkerSupervisor:
     def _record_failure(self, task: Share) -> Iterator[None]:
         try:
             yield
+        except OverwriteError as error:
+            # With `--output`, a task that has published its outputs stays finished.
+            tasks = () if self._launch.output_globs else error.overwritten_tasks
+            self._append_result(ShareResult(task.index, error.reason_code, str(error), overwritten_tasks=tasks))
         except ShareError as error:
             # A worker that got SIGTERM before its supervisor would fail every task that it took.
             self._has_failed |= error.reason_code in LOSS_CODES
@@ -256,7 +267,7 @@ class WorkerSupervisor:
         # A file name that is not UTF-8 has surrogates, which JSON cannot hold.
         self._append_result(ShareResult(task.index, reason_code, reason.encode(errors="backslashreplace").decode()))
 
-    def _finish_task(self, task: Share, directory: PrivateDirectory | None) -> None:
+    def _finish_task(self, task: Share, directory: PrivateDirectory | None, linked_files: list[os.stat_result]) -> None:
         launch = self._launch
         with self._record_failure(task):
             if path := find_unfinished_output(self._directory.run_path, task.index):
@@ -274,21 +285,13 @@ class WorkerSupervisor:
                 )
                 directory.check_outputs(names)
                 publish_outputs(directory.path, directory.remove_aliases(names), launch.output_directory, task.index)
-            self._append_result(self._build_success(task))
+            if self._write_records:
+                for status in linked_files:
+                    self._write_records.record_save(status)
+            self._append_result(ShareResult(task.index))
             self._recorder.record_success(task.index)
             if directory:
                 self._private_directories.release_directory(directory)
-
-    def _build_success(self, task: Share) -> ShareResult:
-        if not (watcher := self._collision_watcher):
-            return ShareResult(task.index)
-        runs_per_file = "file" in list_placeholders(self._launch.command)
-        command_count = self._launch.task_count * (len(task.paths) if runs_per_file else 1)
-        return ShareResult(
-            task.index,
-            replaced_files=tuple(watcher.list_replaced_files(self._launch.task_count, command_count)),
-            numbered_files=tuple(watcher.take_numbered_files(self._launch.command)),
-        )
 
     def _append_result(self, result: ShareResult) -> None:
         # Threads' appends are not atomic over NFS.
@@ -352,7 +355,9 @@ class WorkerSupervisor:
         is_private = bool(self._launch.output_globs)
         for arguments in commands:
             self._processes.raise_if_stopping()
-            request = CommandRequest(arguments, str(directory), environment, stdout_path, stderr_path, is_private)
+            request = CommandRequest(
+                arguments, str(directory), environment, stdout_path, stderr_path, is_private, task.index
+            )
             try:
                 exit_status = self._workers[worker_index].run_command(request)
             except ShareError:
@@ -362,6 +367,8 @@ class WorkerSupervisor:
                 self._check_outcome(0, incident_path)  # The mount of a stopped job may never answer.
                 self._mounts[worker_index].require_reply()
             self._check_outcome(exit_status, incident_path)
+        if self._write_records:
+            TaskWrites(self._write_records, self._submit_tree, task.index).check_contents()
 
     def _check_outcome(self, exit_status: int, incident_path: Path) -> None:
         """Raise unless the command read all that it asked for and succeeded."""

@@ -2,10 +2,8 @@
 
 import contextlib
 import os
-import re
 import stat
 import time
-from collections import Counter
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
@@ -39,6 +37,14 @@ def create_job_directory(
     _write_private_file(directory, directory.launch_path, msgspec.json.encode(launch))
     write_locations(directory, locations)
     write_token(directory, token)
+
+
+def inherit_write_records(directory: JobDirectory, earlier_directories: Iterable[JobDirectory]) -> None:
+    """Move the records of local writes from the first of `earlier_directories` that has them."""
+    for earlier in earlier_directories:
+        with contextlib.suppress(OSError):  # The supervisors notice missing records.
+            earlier.write_records_path.rename(directory.write_records_path)
+            return
 
 
 def write_retry_id(directory: JobDirectory, retry_id: str) -> None:
@@ -131,7 +137,7 @@ def read_outcome(directory: JobDirectory) -> tuple[list[ShareResult], str]:
             # A share whose line was cut short has no result, and so fails.
             with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError, RecursionError):
                 results.append(msgspec.json.decode(line, type=ShareResult))
-    return _fail_colliding_shares(results), read_supervisor_error(directory)
+    return _fail_overwritten_tasks(results), read_supervisor_error(directory)
 
 
 def read_supervisor_error(directory: JobDirectory) -> str:
@@ -139,25 +145,13 @@ def read_supervisor_error(directory: JobDirectory) -> str:
     return log.decode(errors="replace").strip().rpartition("\n")[2]
 
 
-def _fail_colliding_shares(results: list[ShareResult]) -> list[ShareResult]:
-    names = {name for result in results for name in result.replaced_files}
-    # Tasks that each rewrite a file of their own, named after their index or input, leave a similar name each.
-    numbered_names = {name for result in results for name in result.numbered_files}
-    pattern_counts = Counter(re.sub(r"\d+", "0", name) for name in numbered_names)
-    success_count = max(sum(not result.reason_code for result in results), 2)
-    # Inputs of several name patterns divide the tasks among those patterns.
-    divided_count = sum(count for count in pattern_counts.values() if 1 < count < success_count)
-    min_count = 2 if divided_count >= success_count else success_count
-    shared_names = sorted(name for name in names if pattern_counts[re.sub(r"\d+", "0", name)] < min_count)
-    if len(results) < 2 or not shared_names:
-        return results
-    reason = (
-        f"several workers overwrote {shared_names[0]!r} in the submit directory: "
-        "use --output, which gives each worker its own directory, or put {index} in the file's name"
-    )
-    return [
-        result if result.reason_code else ShareResult(result.index, "output_overwritten", reason) for result in results
-    ]
+def _fail_overwritten_tasks(results: list[ShareResult]) -> list[ShareResult]:
+    failures = {
+        index: ShareResult(index, result.reason_code, result.reason)
+        for result in results
+        for index in result.overwritten_tasks
+    }
+    return [result if result.reason_code else failures.get(result.index, result) for result in results]
 
 
 def read_reports(directory: JobDirectory) -> dict[str, SupervisorReport]:

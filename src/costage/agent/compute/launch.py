@@ -52,6 +52,7 @@ def build_launch(
     site_variables: dict[str, str],
     grace_period: float,
     holds_idle_slots: bool,
+    attempt: int = 0,
 ) -> Launch:
     worker_count = min(job.worker_count, count_tasks(job))
     supervisor_width = 1 if holds_idle_slots else worker_count
@@ -76,6 +77,8 @@ def build_launch(
         worker_count=worker_count,
         task_count=count_tasks(job),
         supervisor_width=supervisor_width if job.spec.files_per_task else None,
+        attempt=attempt,
+        submitted_at=job.submitted_at,
     )
 
 

@@ -317,7 +317,7 @@ class JobRunner:
             "COSTAGE_RESERVATION": msgspec.json.encode(self.reservations.build_reservation(job)).decode(),
         }
         launch = build_launch(
-            job, shares, directory, variables, self.config.grace_period, self._backend.holds_idle_slots
+            job, shares, directory, variables, self.config.grace_period, self._backend.holds_idle_slots, attempt.attempt
         )
         if attempt.max_width and (grant := self.tracker.get_grant(job.job_id)):
             ready_indexes = decode_task_set(grant.ready_tasks)
@@ -326,6 +326,8 @@ class JobRunner:
         account = await asyncio.to_thread(resolve_account, self.config.get_user(job.user))
         token = self.issue_job_token(job, attempt.attempt)
         await asyncio.to_thread(directories.create_job_directory, directory, launch, locations, token, account)
+        earlier_directories = (self.get_directory(job, number) for number in reversed(range(attempt.attempt)))
+        await asyncio.to_thread(directories.inherit_write_records, directory, earlier_directories)
         await asyncio.to_thread(directories.write_retry_id, directory, attempt.retry_id or "")
         await asyncio.to_thread(directories.write_config_snapshot, directory, self._config_path)
         if self.config.gateways:

@@ -1,0 +1,24 @@
+# Tasks overwrote each other's local files in a job that completed (K3, K9, T5-8)
+
+**Found by.** Models that tested jobs, and the project's own review.
+
+**Symptom.** A shared file had one task's rows if it was below a linked directory or past 256 directories, had a numbered
+name, or was written from two machines or two attempts.
+
+**Cause.** inotify names no writer, so the check guessed from counts, times and names, on one machine and in one attempt.
+
+**Fix.** A seccomp filter suspends each open for writing, rename, link, truncation and removal, and the worker's reaper
+records it in the job directory, which machines share and attempts inherit. If the file holds another task's data, its digest
+is recorded first, and the file must have that content when the task ends.
+
+| Alternative | Why not |
+| --- | --- |
+| fanotify | Without root it reports no process id. |
+| An overlay for each task | It needs user namespaces, and tasks could not append to one file. |
+| ptrace | It excludes debuggers, and with them ROOT's stack traces. |
+| Refusing the second write | Tasks that all write one constant file are correct. |
+
+**Test.** `tests/unit/test_local_writes.py`, and the overwrite tests of `tests/cluster/test_worker_results.py`.
+
+**Cost.** An open for writing takes 0.4 to 1.6 ms on a busy machine. Setuid programs gain no privileges in a job of several tasks. Removing another task's
+file now fails.

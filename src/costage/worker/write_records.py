@@ -1,0 +1,139 @@
+"""Which tasks have written each local file. All machines of a job share the records, and each attempt inherits them."""
+
+import contextlib
+import errno
+import fcntl
+import functools
+import hashlib
+import os
+import secrets
+from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
+
+from costage.model.tasks import decode_task_set, encode_task_set, subtract_task_set, unite_task_sets
+from costage.worker.job_directory import Launch
+
+_WRITER_ATTRIBUTE = "user.costage.task"
+
+
+class FileRecord(msgspec.Struct):
+    attempt: int
+    writers: bytes = b""
+    """A bitmap of the tasks whose data the file holds."""
+    open_tasks: dict[int, bool] = {}
+    """For each task that may have the file open for writing, whether all of its descriptors have O_APPEND."""
+    replacing_task: int | None = None
+    """The last writer, if it has an `ExpectedContent` for the other writers' data."""
+
+
+class ExpectedContent(msgspec.Struct, frozen=True):
+    """Other tasks' data that a task was about to write over. The file must have it when that task ends."""
+
+    attempt: int
+    path: bytes
+    writers: bytes
+    size: int
+    digest: bytes
+    is_update: bool
+    may_grow: bool
+
+
+def _lock_existing_file(descriptor: int, path: str) -> bool:
+    """Return False if the previous holder of the lock has removed the file."""
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        return os.path.samestat(os.fstat(descriptor), os.stat(path))
+    except OSError as error:
+        if error.errno in (errno.ENOENT, errno.ESTALE):
+            return False
+        raise
+
+
+class WriteRecords:
+    def __init__(self, directory: Path, launch: Launch) -> None:
+        self._directory = directory
+        self.attempt = launch.attempt
+        self.submitted_at = launch.submitted_at
+        directory.mkdir(exist_ok=True)
+        temporary_path = directory / secrets.token_hex()
+        temporary_path.write_bytes(encode_task_set(share.index for share in launch.shares))
+        temporary_path.replace(directory / f"{launch.attempt}.launched")
+        self._launched_tasks: dict[int, bytes] = {}
+        missing_attempt = None
+        for attempt in range(launch.attempt):
+            try:
+                self._launched_tasks[attempt] = (directory / f"{attempt}.launched").read_bytes()
+            except FileNotFoundError:
+                missing_attempt = attempt
+        self._launched_tasks[launch.attempt] = encode_task_set(share.index for share in launch.shares)
+        all_tasks = encode_task_set(range(launch.task_count))
+        self.unrecorded_tasks = b"" if missing_attempt is None else self.remove_reruns(all_tasks, missing_attempt)
+        """Those that may have finished in an attempt whose records are missing, such as one at another site."""
+
+    def remove_reruns(self, tasks: bytes, attempt: int) -> bytes:
+        """Return those of `tasks` whose run in `attempt` still counts."""
+        reruns = (launched for later, launched in self._launched_tasks.items() if later > attempt)
+        return subtract_task_set(tasks, functools.reduce(unite_task_sets, reruns, b""))
+
+    def _get_record_path(self, path: str) -> str:
+        return f"{self._directory}/{hashlib.sha256(os.fsencode(path)).hexdigest()}"
+
+    def has_record(self, path: str) -> bool:
+        return os.path.exists(self._get_record_path(path))
+
+    @contextlib.contextmanager
+    def lock_record(self, path: str) -> Iterator[FileRecord]:
+        """Yield the record of `path`, and save its changes. This excludes other threads, processes and machines."""
+        record_path = self._get_record_path(path)
+        while True:
+            with open(os.open(record_path, os.O_RDWR | os.O_CREAT, 0o600), "rb") as file:
+                if not _lock_existing_file(file.fileno(), record_path):
+                    continue
+                line = file.readline()
+                record = msgspec.json.decode(line, type=FileRecord) if line else FileRecord(self.attempt)
+                if record.attempt != self.attempt:
+                    record = FileRecord(self.attempt, self.remove_reruns(record.writers, record.attempt))
+                yield record
+                if not record.writers:
+                    os.unlink(record_path)
+                elif (new_line := msgspec.json.encode(record) + b"\n") != line:
+                    os.pwrite(file.fileno(), new_line, 0)  # Without truncation, a kill leaves a whole first line.
+                return
+
+    def add_expected_content(self, task_index: int, content: ExpectedContent) -> None:
+        with (self._directory / f"{task_index}.expected").open("ab") as file:
+            file.write(msgspec.json.encode(content) + b"\n")
+
+    def list_expected_contents(self, task_index: int) -> list[ExpectedContent]:
+        """Those of the task's earlier runs are included, since their overwrites persist."""
+        try:
+            data = (self._directory / f"{task_index}.expected").read_bytes()
+        except FileNotFoundError:
+            return []
+        return msgspec.json.Decoder(ExpectedContent).decode_lines(data)
+
+    def _get_save_marker(self, status: os.stat_result) -> Path:
+        return self._directory / f"{status.st_ino}-{status.st_size}-{status.st_mtime_ns}.saved"
+
+    def record_save(self, status: os.stat_result) -> None:
+        """This version of a file is saved as an output, so its overwrite loses nothing."""
+        self._get_save_marker(status).touch()
+
+    def is_saved(self, status: os.stat_result) -> bool:
+        return self._get_save_marker(status).exists()
+
+    def _encode_label(self, writers: bytes) -> bytes:
+        return f"{self.submitted_at} {sorted(decode_task_set(writers))[:2]}".encode()
+
+    def label_file(self, path: str, writers: bytes) -> None:
+        """Let a rerun recognize its own file without the records, if the file system has extended attributes."""
+        with contextlib.suppress(OSError):
+            os.setxattr(path, _WRITER_ATTRIBUTE, self._encode_label(writers), follow_symlinks=False)
+
+    def has_own_label(self, path: str, task_index: int) -> bool:
+        try:
+            return os.getxattr(path, _WRITER_ATTRIBUTE) == self._encode_label(encode_task_set([task_index]))
+        except OSError:
+            return False

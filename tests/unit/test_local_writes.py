@@ -1,0 +1,180 @@
+"""A task fails exactly if it destroys another task's local file. Each worker has its own tracer, as on two machines."""
+
+import functools
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import msgspec
+import pytest
+
+from costage.agent.compute.directories import read_outcome
+from costage.worker import collisions, write_tracer
+from costage.worker.errors import ShareError
+from costage.worker.job_directory import JobDirectory, Launch, Share, ShareResult
+from costage.worker.mount import MOUNT_PREFIX
+from costage.worker.processes import WorkerProcess
+from costage.worker.reaper import CommandRequest
+from costage.worker.submit_tree import SubmitTree
+from costage.worker.write_records import WriteRecords
+
+OVERWRITTEN = "output_overwritten"
+BARRIER = "touch ready$I; until test -e ready0 -a -e ready1; do sleep 0.01; done"
+
+
+class TracedJob:
+    def __init__(self, root):
+        self.directory, self.job_root, self.submitted_at = root / "submit", root / "jobs", time.time() - 1
+        self.workers = []
+        for path in (self.directory, self.job_root, root / "linked", root / "unrelated"):
+            path.mkdir()
+        (self.directory / "link").symlink_to(root / "linked")
+
+    def run_attempt(self, script, indexes=(0, 1), attempt=0, is_concurrent=False):
+        """Return the reason code of each task. `$I` is its index."""
+        launch = Launch(
+            command=(),
+            working_directory=str(self.directory),
+            environment={},
+            shares=[Share(index, 1, []) for index in indexes],
+            output_globs=(),
+            output_directory="",
+            grace_period=1,
+            task_count=2,
+            attempt=attempt,
+            submitted_at=self.submitted_at,
+        )
+        records = WriteRecords(self.job_root / "writes", launch)
+        tree = SubmitTree(str(self.directory), str(self.job_root))
+        workers = [WorkerProcess(functools.partial(write_tracer.WriteTracer, records, tree)) for _ in indexes]
+        self.workers += workers
+
+        def run_task(worker, index):
+            environment, log = {**os.environ, "I": str(index), "PYTHON": sys.executable}, str(self.job_root / "log")
+            request = CommandRequest(["sh", "-ec", script], str(self.directory), environment, log, log, False, index)
+            try:
+                if worker.run_command(request):
+                    return "worker_failed"
+                collisions.TaskWrites(records, tree, index).check_contents()
+            except ShareError as error:
+                return error.reason_code
+            return ""
+
+        with ThreadPoolExecutor(len(indexes) if is_concurrent else 1) as executor:
+            return list(executor.map(run_task, workers, indexes))
+
+
+@pytest.fixture
+def job(tmp_path):
+    yield (job := TracedJob(tmp_path))
+    for worker in job.workers:
+        os.kill(worker.reaper_id, signal.SIGKILL)
+        os.waitpid(worker.reaper_id, 0)
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "for year in 2017 2018; do echo $I > sums_$year; done",
+        "echo $I > own-$I; echo $I > h0; echo $I > h1",
+        "path=$(printf 'd/%.0s' $(seq 300)); mkdir -p $path; echo $I > $path/result",
+        "echo $I > link/result",
+        "cd link; echo $I > result",
+        "mkdir $I; echo $I > $I/result; cp $I/result link/",
+        "echo $I > .new; mv .new result",
+        "rm -f result; echo $I > result",
+        "rm -f result-*; echo $I > result-$I",
+        "mkdir new$I; echo $I > new$I/result; rm -rf out; mv new$I out",
+        "echo $I 1<> result",
+        "echo header > result; echo $I >> result",
+        "seq 0 $I > result",
+        "echo $I >> result; test $I = 0 || truncate -s 0 result",
+        "echo $I > \"$(printf 'a\\377')\"",
+    ],
+)
+def test_task_that_destroys_another_tasks_file_fails(job, script):
+    assert job.run_attempt(script) == ["", OVERWRITTEN]
+
+
+@pytest.mark.parametrize("is_concurrent", [False, True])
+@pytest.mark.parametrize(
+    "script",
+    [
+        "name=$(echo $I | tr 01 ab); for step in 1 2 3; do echo $step > $name; sed -i s/^/x/ $name; done",
+        "for step in 1 2 3; do touch log; echo $I >> log; done",
+        "echo constant > configuration",
+        "echo constant > new$I; mv new$I configuration",
+        "(flock 9; echo $I >> log) 9> mutex",
+        "until (set -C; echo $I > mutex); do sleep 0.01; done; rm mutex",
+        "mkdir -p .cache __pycache__; echo $I | tee .cache/a __pycache__/a ../unrelated/a /dev/stderr > /dev/null",
+        "$PYTHON -c \"import sqlite3; sqlite3.connect('db', 60).executescript('create table t$I (a); vacuum')\"",
+        "touch log; flock log $PYTHON -c \"file = open('log', 'r+'); file.seek(0, 2); file.write('$I')\"",
+    ],
+)
+def test_tasks_may_share_a_directory(job, script, is_concurrent):
+    assert job.run_attempt(script, is_concurrent=is_concurrent) == ["", ""]
+
+
+@pytest.mark.parametrize("setup", ["exec > result", "exec 1<> result", "rm -f result; exec >> result"])
+def test_tasks_that_open_one_file_before_either_writes_fail(job, monkeypatch, setup):
+    monkeypatch.setattr(collisions, "CLOSE_TIMEOUT", 0.1)
+    script = f"until test $I = 0 -o -e ready0; do sleep 0.01; done; {setup}; {BARRIER}; echo $I"
+    assert job.run_attempt(script, is_concurrent=True) == ["", OVERWRITTEN]
+
+
+def test_tasks_may_keep_one_file_open_for_appending(job):
+    assert job.run_attempt(f"touch log; exec >> log; {BARRIER}; echo $I", is_concurrent=True) == ["", ""]
+
+
+def test_overwrite_through_a_containers_bind_mount_fails(job):
+    if subprocess.run(["unshare", "-Urm", "true"]).returncode:
+        pytest.skip("needs user namespaces")
+    script = "mkdir ../$I; unshare -Urm sh -ec 'mount --bind . ../$I; echo $I > ../$I/result'"
+    assert job.run_attempt(script) == ["", OVERWRITTEN]
+
+
+def test_overwrite_fails_every_retry_until_the_overwritten_task_runs_again(job):
+    assert job.run_attempt("echo $I > result; test $I = 0") == ["", "worker_failed"]
+    assert job.run_attempt("echo $I > result-$I", [1], attempt=1) == [OVERWRITTEN]
+    assert job.run_attempt("echo $I > result-$I; test $I = 0", attempt=2) == ["", "worker_failed"]
+    assert job.run_attempt("echo again > result-$I", [1], attempt=3) == [""]
+
+
+def test_attempt_without_the_records_overwrites_only_its_own_files(job):
+    assert job.run_attempt("echo $I > result-$I; test $I = 0") == ["", "worker_failed"]
+    shutil.rmtree(job.job_root / "writes")
+    assert job.run_attempt("echo again > result-0 || true", [1], attempt=1) == [OVERWRITTEN]
+    assert (job.directory / "result-0").read_text() == "0\n"
+    try:
+        os.setxattr(job.directory, "user.test", b"")
+    except OSError:
+        pytest.skip("needs extended attributes")
+    assert job.run_attempt("echo again > result-1", [1], attempt=2) == [""]
+
+
+def test_untraceable_task_fails_only_if_the_submit_directory_changes(job, monkeypatch):
+    def refuse_filter():
+        raise OSError("seccomp is unavailable")
+
+    monkeypatch.setattr(write_tracer, "SystemCallListener", refuse_filter)
+    assert job.run_attempt("test $I = 0 || echo $I > link/result") == ["", "output_failed"]
+
+
+def test_overwritten_task_fails_too(tmp_path):
+    (directory := JobDirectory(tmp_path)).run_path.mkdir()
+    results = [ShareResult(0), ShareResult(1), ShareResult(2, OVERWRITTEN, overwritten_tasks=(0,))]
+    directory.get_results_path(0).write_bytes(msgspec.json.Encoder().encode_lines(results))
+    assert [result.reason_code for result in read_outcome(directory)[0]] == [OVERWRITTEN, "", OVERWRITTEN]
+
+
+def test_no_mount_below_the_submit_directory_is_listed(tmp_path, monkeypatch):
+    for name in (f"{MOUNT_PREFIX}0/a", "mounted/b", "plain/c"):
+        (tmp_path / name).mkdir(parents=True)
+    (tmp_path / "link").symlink_to(f"{MOUNT_PREFIX}0")
+    monkeypatch.setattr(os.path, "ismount", lambda path: os.path.basename(path) == "mounted")
+    paths = SubmitTree(str(tmp_path), str(tmp_path / "jobs")).iterate_paths()
+    assert sorted(map(os.path.basename, paths)) == ["c", "mounted", "plain"]
