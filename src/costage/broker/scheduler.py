@@ -141,11 +141,15 @@ class Scheduler:
                         self._next_round_time = 0.0
                 self._lifecycle.handle_job_report(now, report.site, job_report)
 
+    def fail_job(self, now: float, job_id: int, reason: Reason) -> None:
+        self._load_plans(now)
+        self._lifecycle.end_job(now, job_id, JobState.FAILED, reason)
+
     def abandon_inputs(self, now: float, job_reasons: dict[int, str], file_ids: set[int]) -> None:
         """Fail jobs, and create no further replicas of `file_ids`."""
         self._load_plans(now)
         for job_id, text in job_reasons.items():
-            self._lifecycle.end_job(now, job_id, JobState.FAILED, Reason("input_removed", text))
+            self.fail_job(now, job_id, Reason("input_removed", text))
         for file_id in sorted(file_ids.intersection(self.index.pending.nonzero()[0].tolist())):
             self.stager.discard_incomplete_replicas(file_id)
 

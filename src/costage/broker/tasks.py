@@ -1,11 +1,13 @@
 """Makes each task count once: publishes its outputs as it finishes, and moves those of unfinished attempts aside."""
 
 import itertools
+from collections.abc import Callable
 
 from msgspec.structs import replace
 
 from costage.broker.context import BrokerContext, Handlers
 from costage.broker.storage.outputs import OutputNames
+from costage.broker.storage.shared_files import plan_append_undo
 from costage.broker.storage.uploads import UploadManager
 from costage.model.errors import AccessDeniedError, ConflictError, UsageError
 from costage.model.identity import Identity
@@ -30,8 +32,11 @@ _SCAN_BATCH_SIZE = 1000
 
 
 class TaskOutputs:
-    def __init__(self, context: BrokerContext, names: OutputNames, uploads: UploadManager) -> None:
+    def __init__(
+        self, context: BrokerContext, names: OutputNames, uploads: UploadManager, fail_job: Callable[[int, str], None]
+    ) -> None:
         self._context = context
+        self._fail_job = fail_job
         self._names = names
         self._uploads = uploads
         self.handlers: Handlers = {FinishTask: self._finish_task}
@@ -79,17 +84,18 @@ class TaskOutputs:
             outputs = list(itertools.islice(context.namespace.iterate_outputs(directory, cursor), remaining_count))
             self._names.move_superseded_outputs(now, select_superseded_outputs(context.state, job_id, outputs), job_id)
             if len(outputs) < remaining_count:
-                self._undo_appends(now, context.state.job_statuses[job_id])
+                self._undo_appends(now, job_id)
                 del cursors[job_id]
             else:
                 cursors[job_id] = outputs[-1].path
             remaining_count -= len(outputs) + 1
 
-    def _undo_appends(self, now: float, status: JobStatus) -> None:
-        outputs = filter(None, map(self._context.namespace.get_output, status.appended_paths or ()))
-        if superseded_outputs := select_superseded_outputs(self._context.state, status.job_id, outputs):
-            self._names.move_superseded_outputs(now, superseded_outputs, status.job_id)
-            self._context.apply(replace(status, appending_tasks=b"", appended_paths=()))
+    def _undo_appends(self, now: float, job_id: int) -> None:
+        outputs, reason = plan_append_undo(self._context, job_id)
+        if reason:
+            self._fail_job(job_id, reason)
+        else:
+            self._names.move_superseded_outputs(now, outputs, job_id)
 
 
 def merge_task_results(job: Job, status: JobStatus, report: JobReport) -> JobStatus:

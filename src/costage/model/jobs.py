@@ -288,7 +288,7 @@ class JobStatus(Record, frozen=True):
     appending_tasks: bytes = b""
     """The tasks that have appended to, or updated, another writer's output outside the job's directory."""
     appended_paths: tuple[str, ...] | None = ()
-    """Those outputs, while moving them aside undoes only this job's writes. Otherwise None."""
+    """The first of those outputs. None, in an older record, counts as empty."""
     archived_output_size: int = 0
     """The part of `output_size` that outputs in segments use."""
 

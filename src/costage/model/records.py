@@ -199,6 +199,16 @@ class OpenWriters(msgspec.Struct, frozen=True):
     """The version holds a finished write, and is incomplete only because appenders have the output open."""
 
 
+class TaskRuns(msgspec.Struct, frozen=True, array_like=True):
+    """The tasks of one attempt that have written to an output."""
+
+    job_id: int
+    attempt: int
+    tasks: bytes
+    saved_at: float
+    """The time of their first save."""
+
+
 class Output(Record, frozen=True):
     """The name of a saved output."""
 
@@ -220,6 +230,8 @@ class Output(Record, frozen=True):
     """Task `task_index` has appended to another task's version, or updated it."""
     open_writers: OpenWriters | None = None
     """None if the output is complete, or if its unfinished writers are unknown."""
+    task_runs: tuple[TaskRuns, ...] = ()
+    """Whose data this version has. Empty if that is only the run that saved it."""
 
     @property
     def named_at(self) -> float:

@@ -120,17 +120,10 @@ def find_counted_attempts(job: Job, status: JobStatus) -> dict[int, int]:
     return attempts
 
 
-def may_repeat_appends(job: Job, status: JobStatus) -> bool:
-    """Return whether the next attempt would run a task again whose append cannot be undone."""
-    unfinished_tasks = get_unfinished_tasks(job, reopen_coupled_tasks(job, status))
-    is_rerun = subtract_task_set(status.appending_tasks, unfinished_tasks) != status.appending_tasks
-    return is_rerun and status.appended_paths is None
-
-
 def reopen_coupled_tasks(job: Job, status: JobStatus) -> JobStatus:
     """One task's part cannot be removed from a shared file, so if one of its writers runs again, all of them do."""
     unfinished_tasks = get_unfinished_tasks(job, status)
-    coupled_tasks = unite_task_sets(status.coupled_tasks, status.appending_tasks if status.appended_paths else b"")
+    coupled_tasks = subtract_task_set(status.coupled_tasks, encode_task_set(job.excluded_tasks))
     if subtract_task_set(coupled_tasks, unfinished_tasks) == coupled_tasks:
         return status
     all_tasks = encode_task_set(range(count_tasks(job)))

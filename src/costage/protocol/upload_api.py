@@ -38,6 +38,11 @@ class UploadSpec(msgspec.Struct, frozen=True):
     discards_unread_bytes: bool = False
     """The upload counts as an overwrite between tasks, although it has `expected_content_id`."""
 
+    @property
+    def is_update(self) -> bool:
+        """The content derives from the version that it replaces, as an append does."""
+        return self.expected_content_id is not None and not self.discards_unread_bytes
+
 
 class UploadReservation(msgspec.Struct, frozen=True):
     content_id: int

@@ -1,5 +1,6 @@
 """The publication of a task's outputs, and the files of earlier attempts."""
 
+import copy
 import itertools
 from contextlib import nullcontext
 from unittest.mock import Mock
@@ -7,6 +8,7 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
+from costage.broker.storage.shared_files import MAX_APPENDED_PATH_COUNT
 from costage.client import jobs
 from costage.model.errors import (
     AuthenticationError,
@@ -14,6 +16,7 @@ from costage.model.errors import (
     PathExistsError,
     QuotaExceededError,
     ReservationRevokedError,
+    TaskOverwriteError,
 )
 from costage.model.identity import Identity
 from costage.model.jobs import TASKS_LOST_CODE, JobKind, JobState, Notice, NoticeKind, RevokePolicy
@@ -41,8 +44,8 @@ class Attempt:
         request.condition.renew(self.model.core.guard.tracker.get_revision(self.model.now))
         return self.model.core.receive_request(self.model.now, self.identity, request)
 
-    def write_replicas(self, name, overwrite=False, **fields):
-        spec = UploadSpec(next(upload_ids), f"{ROOT}/{name}", 100, overwrite, "east", **fields)
+    def write_replicas(self, name, overwrite=False, size=100, **fields):
+        spec = UploadSpec(next(upload_ids), f"{ROOT}/{name}", size, overwrite, "east", **fields)
         return CommitUpload(spec, "adler32:00000001", True, self.call(ReserveUpload(spec)).replicas)
 
     def save_file(self, name, **fields):
@@ -200,7 +203,8 @@ def test_report_of_another_retry_with_the_same_attempt_number_is_ignored(model):
 def append_as_tasks(attempt, name, *task_indexes):
     for index in task_indexes:
         base = attempt.model.state.outputs.get(f"{ROOT}/{name}")
-        attempt.save_file(name, overwrite=True, task_index=index, expected_content_id=base and base.content_id)
+        fields = {"expected_content_id": base.content_id, "size": base.size + 1} if base else {}
+        attempt.save_file(name, overwrite=True, task_index=index, **fields)
 
 
 def lose_last_task(attempt):
@@ -220,16 +224,88 @@ def test_requeue_undoes_the_appends_to_the_jobs_own_file_outside_its_directory(m
     )
 
 
+def call_as_user(attempt):
+    writer = copy.copy(attempt)
+    writer.identity = USER
+    return writer
+
+
 @pytest.mark.parametrize("writers", [(None, 0, 1), (0, 1, None), (None, 1)])
-def test_task_whose_append_cannot_be_undone_is_not_requeued(model, writers):
-    attempt, user = Attempt(model), Attempt(model)
-    user.identity = USER
+def test_task_whose_append_cannot_be_undone_runs_again_only_after_a_replacement(model, writers):
+    attempt = Attempt(model)
     for index in writers:
-        append_as_tasks(user if index is None else attempt, "sums", index)
+        append_as_tasks(call_as_user(attempt) if index is None else attempt, "sums", index)
     lose_last_task(attempt)
-    assert model.get_job(1).state == "failed" and "undo that" in model.get_job(1).reason
-    model.call(RetryJob("1"), USER)
+    for is_replaced in (False, True):
+        status = model.wait_for_state(1, "failed")
+        assert (status.reason_code, status.started_at) == ("output_failed", None) and "sums" in status.reason
+        if is_replaced:
+            call_as_user(attempt).save_file("sums", overwrite=True)
+        model.call(RetryJob("1"), USER)
     assert (Attempt(model).model.get_job(1).completed_task_count, list_names(model)) == (1, ["sums"])
+
+
+def test_append_to_an_older_log_does_not_prevent_the_undo_of_another_file(model):
+    attempt = Attempt(model)
+    call_as_user(attempt).save_file("log")
+    for name in ("log", "sums"):
+        append_as_tasks(attempt, name, 0, 1)
+    call_as_user(attempt).call(RenameOutput(f"{ROOT}/log", f"{ROOT}/log.1", False))
+    attempt.retry_tasks(1)
+    assert (list_names(model), model.get_job(1).completed_task_count) == (["earlier-attempts/1/0/sums", "log.1"], 0)
+
+
+def test_append_of_a_finished_task_to_an_older_log_does_not_affect_a_retry(model):
+    attempt = Attempt(model)
+    call_as_user(attempt).save_file("log")
+    append_as_tasks(attempt, "log", 0)
+    append_as_tasks(attempt.retry_tasks(1), "log", 1)
+    assert model.get_job(1).completed_task_count == 1
+
+
+@pytest.mark.parametrize("accepted_indexes", [(), (0,)])
+def test_second_task_cannot_append_to_the_data_of_a_superseded_run(model, accepted_indexes):
+    attempt = Attempt(model)
+    append_as_tasks(attempt, "sums", 0)
+    attempt = attempt.retry_tasks(0, 1)
+    append_as_tasks(attempt, "sums", *accepted_indexes)
+    with pytest.raises(TaskOverwriteError, match="sums has data of an earlier run of task 0"):
+        append_as_tasks(attempt, "sums", 1)
+    attempt = attempt.retry_tasks(1)
+    assert "sums" not in list_names(model) and model.get_job(1).completed_task_count == 0
+    append_as_tasks(attempt, "sums", 0, 1)
+
+
+def test_task_continues_its_own_checkpoint_in_each_attempt(model):
+    attempt = Attempt(model)
+    for _ in range(3):
+        append_as_tasks(attempt, "checkpoint", 1, 1)
+        attempt = attempt.retry_tasks(1)
+    assert "checkpoint" in list_names(model)
+
+
+def test_append_is_not_repeated_past_the_recorded_paths(model):
+    attempt, names = Attempt(model), [f"sums-{index}" for index in range(MAX_APPENDED_PATH_COUNT + 1)]
+    for name in names:
+        append_as_tasks(attempt, name, 0, 1)
+    with pytest.raises(TaskOverwriteError, match=names[-1]):
+        append_as_tasks(attempt.retry_tasks(1), names[-1], 0)
+
+
+@pytest.mark.parametrize("is_attempt_reused", [False, True])
+def test_append_from_after_the_backup_is_not_repeated_after_a_restore(model, is_attempt_reused):
+    attempt = Attempt(model)
+    saved_status = model.state.job_statuses[1]
+    attempt = attempt.retry_tasks(0, 1) if is_attempt_reused else attempt
+    append_as_tasks(attempt, "sums", 0, 1)
+    model.sites["east"].runs.clear()
+    attempt.report_state(JobState.COMPLETED)
+    model.advance(1)
+    model.core.context.apply(replace(saved_status, state=JobState.FAILED, reason_code="restored", ended_at=model.now))
+    model.state.recovered_at = model.now
+    model.call(RetryJob("1"), USER)
+    with pytest.raises(TaskOverwriteError, match="sums"):
+        append_as_tasks(Attempt(model), "sums", 0)
 
 
 @pytest.mark.parametrize(("name", "expected_count"), [("1/rows-{index}", 1), ("1/rows", 0)])

@@ -12,6 +12,7 @@ from costage.broker.jobs.fair_share import FairShare
 from costage.broker.jobs.inputs import JobInput
 from costage.broker.jobs.reasons import Assessment, Reason, WaitCause
 from costage.broker.jobs.runtimes import RuntimePredictor
+from costage.broker.storage.shared_files import reopen_shared_tasks
 from costage.broker.tasks import merge_task_results
 from costage.model.jobs import (
     CACHE_CODE,
@@ -34,8 +35,6 @@ from costage.model.tasks import (
     count_tasks,
     encode_task_set,
     list_unfinished_tasks,
-    may_repeat_appends,
-    reopen_coupled_tasks,
 )
 from costage.protocol.service_api import JobReport
 from costage.store.namespace import MAX_SCANNED_ENTRY_COUNT
@@ -122,7 +121,8 @@ class JobLifecycle:
     def requeue_job(self, job_id: int, reason: Reason, **fields: object) -> None:
         """Begin the next attempt, which runs only the unfinished tasks."""
         job, status = self._context.state.jobs[job_id], self._statuses[job_id]
-        if (reopened := reopen_coupled_tasks(job, self._couple_restored_tasks(job, status))) is not status:
+        reopened = reopen_shared_tasks(self._context.namespace, job, self._couple_restored_tasks(job, status))
+        if reopened is not status:
             self._context.apply(status := reopened)
         indexes = tuple(list_unfinished_tasks(job, status))
         fields |= {
@@ -201,10 +201,7 @@ class JobLifecycle:
             and status.attempt + 1 < MAX_ATTEMPT_COUNT
             and not self._has_finished_all_tasks(job.job_id)
         )
-        if should_requeue and may_repeat_appends(job, status):
-            text = "; a task had appended to a shared output outside the job's directory: undo that before a retry"
-            self.end_job(now, job.job_id, state, Reason(reason.code, reason.text + text))
-        elif should_requeue:
+        if should_requeue:
             self.requeue_job(job.job_id, reason)
         else:
             self.end_job(now, job.job_id, state, reason)

@@ -14,7 +14,7 @@ from costage.broker.jobs.inputs import JobInput
 from costage.broker.jobs.lifecycle import JobLifecycle
 from costage.broker.jobs.reasons import Assessment, Reason, WaitCause, WaitReason
 from costage.broker.jobs.repetitions import check_repetition
-from costage.broker.jobs.retries import change_resources, exclude_files, reopen_shared_tasks, require_unread_outputs
+from costage.broker.jobs.retries import change_resources, exclude_files, require_unread_outputs
 from costage.broker.jobs.specs import (
     MAX_NAME_LENGTH,
     assign_files,
@@ -23,6 +23,7 @@ from costage.broker.jobs.specs import (
     check_output_size,
     validate_spec,
 )
+from costage.broker.storage.shared_files import reopen_shared_tasks
 from costage.broker.tape.catalog_changes import update_replaced_inputs
 from costage.model.errors import (
     AccessDeniedError,

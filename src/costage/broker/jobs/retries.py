@@ -18,21 +18,11 @@ from costage.model.tasks import (
     encode_task_set,
     list_original_indexes,
     list_unfinished_tasks,
-    reopen_coupled_tasks,
     split_tasks,
     update_excluded_tasks,
 )
 from costage.protocol.job_api import ResourceChanges
 from costage.store.namespace import MAX_SCANNED_ENTRY_COUNT, Namespace
-
-
-def reopen_shared_tasks(namespace: Namespace, job: Job, status: JobStatus) -> JobStatus:
-    """Return `status` without the finished tasks that share an output with an unfinished one."""
-    # Another writer's change is not recorded in a status that has moved to the catalog.
-    outputs = map(namespace.get_output, status.appended_paths or ())
-    if not all(output and output.job_id == job.job_id for output in outputs):
-        status = replace(status, appended_paths=None)
-    return reopen_coupled_tasks(job, status)
 
 
 def require_unread_outputs(context: BrokerContext, job: Job, status: JobStatus) -> None:

@@ -1,45 +1,157 @@
-"""Records which tasks have written one output together, since none of them can then run again by itself."""
+"""Tracks whose data an appended or updated output has. One task's part cannot be removed from such a file."""
+
+import math
 
 from msgspec.structs import replace
 
 from costage.broker.context import BrokerContext
-from costage.model.jobs import JobStatus
+from costage.model.errors import TaskOverwriteError
+from costage.model.identity import Identity
+from costage.model.jobs import Job, JobStatus
 from costage.model.paths import parse_job_output_path
-from costage.model.records import Output
-from costage.model.tasks import count_tasks, encode_task_set, unite_task_sets
+from costage.model.records import Output, TaskRuns
+from costage.model.state import ClusterState
+from costage.model.tasks import (
+    count_task_set,
+    count_tasks,
+    decode_task_set,
+    encode_task_set,
+    reopen_coupled_tasks,
+    subtract_task_set,
+    unite_task_sets,
+)
+from costage.store.environments import RETRY_WINDOW, may_run_again
+from costage.store.namespace import MAX_DATASET_FILE_COUNT, Namespace
 
 MAX_APPENDED_PATH_COUNT = 16
 """Each change of a job's status repeats them."""
+_MAX_NAMED_TASK_COUNT = 10
+_OTHER_WRITERS = TaskRuns(0, 0, b"", 0.0)
+"""Writers that never run again."""
 
 
-def record_shared_file(context: BrokerContext, output: Output, replaced: Output, is_update: bool) -> None:
-    """Call this when `output` replaces `replaced`. With `is_update`, it derives from that version."""
-    statuses = context.state.job_statuses
-    other_status = statuses.get(replaced.job_id or 0) if replaced.job_id != output.job_id else None
-    if other_status and output.path in (other_status.appended_paths or ()):
-        context.apply(replace(other_status, appended_paths=None))
-    if not (output.job_id and replaced.size and (status := statuses.get(output.job_id))):
-        return
-    is_own = replaced.job_id == output.job_id
-    valid_indexes = range(count_tasks(context.state.jobs[output.job_id]))
-    indexes = (output.task_index, replaced.task_index if is_own else None)
-    writers = {index for index in indexes if index is not None and index in valid_indexes}
-    has_other_task, tasks = len(writers) == 2, encode_task_set(writers)
-    if parse_job_output_path(output.path)[0] == output.job_id:
-        updated = replace(status, coupled_tasks=unite_task_sets(status.coupled_tasks, tasks if has_other_task else b""))
-    elif is_update and writers and (has_other_task or not is_own):
-        updated = _add_appends(status, tasks, output.path if is_own else None)
-    else:
-        return
+def _build_run(state: ClusterState, writer: Identity | Output, task_index: int | None, now: float) -> TaskRuns:
+    job = state.jobs.get(writer.job_id or 0)
+    task_count = count_tasks(job) if job else MAX_DATASET_FILE_COUNT
+    if writer.job_id is None or task_index is None or task_index not in range(task_count):
+        return _OTHER_WRITERS
+    return TaskRuns(writer.job_id, writer.attempt, encode_task_set([task_index]), now)
+
+
+def _list_runs(state: ClusterState, output: Output) -> tuple[TaskRuns, ...]:
+    return output.task_runs or (_build_run(state, output, output.task_index, output.saved_at),)
+
+
+def _collect_tasks(runs: tuple[TaskRuns, ...], job_id: int) -> bytes:
+    tasks = b""
+    for run in runs:
+        tasks = unite_task_sets(tasks, run.tasks) if run.job_id == job_id else tasks
+    return tasks
+
+
+def _is_shared(runs: tuple[TaskRuns, ...], job_id: int) -> bool:
+    """A file of a single task may be a checkpoint, which the task's next run continues."""
+    return any(run.job_id != job_id for run in runs) or count_task_set(_collect_tasks(runs, job_id)) > 1
+
+
+def _has_other_writers(output: Output, job_id: int) -> bool:
+    return any(each.job_id != job_id for each in output.task_runs) if output.task_runs else output.job_id != job_id
+
+
+def _find_superseded_tasks(state: ClusterState, runs: tuple[TaskRuns, ...], job_id: int) -> bytes:
+    """Return the job's tasks that have a run in `runs` which does not count."""
+    status, superseded_tasks = state.job_statuses[job_id], b""
+    for run in (run for run in runs if run.job_id == job_id):
+        # A retry after a restore can repeat the number of an attempt that followed the backup.
+        precedes_restore = run.saved_at < state.recovered_at <= (status.started_at or math.inf)
+        attempt = min(run.attempt, status.attempt - 1) if precedes_restore else run.attempt
+        counted_tasks = subtract_task_set(run.tasks, encode_task_set(state.jobs[job_id].excluded_tasks))
+        for rerun_attempt, tasks in status.rerun_tasks.items():
+            counted_tasks = subtract_task_set(counted_tasks, tasks) if rerun_attempt > attempt else counted_tasks
+        superseded_tasks = unite_task_sets(superseded_tasks, subtract_task_set(run.tasks, counted_tasks))
+    return superseded_tasks
+
+
+def _describe_superseded_data(path: str, tasks: bytes) -> str:
+    indexes = sorted(decode_task_set(tasks))
+    names = ", ".join(map(str, indexes[:_MAX_NAMED_TASK_COUNT]))
+    names += " and others" * (len(indexes) > _MAX_NAMED_TASK_COUNT)
+    return f"{path} has data of an earlier run of task {names}, which would count twice"
+
+
+def _record_appends(context: BrokerContext, job_id: int, path: str, tasks: bytes) -> None:
+    status = context.state.job_statuses[job_id]
+    paths = tuple(dict.fromkeys((*(status.appended_paths or ()), path)))[:MAX_APPENDED_PATH_COUNT]
+    updated = replace(status, appending_tasks=unite_task_sets(status.appending_tasks, tasks), appended_paths=paths)
     if updated != status:
         context.apply(updated)
 
 
-def _add_appends(status: JobStatus, tasks: bytes, path: str | None) -> JobStatus:
-    """`path` is None for an output that has data of another writer than this job."""
-    paths = None if path is None or status.appended_paths is None else tuple(sorted({*status.appended_paths, path}))
-    return replace(
-        status,
-        appending_tasks=unite_task_sets(status.appending_tasks, tasks),
-        appended_paths=paths if len(paths or ()) <= MAX_APPENDED_PATH_COUNT else None,
-    )
+def require_counted_base(context: BrokerContext, identity: Identity, task_index: int | None, base: Output) -> None:
+    """Raise if a task would extend a shared version that has data of a superseded run. A retry then undoes the file."""
+    state, job_id = context.state, identity.job_id
+    if job_id is None or not base.size or not state.job_statuses[job_id].attempt:
+        return
+    base_runs = _list_runs(state, base)
+    runs = (*base_runs, _build_run(state, identity, task_index, math.inf))
+    if _is_shared(runs, job_id) and (tasks := _find_superseded_tasks(state, base_runs, job_id)):
+        _record_appends(context, job_id, base.path, _collect_tasks(runs, job_id))
+        raise TaskOverwriteError(f"{_describe_superseded_data(base.path, tasks)}: rename the file, and retry the job")
+
+
+def derive_task_runs(context: BrokerContext, output: Output, base: Output) -> tuple[TaskRuns, ...]:
+    """Return the `task_runs` of `output`, which is an append to `base` or an update of it."""
+    state, now = context.state, output.saved_at
+    own_run, runs = _build_run(state, output, output.task_index, now), dict[tuple[int, int], TaskRuns]()
+    is_changed = (output.size, output.checksum) != (base.size, base.checksum)
+    for run in _list_runs(state, base) * bool(base.size) + (own_run,) * is_changed:
+        # A lookup in the catalog is slow, so a job that has moved there counts as retryable while it may be.
+        if run.job_id and (run.job_id in state.jobs or run.saved_at < now - RETRY_WINDOW):
+            found = context.namespace.find_job(run.job_id)
+            run = run if found and may_run_again(now, found[1]) else _OTHER_WRITERS
+        earlier = runs.get(key := (run.job_id, run.attempt), run)
+        runs[key] = replace(earlier, tasks=unite_task_sets(earlier.tasks, run.tasks))
+    is_implied = [replace(run, saved_at=own_run.saved_at) for run in runs.values()] == [own_run]
+    has_restored_run = any(0 < run.saved_at < state.recovered_at for run in runs.values())
+    return () if is_implied and not has_restored_run else tuple(runs.values())
+
+
+def record_shared_file(context: BrokerContext, output: Output, replaced: Output) -> None:
+    """Call this when `output` replaces `replaced`."""
+    if not (output.job_id and replaced.size and (status := context.state.job_statuses.get(output.job_id))):
+        return
+    if parse_job_output_path(output.path)[0] == output.job_id:
+        runs = (*_list_runs(context.state, output), *_list_runs(context.state, replaced))
+        tasks = _collect_tasks(runs, output.job_id)
+        if count_task_set(tasks) > 1 and subtract_task_set(tasks, status.coupled_tasks):
+            context.apply(replace(status, coupled_tasks=unite_task_sets(status.coupled_tasks, tasks)))
+    elif (tasks := _collect_tasks(output.task_runs, output.job_id)) and _is_shared(output.task_runs, output.job_id):
+        _record_appends(context, output.job_id, output.path, tasks)
+
+
+def reopen_shared_tasks(namespace: Namespace, job: Job, status: JobStatus) -> JobStatus:
+    """Return `status` without the finished tasks that share an output with an unfinished one."""
+    paths = status.appended_paths or ()
+    # A file that stays, because it has another writer's data, keeps the data of the finished tasks.
+    if len(paths) == MAX_APPENDED_PATH_COUNT or not all(
+        output and _has_other_writers(output, job.job_id) for output in map(namespace.get_output, paths)
+    ):
+        coupled = replace(status, coupled_tasks=unite_task_sets(status.coupled_tasks, status.appending_tasks))
+        if (reopened := reopen_coupled_tasks(job, coupled)) is not coupled:
+            return reopened
+    return reopen_coupled_tasks(job, status)
+
+
+def plan_append_undo(context: BrokerContext, job_id: int) -> tuple[list[Output], str | None]:
+    """Return the shared outputs to move aside before the job's next attempt, and why that must not start, if so."""
+    outputs, reason, state = [], None, context.state
+    for output in filter(None, map(context.namespace.get_output, state.job_statuses[job_id].appended_paths or ())):
+        runs = _list_runs(state, output)
+        if not (tasks := _find_superseded_tasks(state, runs, job_id)):
+            continue
+        if _has_other_writers(output, job_id) or subtract_task_set(_collect_tasks(runs, job_id), tasks):
+            advice = "rename the file, or replace it with a copy without that data, and retry the job"
+            reason = f"{_describe_superseded_data(output.path, tasks)}, and another writer's data: {advice}"
+        else:
+            outputs.append(output)
+    return outputs, reason

@@ -11,7 +11,7 @@ from costage.broker.request_guard import RECEIPT_RETENTION
 from costage.broker.storage.durability import choose_output_layouts, get_output_allowance
 from costage.broker.storage.outputs import OutputNames, get_fallback_path, survives_replacement
 from costage.broker.storage.quotas import get_output_quota
-from costage.broker.storage.shared_files import record_shared_file
+from costage.broker.storage.shared_files import derive_task_runs, record_shared_file, require_counted_base
 from costage.model.attempts import is_attempt_running
 from costage.model.checksums import parse_checksum
 from costage.model.errors import (
@@ -147,8 +147,9 @@ class UploadManager:
         require_latest_version(self._context.namespace, self._context.state, path)
         self._names.check_version(path, spec.expected_content_id)
         replaced = self._names.check_name(identity, path, spec.overwrite)
-        # An append or an update derives from the replaced version, and a publication moves it aside.
-        if replaced and (spec.expected_content_id is None or spec.discards_unread_bytes) and not spec.is_staged:
+        if replaced and spec.is_update:
+            require_counted_base(self._context, identity, spec.task_index, replaced)
+        elif replaced and not spec.is_staged:  # A publication moves the replaced version aside.
             self._names.check_task_overwrite(identity, spec.task_index, replaced)
         return replaced
 
@@ -285,6 +286,7 @@ class UploadManager:
             has_several_writers=bool(
                 replaced and self._names.has_other_tasks_data(identity, request.spec.task_index, replaced)
             ),
+            task_runs=derive_task_runs(context, output, replaced) if replaced and request.spec.is_update else (),
         )
         state = UploadState.STAGED if upload.is_staged else UploadState.COMMITTED
         self._put_upload(replace(upload, state=state, updated_at=now, output=output))
@@ -292,8 +294,7 @@ class UploadManager:
             context.apply(replica)
         if not upload.is_staged:
             if replaced:
-                is_update = request.spec.expected_content_id is not None and not request.spec.discards_unread_bytes
-                record_shared_file(context, output, replaced, is_update)
+                record_shared_file(context, output, replaced)
                 self._names.retire_output(now, identity, replaced)
             context.apply(output)
         return output
