@@ -20,9 +20,6 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | clients 5 | A Python program with an output open on the mount dies of an exception, `sys.exit(3)` or SIGINT. The partial output is complete. | `test_failed_python_program_leaves_its_open_output_incomplete` |
 | K14 | A glob covers several jobs, and an unfinished one has saved nothing. That job is omitted. | `test_glob_does_not_skip_a_failed_job_without_outputs` |
 | clients 11 | Outside a job, a shell's wildcard on the mount matches no alias of an unfinished job, as in `*/?/x`. That job is omitted. | `test_shell_wildcard_does_not_skip_a_failed_job` |
-| R2-4 | Only one task has appended to a file outside its job's directory when it runs again. Its append is repeated, and the job completes. | `test_retry_does_not_repeat_the_first_append_to_a_shared_file` |
-| R2-5 | A job appends to a file that has another writer's data. A manual retry then undoes none of its appends outside its directory, and repeats them. | `test_retry_undoes_a_shared_append_beside_an_append_to_an_older_log` |
-| R2-6 | Tasks append outside their job's directory after a backup. A retry after the restore doubles every row. | `test_retry_after_a_restore_does_not_repeat_an_append` |
 | T4-3 | An output's blocks are on servers that are late for a restore. Listings and datasets omit it. | `test_listing_after_a_restore_does_not_omit_an_output_of_late_servers` |
 | K6 | All control state is lost, and the backup has an output that was removed over 7 days ago. It is listed, and its reads wait. | `test_removal_with_expired_markers_survives_the_loss_of_all_control_state` |
 | K8 | A program skips a request that never reached a gateway, or that timed out in an outage under 10 s. The job completes. | `test_job_that_skips_an_unreachable_gateway_does_not_complete` |

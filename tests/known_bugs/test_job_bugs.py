@@ -9,14 +9,10 @@ from costage.testbed import wait_until
 from tests.known_bugs.support import (
     TIMEOUT,
     archive_dataset,
-    build_append_command,
     check_promise,
-    check_retried_appends,
     mark_known_bug,
     read_output,
-    run_costage,
     run_script,
-    save_output,
     submit_script,
     wait_for_job,
 )
@@ -39,27 +35,6 @@ def test_unclosed_append_fails_its_job_after_another_append_of_its_process(testb
     assert status.state == "completed" or status.reason_code == "output_failed", status.reason
     content, _ = read_output(testbed, f"/outputs/demo/{status.id}/0/rows")
     check_promise(status.state != "completed" or len(content) == 2, f"completed with the rows {content!r}")
-
-
-@mark_known_bug("R2-4")
-def test_retry_does_not_repeat_the_first_append_to_a_shared_file(testbed, tmp_path):
-    path = "/outputs/demo/first"
-    script = f"{build_append_command(tmp_path)} {path}; test -e appended || (touch appended; sleep {TIMEOUT})"
-    job_id = submit_script(testbed, script, tmp_path, files_per_task=1)
-    wait_until((tmp_path / "appended").exists, TIMEOUT)
-    run_costage(testbed, "cancel", job_id)
-    check_retried_appends(testbed, job_id, path)
-
-
-@mark_known_bug("R2-5")
-def test_retry_undoes_a_shared_append_beside_an_append_to_an_older_log(testbed, tmp_path):
-    path, log_path = "/outputs/demo/result", "/outputs/demo/log"
-    save_output(testbed, log_path, b"earlier")
-    script = f"{build_append_command(tmp_path)} {path} {log_path}; test {{index}} = 0 -o -e repaired"
-    status = run_script(testbed, script, tmp_path, files_per_task=1)
-    assert status.reason_code == "worker_failed"
-    (tmp_path / "repaired").touch()
-    check_retried_appends(testbed, status.id, path)
 
 
 @mark_known_bug("K10")

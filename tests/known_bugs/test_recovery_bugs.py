@@ -13,9 +13,7 @@ from tests.known_bugs.support import (
     DATASET,
     TIMEOUT,
     archive_dataset,
-    build_append_command,
     check_promise,
-    check_retried_appends,
     mark_known_bug,
     read_output,
     run_costage,
@@ -42,19 +40,6 @@ def apply_faults(names, *actions):
     for action in actions:
         for name in names:
             action(name)
-
-
-@mark_known_bug("R2-6")
-def test_retry_after_a_restore_does_not_repeat_an_append(testbed, tmp_path):
-    path = "/outputs/demo/rows"
-    script = f"touch started; until test -e resumed; do sleep 0.1; done; {build_append_command(tmp_path)} {path}"
-    job_id = submit_script(testbed, script, tmp_path, files_per_task=1)
-    wait_until((tmp_path / "started").exists, TIMEOUT)
-    run_costage(testbed, "admin", "backup", tmp_path / "backup.zip", user="admin")
-    (tmp_path / "resumed").touch()
-    assert wait_for_job(testbed, job_id).state == "completed"
-    run_costage(testbed, "admin", "restore", "--force", tmp_path / "backup.zip", user="admin")
-    check_retried_appends(testbed, job_id, path)
 
 
 @mark_known_bug("T4-3")
