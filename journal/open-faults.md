@@ -8,7 +8,6 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | Id | Trigger and effect | Test |
 | --- | --- | --- |
 | K1 | Two mounts create one file under a lock, and the last replacement wins. If another mount saves between a lock holder's open and its close, the close fails with `EIO`, which a shell outside a job ignores. | `test_updates_under_a_lock_on_two_mounts_are_kept_or_fail` |
-| K4 | All control state is lost before a label reaches a block server; a reply waits only 2 s for that. The output has its old name, or a `recovered-` one. | `test_rename_during_a_server_outage_survives_the_loss_of_all_control_state` |
 | K5 | The brokers restart while etcd's data is lost. A queued job has no environment, and fails at its launch. | `test_waiting_job_survives_the_loss_of_etcd_and_a_restart_of_the_brokers` |
 | K2 | A virtual machine is reverted with its memory, or a block device under a mounted file system. Its etcd member votes, and can lose commits. | |
 | outside 3 | A record's revision number is damaged on a running etcd member, and is believed until the next comparison. An external cluster's members are never compared. | |

@@ -8,7 +8,10 @@ import pytest
 
 import costage
 from costage.blockserver.disk.store import parse_piece_name
+from costage.client.session import Session
+from costage.model.errors import UnavailableError
 from costage.model.records import ServerState
+from costage.protocol.user_api import RenameOutput
 from costage.testbed import ArchiveFile, Server, Site, Tape, Topology, wait_until
 from costage.testbed.tape_content import generate_content
 from tests.output_load import count_sites_by_content, load_state, save_outputs
@@ -37,6 +40,18 @@ def restore_without_present_layouts(testbed, path):
     )
     command = [sys.executable, "-c", program, "admin", "restore", "--force", path]
     testbed.run_command("east", command, user="admin", timeout=90, check=True)
+
+
+def apply_faults(processes, *actions):
+    for action in actions:
+        for process in processes:
+            action(process.name)
+
+
+def erase_control_state(testbed):
+    config, faults = testbed.config, testbed.faults
+    processes = (*config.etcd, *config.brokers, *config.agents)
+    apply_faults(processes, faults.kill_process, faults.erase_disk, faults.restart_process)
 
 
 def wait_for_state(testbed, condition):
@@ -102,10 +117,7 @@ def test_files_cached_after_the_backup_are_not_recalled_again(testbed, tmp_path)
     kept_content_ids = set(count_sites_by_content(testbed))
     testbed.run_function("east", read_archive_files, paths[3:])
     (erased_content_id,) = set(count_sites_by_content(testbed)) - kept_content_ids
-    config = testbed.config
-    for action in (testbed.faults.kill_process, testbed.faults.erase_disk, testbed.faults.restart_process):
-        for process in (*config.etcd, *config.brokers, *config.agents):
-            action(process.name)
+    erase_control_state(testbed)
     testbed.wait_until_ready()
     # Each restart causes an audit, which must leave the pieces for the restore.
     for action in (testbed.faults.kill_process, testbed.faults.restart_process):
@@ -227,3 +239,25 @@ def test_copies_of_cached_files_take_no_more_space_while_the_search_is_open(star
     wait_until(has_replaced_pieces, timeout=20)
     testbed.run_function("east", read_archive_files, paths)
     assert count_tape_reads(testbed, paths) == len(paths)
+
+
+def test_rename_during_a_server_outage_survives_the_loss_of_all_control_state(start_testbed, topology, tmp_path):
+    def rename_with_retry():
+        request = RenameOutput("/outputs/demo/names/old", "/outputs/demo/names/new", False)
+        with pytest.raises(UnavailableError, match="not yet durable: the block servers server-"):
+            Session().call(request, timeout=7)
+        (tmp_path / "refused").touch()
+        Session().call(request, timeout=60)
+
+    testbed = start_testbed(topology)
+    run_admin_command(testbed, "backup", tmp_path / "backup")
+    testbed.run_function("east", write_outputs, {"names/old": "content"})
+    apply_faults(testbed.config.servers, testbed.faults.kill_process)
+    renamer = testbed.start_function("east", rename_with_retry)
+    wait_until(lambda: (tmp_path / "refused").exists() or not renamer.is_running(), timeout=60)
+    apply_faults(testbed.config.servers, testbed.faults.restart_process)
+    renamer.wait_for_result()
+    erase_control_state(testbed)
+    testbed.wait_until_ready()
+    run_admin_command(testbed, "restore", "--force", tmp_path / "backup")
+    testbed.run_function("west", check_directory, "names", {"names/new": "content"})

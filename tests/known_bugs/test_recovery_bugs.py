@@ -15,7 +15,6 @@ from tests.known_bugs.support import (
     archive_dataset,
     check_promise,
     mark_known_bug,
-    read_output,
     run_costage,
     run_script,
     save_output,
@@ -57,22 +56,6 @@ def test_listing_after_a_restore_does_not_omit_an_output_of_late_servers(testbed
     run_costage(testbed, "admin", "restore", "--force", tmp_path / "backup.zip", user="admin")
     paths = testbed.run_function("east", list_outputs)
     check_promise(paths is None or "/outputs/demo/later" in paths, f"the listing has only {paths}")
-
-
-@mark_known_bug("K4")
-def test_rename_during_a_server_outage_survives_the_loss_of_all_control_state(testbed, tmp_path):
-    faults, server_names = testbed.faults, list_process_names(testbed, "blockserver")
-    run_costage(testbed, "admin", "backup", tmp_path / "backup.zip", user="admin")
-    save_output(testbed, "/outputs/demo/old", b"1")
-    apply_faults(server_names, faults.kill_process)
-    testbed.run_function("east", lambda: costage.Client().rename_output("/outputs/demo/old", "/outputs/demo/new"))
-    control_names = list_process_names(testbed, "etcd", "broker", "agent")
-    apply_faults(control_names, faults.kill_process, faults.erase_disk, faults.restart_process)
-    apply_faults(server_names, faults.restart_process)
-    testbed.wait_until_ready()
-    run_costage(testbed, "admin", "restore", "--force", tmp_path / "backup.zip", user="admin")
-    listing = run_costage(testbed, "ls", "/outputs/demo")
-    check_promise(read_output(testbed, "/outputs/demo/new") == (b"1", True), f"the outputs are {listing!r}")
 
 
 @mark_known_bug("K6")

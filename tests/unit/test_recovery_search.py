@@ -8,6 +8,7 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
+from costage.broker import archiver
 from costage.broker.recovery import labels, search
 from costage.model.errors import OutcomeUnknownError, PathExistsError, UnavailableError, UploadExpiredError
 from costage.model.placement import derive_request_key
@@ -50,6 +51,7 @@ class MockServerAdmin:
     async def write_labels(self, values):
         await asyncio.sleep(0.001)
         self._disk.labels.update({label.key: label.value for label in values})
+        return [label.key for label in values if label.key not in self._disk.pieces]
 
 
 class RestorableCluster(Cluster):
@@ -85,13 +87,13 @@ class RestorableCluster(Cluster):
                 self.disks[name].pieces[key] = PieceInfo(key, sorted(numbers), 0, manifest.encode())
         return commit
 
-    def acknowledge_request(self, request):
+    def acknowledge_request(self, request, *, is_repeated=False):
         """Handle `request`, and leave on the disks only what they have at the moment of its reply."""
 
         async def handle_request():
             writer = labels.LabelWriter(self, self)
             task = asyncio.create_task(writer.run_forever())
-            reply = self.call(request)
+            reply = None if is_repeated else self.call(request)
             await writer.wait_for_labels(request)
             stopped, self.stopped = self.stopped, set(self.state.servers)
             task.cancel()
@@ -335,3 +337,47 @@ def test_output_in_a_layout_that_only_the_present_state_has_needs_no_copy(cluste
     assert not any(replica.layout_id in backup.layouts for replica in expected)
     cluster.restore_backup(backup, has_present_state=True)
     assert cluster.state.files.list_replicas(0) == expected and not cluster.state.recoveries
+
+
+@pytest.mark.parametrize("request_", [RenameOutput(PATH, f"{PATH}2", False), RemoveOutput(PATH)])
+def test_change_is_acknowledged_only_once_two_servers_have_stored_it(cluster, monkeypatch, request_):
+    cluster.save_output("first")
+    backup = cluster.create_backup()
+    holder = next(name for name, disk in cluster.disks.items() if disk.labels)
+    cluster.stopped.update(cluster.state.servers.keys() - {holder})
+    with monkeypatch.context() as patch:
+        patch.setattr(labels, "_REPLY_TIMEOUT", 0.05)
+        # Each call has a new `LabelWriter`, as after a failover.
+        for is_repeated in (False, True):
+            with pytest.raises(UnavailableError, match="not yet durable"):
+                cluster.acknowledge_request(request_, is_repeated=is_repeated)
+    cluster.stopped.clear()
+    cluster.acknowledge_request(request_, is_repeated=True)
+    expected = cluster.get_content_ids()
+    cluster.restore_backup(backup)
+    assert cluster.get_content_ids() == expected and PATH not in expected
+
+
+def test_label_without_its_piece_is_not_durable_and_delays_no_other_output(cluster, monkeypatch):
+    cluster.save_output("first")
+    cluster.disks.clear()
+    with monkeypatch.context() as patch, pytest.raises(UnavailableError, match="not yet durable"):
+        patch.setattr(labels, "_REPLY_TIMEOUT", 0.05)
+        cluster.acknowledge_request(RenameOutput(PATH, f"{PATH}2", False))
+    assert cluster.save_output("other", f"{PATH}3").path in cluster.state.outputs
+
+
+def test_name_stays_out_of_segments_until_every_server_has_its_label(cluster, monkeypatch):
+    async def select_after_writes():
+        writer = labels.LabelWriter(cluster, cluster)
+        assert archiver.select_outputs(cluster.state, writer.is_label_pending) is None
+        items, writer._background_items = list(writer._background_items), {}
+        await asyncio.gather(*await writer._write_batch(items))
+        return archiver.select_outputs(cluster.state, writer.is_label_pending)
+
+    monkeypatch.setattr(archiver, "OUTPUTS_PER_SEGMENT", 1)
+    output = cluster.save_output("first")
+    cluster.stop_servers("east")
+    assert asyncio.run(select_after_writes()) is None
+    cluster.stopped.clear()
+    assert asyncio.run(select_after_writes()).outputs == (output,)

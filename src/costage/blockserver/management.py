@@ -76,8 +76,7 @@ class Manager:
                     self._store.list_tombstones, after_key, _MAX_TOMBSTONE_COUNT, min_generation
                 )
             case block_admin.WriteLabels(labels):
-                for label in labels:
-                    await self._disk.run(self._write_label, label)
+                return [label.key for label in labels if not await self._disk.run(self._write_label, label)]
             case block_admin.ReadLabels(keys):
                 return await self._disk.run(lambda: list(filter(None, map(self._labels.read_label, keys))))
             case block_admin.DeleteBlocks(pieces, condition):
@@ -93,9 +92,12 @@ class Manager:
                 self._dispatcher.scheduler.set_link_rates(rates, minimum_rate=MIN_SEND_SIZE)
         return None
 
-    def _write_label(self, label: block_admin.Label) -> None:
-        if not self._store.has_tombstone(label.key):
-            self._labels.write_label(label)
+    def _write_label(self, label: block_admin.Label) -> bool:
+        """Return whether the label is beside its piece."""
+        if self._store.has_tombstone(label.key):
+            return False
+        self._labels.write_label(label)
+        return label.key in self._store.inventory
 
     async def _record_observation(self, keys: list[PieceKey]) -> Revision:
         """Supersede every delayed deletion of blocks of `keys`, and wait for one that has started."""

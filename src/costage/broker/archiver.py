@@ -4,12 +4,13 @@ import asyncio
 import itertools
 import logging
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from msgspec.structs import replace
 
 from costage.broker.core_runner import CoreRunner
 from costage.model.errors import UnavailableError
+from costage.model.records import Output
 from costage.model.segments import JOB_HISTORY_RETENTION, Archival, Segment, SegmentKind
 from costage.model.state import Change, ClusterState
 from costage.store.catalog import Catalog
@@ -37,10 +38,17 @@ def select_jobs(state: ClusterState) -> Segment | None:
     return Segment(jobs=jobs) if len(jobs) == JOBS_PER_SEGMENT else None
 
 
-def select_outputs(state: ClusterState) -> Segment | None:
+def select_outputs(state: ClusterState, is_pinned: Callable[[Output], bool] = lambda output: False) -> Segment | None:
     if len(state.outputs) + len(state.output_tombstones) < OUTPUTS_PER_SEGMENT:
         return None
-    paths = sorted(set(itertools.islice(itertools.chain(state.output_tombstones, state.outputs), OUTPUTS_PER_SEGMENT)))
+    candidates = (
+        path
+        for path in itertools.chain(state.output_tombstones, state.outputs)
+        if not (path in state.outputs and is_pinned(state.outputs[path]))
+    )
+    if len(paths := list(itertools.islice(candidates, OUTPUTS_PER_SEGMENT))) < OUTPUTS_PER_SEGMENT:
+        return None
+    paths = sorted(set(paths))
     return Segment(
         outputs=tuple(state.outputs[path] for path in paths if path in state.outputs),
         removed_output_paths=tuple(path for path in paths if path not in state.outputs),
@@ -95,13 +103,14 @@ async def _archive_segment(runner: CoreRunner, kind: SegmentKind, segment: Segme
     runner.apply_changes(list_expired_segments(follower.state))
 
 
-async def run_archiver(runner: CoreRunner) -> None:
+async def run_archiver(runner: CoreRunner, is_label_pending: Callable[[Output], bool]) -> None:
     while True:
         await asyncio.sleep(_CHECK_INTERVAL)
         try:
-            for kind, select in ((SegmentKind.JOBS, select_jobs), (SegmentKind.OUTPUTS, select_outputs)):
-                if segment := select(runner.follower.state):
-                    await _archive_segment(runner, kind, segment)
+            if segment := select_jobs(runner.follower.state):
+                await _archive_segment(runner, SegmentKind.JOBS, segment)
+            if segment := select_outputs(runner.follower.state, is_label_pending):
+                await _archive_segment(runner, SegmentKind.OUTPUTS, segment)
             if not runner.follower.namespace.get_stale_kinds():
                 runner.apply_changes(compact_output_segments(runner.follower.state, runner.follower.catalog))
         except UnavailableError as error:

@@ -14,7 +14,8 @@ from costage.broker.election import Election
 from costage.broker.environments import EnvironmentCollector
 from costage.broker.heartbeats import HeartbeatSender
 from costage.broker.indexes import StateIndexes
-from costage.broker.recovery.search import run_recovery
+from costage.broker.recovery.labels import LabelWriter
+from costage.broker.recovery.search import connect_block_servers, finish_recoveries
 from costage.broker.tape.clock import LeaderClock, extend_recall_windows
 from costage.model.jobs import JobState, JobStatus
 from costage.model.state import Change
@@ -113,7 +114,7 @@ class Term:
         follower, state = self._follower, self._follower.state
         while not self._writer.has_lease():
             await self._lease_event.wait()
-        observers = list(state.observers)
+        observers, pool = list(state.observers), connect_block_servers(self._config, follower.process.site)
         try:
             core = BrokerCore(
                 self._config,
@@ -125,19 +126,22 @@ class Term:
                 self._signing_keys,
             )
             self.runner = CoreRunner(core, follower, self._writer, self._get_time)
+            label_writer = LabelWriter(self.runner, pool)
+            self.runner.wait_for_labels = label_writer.wait_for_labels
             follower.handle_commit()
             _logger.info("active in epoch %d at delta %d", self._writer.epoch, state.sequence)
             async with asyncio.TaskGroup() as tasks:
-                archiver = tasks.create_task(run_archiver(self.runner))
-                recovery = tasks.create_task(
-                    run_recovery(self.runner, follower.process.site, self._content_key, self._config_path)
-                )
+                labeler = tasks.create_task(label_writer.run_forever())
+                archiver = tasks.create_task(run_archiver(self.runner, label_writer.is_label_pending))
+                recovery = tasks.create_task(finish_recoveries(self.runner, pool, self._content_key, self._config_path))
                 collector = tasks.create_task(EnvironmentCollector(self.runner, self._writer).run_forever())
                 await self.runner.run(self._commit_changes)
                 collector.cancel()
                 archiver.cancel()
                 recovery.cancel()
+                labeler.cancel()
         finally:
+            pool.close()
             if self.runner and self.runner.has_uncommitted_changes:
                 follower.logged.detach_from_log()
             self.runner = None

@@ -138,7 +138,10 @@ class ListTombstones(_Request, frozen=True):
 
 
 class WriteLabels(_Request, frozen=True):
-    """Durably label the pieces that are not deleted. A label may arrive before its piece."""
+    """Durably label the pieces that are not deleted. A label may arrive before its piece.
+
+    The reply lists the keys of the absent pieces.
+    """
 
     labels: Annotated[list[Label], msgspec.Meta(max_length=MAX_PIECES_PER_REQUEST)]
 

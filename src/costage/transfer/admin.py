@@ -48,8 +48,9 @@ class ServerAdmin:
     async def list_tombstones(self, after_key: PieceKey | None = None, min_generation: int = 0) -> list[PieceKey]:
         return await self._send_request(block_admin.ListTombstones(after_key, min_generation), list[PieceKey])
 
-    async def write_labels(self, labels: list[block_admin.Label]) -> None:
-        await self._send_request(block_admin.WriteLabels(labels), type(None))
+    async def write_labels(self, labels: list[block_admin.Label]) -> list[PieceKey]:
+        """Return the keys of those of `labels` whose pieces the server lacks."""
+        return await self._send_request(block_admin.WriteLabels(labels), list[PieceKey])
 
     async def read_labels(self, keys: list[PieceKey]) -> list[block_admin.Label]:
         return await self._send_request(block_admin.ReadLabels(keys), list[block_admin.Label])

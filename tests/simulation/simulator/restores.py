@@ -57,6 +57,7 @@ class MockServerAdmin:
 
     async def write_labels(self, values):
         self._restore.labels.update({(self._name, label.key): label.value for label in values})
+        return [label.key for label in values if label.key not in self._disk.pieces]
 
     async def copy_file(self, request):
         content_id, size, disks = request.content_id, request.size, self._restore.disks

@@ -16,11 +16,11 @@ import numpy as np
 from msgspec.structs import replace
 
 from costage.broker.core_runner import CoreRunner
-from costage.broker.recovery.labels import MARKER_GENERATION_BASE, LabelWriter, decode_marker, encode_marker
+from costage.broker.recovery.labels import MARKER_GENERATION_BASE, decode_marker, encode_marker
 from costage.broker.recovery.layouts import HeldBlocks, find_layout, infer_holdings, is_piece_in_layout
 from costage.broker.recovery.names import assign_name, build_output, find_output, list_conflicts, parse_manifest
 from costage.broker.request_guard import RECEIPT_RETENTION
-from costage.model.config import load_config
+from costage.model.config import ClusterConfig, load_config
 from costage.model.errors import CostageError, UnavailableError, UsageError
 from costage.model.file_table import FileTable, ReplicaColumns
 from costage.model.id_sets import ContentIndex, Integers
@@ -555,23 +555,16 @@ class PieceSearch:
         return generation
 
 
-async def run_recovery(runner: CoreRunner, site: str, content_key: bytes, config_path: Path) -> None:
-    """Finish the state's recoveries, and keep the labels current for the next one."""
-    state, security_directory = runner.follower.state, runner.core.context.config.security_directory
-    capability = load_authority(security_directory).issue_service_capability("broker", RequestClass.REPAIR)
-    forwarders = runner.core.context.config.servers
-    pool = ConnectionPool(site, capability, create_client_context(security_directory), forwarders)
-    label_writer = LabelWriter(runner, pool)
-    runner.wait_for_labels = label_writer.wait_for_labels
-    with contextlib.closing(pool):
-        async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(label_writer.run_forever())
-            if state.recoveries:
-                await _finish_recoveries(runner, PieceSearch(runner, content_key, pool), config_path)
+def connect_block_servers(config: ClusterConfig, site: str) -> ConnectionPool:
+    capability = load_authority(config.security_directory).issue_service_capability("broker", RequestClass.REPAIR)
+    return ConnectionPool(site, capability, create_client_context(config.security_directory), config.servers)
 
 
-async def _finish_recoveries(runner: CoreRunner, search: PieceSearch, config_path: Path) -> None:
+async def finish_recoveries(runner: CoreRunner, pool: ConnectionPool, content_key: bytes, config_path: Path) -> None:
     state = runner.follower.state
+    if not state.recoveries:
+        return
+    search = PieceSearch(runner, content_key, pool)
     state.observers.append(search.observe_change)
     configured_names, loaded_time = set(state.servers), None
     while state.recoveries:
