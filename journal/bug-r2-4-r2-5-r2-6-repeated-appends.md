@@ -22,4 +22,3 @@ first. R2-4 and R2-6 need a second retry.
 - Keeping the version from before the job, to put it back. It doubles the file's quota, and fails as soon as another writer appends.
 - Undoing a file that only one task has ever written. A task that resumes from a checkpoint and one that starts again send the same appends, so
   the broker cannot tell them apart, and the documents tell users to keep checkpoints there. Moving the file would drop the resumed task's rows.
-- Running finished tasks again after the user has removed their outputs. Users fetch and remove results to get below their quota before a retry.

@@ -126,8 +126,13 @@ def reopen_coupled_tasks(job: Job, status: JobStatus) -> JobStatus:
     coupled_tasks = subtract_task_set(status.coupled_tasks, encode_task_set(job.excluded_tasks))
     if subtract_task_set(coupled_tasks, unfinished_tasks) == coupled_tasks:
         return status
+    return replace(reopen_tasks(job, status, coupled_tasks), coupled_tasks=b"")
+
+
+def reopen_tasks(job: Job, status: JobStatus, tasks: bytes) -> JobStatus:
+    unfinished_tasks = get_unfinished_tasks(job, status)
+    if not subtract_task_set(tasks, unfinished_tasks):
+        return status
     all_tasks = encode_task_set(range(count_tasks(job)))
-    finished_tasks = subtract_task_set(all_tasks, unite_task_sets(unfinished_tasks, coupled_tasks))
-    return replace(
-        status, finished_tasks=finished_tasks, coupled_tasks=b"", failed_worker_indexes=(), worker_indexes=None
-    )
+    finished_tasks = subtract_task_set(all_tasks, unite_task_sets(unfinished_tasks, tasks))
+    return replace(status, finished_tasks=finished_tasks, failed_worker_indexes=(), worker_indexes=None)

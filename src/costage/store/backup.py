@@ -19,6 +19,7 @@ from costage.model.placement import OUTPUT_SITE_COUNT
 from costage.model.records import Removal, ReplicaRemoval, ReplicaState, Server, ServerState
 from costage.model.segments import Segment
 from costage.model.state import ClusterState
+from costage.model.tasks import unite_task_sets
 from costage.protocol.store_api import WriteSegment
 from costage.store import log
 from costage.store.codec import decode_value, encode_value
@@ -107,6 +108,21 @@ def fail_unfinished_jobs(state: ClusterState) -> None:
             )
 
 
+def keep_present_reruns(restored: ClusterState, present: ClusterState) -> None:
+    """A task that the backup calls finished may since have lost its outputs, or shared one with another task."""
+    for job_id in restored.jobs.keys() & present.jobs.keys():
+        status, later = restored.job_statuses[job_id], present.job_statuses[job_id]
+        if restored.jobs[job_id].submitted_at == present.jobs[job_id].submitted_at and status != later:
+            reruns = [tasks for attempt, tasks in later.rerun_tasks.items() if attempt > status.attempt]
+            status = replace(
+                status,
+                removed_tasks=functools.reduce(unite_task_sets, [*reruns, later.removed_tasks], status.removed_tasks),
+                appending_tasks=unite_task_sets(status.appending_tasks, later.appending_tasks),
+                appended_paths=later.appended_paths or status.appended_paths,
+            )
+            restored.apply(status)
+
+
 def forget_transfers(state: ClusterState) -> None:
     """Recalls and fills may have finished after the backup, and their cancellation would delete the replicas."""
     for file_id in list(state.recalls):
@@ -173,6 +189,7 @@ async def _replace_state(
         # Only now can no broker acknowledge a further change.
         present = await _read_latest_state(etcd, peers)
         keep_present_settings(logged.state, present)
+        keep_present_reruns(logged.state, present)
         await asyncio.to_thread(keep_present_outputs, logged.state, present)
         # An earlier restore of this backup has used the ids that follow the skipped ones.
         logged.state.next_job_id = max(logged.state.next_job_id, present.next_job_id)

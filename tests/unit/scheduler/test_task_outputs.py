@@ -27,6 +27,7 @@ from costage.protocol.job_api import CancelJob, RetryJob
 from costage.protocol.service_api import AgentReport, JobReport
 from costage.protocol.upload_api import CommitUpload, FinishTask, ReserveUpload, UploadSpec
 from costage.protocol.user_api import RemoveOutput, RenameOutput
+from costage.store.backup import keep_present_reruns
 
 USER = Identity("demo")
 ROOT = "/outputs/demo"
@@ -321,6 +322,43 @@ def test_retry_after_a_restore_reruns_the_tasks_that_have_shared_a_file_since(mo
     model.core.context.apply(replace(saved_status, state=JobState.FAILED, reason_code=reason_code, ended_at=model.now))
     model.state.recovered_at = model.now if reason_code != "restored" else 0.0
     assert model.call(RetryJob("1"), USER).completed_task_count == expected_count
+
+
+@pytest.mark.parametrize("name", ["1/0/result", "results/0"])
+@pytest.mark.parametrize("new_name", [None, "kept"])
+def test_retry_reruns_a_finished_task_whose_output_is_gone(model, name, new_name):
+    attempt = Attempt(model)
+    path = attempt.save_file(name, task_index=0).path
+    call_as_user(attempt).call(RenameOutput(path, f"{ROOT}/{new_name}", False) if new_name else RemoveOutput(path))
+    attempt = attempt.retry_tasks(1)
+    assert model.get_job(1).completed_task_count == 0
+    attempt.retry_tasks(1)
+    assert model.get_job(1).completed_task_count == 1
+
+
+def test_retry_after_a_restore_reruns_a_task_whose_output_was_removed_since_the_backup(model):
+    attempt = Attempt(model)
+    path = attempt.save_file("1/0/result", task_index=0).path
+    model.sites["east"].runs.clear()
+    attempt.report_state(JobState.FAILED, failed_worker_indexes=(1,))
+    saved_status = model.state.job_statuses[1]
+    call_as_user(attempt).call(RemoveOutput(path))
+    present = Mock(jobs=dict(model.state.jobs), job_statuses=dict(model.state.job_statuses))
+    model.core.context.apply(saved_status)
+    keep_present_reruns(model.state, present)
+    assert model.call(RetryJob("1"), USER).completed_task_count == 0
+
+
+def test_retry_ignores_removals_that_leave_the_result_whole(model):
+    attempt = Attempt(model)
+    attempt.save_file("1/0/result", task_index=0)
+    attempt = attempt.retry_tasks(0, 1)
+    result, scratch = (attempt.save_file(f"1/0/{name}", task_index=0) for name in ("result", "scratch"))
+    attempt.call(RemoveOutput(scratch.path))
+    call_as_user(attempt).call(RemoveOutput(f"{ROOT}/earlier-attempts/1/0/0/result"))
+    call_as_user(attempt).call(RenameOutput(result.path, f"{result.path}.root", False))
+    attempt.retry_tasks(1)
+    assert model.get_job(1).completed_task_count == 1
 
 
 def test_output_that_a_waiting_merge_selects_cannot_be_removed(model):

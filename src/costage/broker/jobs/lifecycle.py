@@ -35,6 +35,7 @@ from costage.model.tasks import (
     count_tasks,
     encode_task_set,
     list_unfinished_tasks,
+    subtract_task_set,
 )
 from costage.protocol.service_api import JobReport
 from costage.store.namespace import MAX_SCANNED_ENTRY_COUNT
@@ -128,6 +129,7 @@ class JobLifecycle:
         fields |= {
             "attempt": status.attempt + 1,
             "rerun_tasks": assign_reruns(job, status),
+            "removed_tasks": subtract_task_set(status.removed_tasks, encode_task_set(indexes)),
             "worker_indexes": indexes if len(indexes) < count_tasks(job) and not job.spec.files_per_task else None,
         }
         fields |= {"site": None, "started_at": None, "ended_at": None, "is_launched": False}

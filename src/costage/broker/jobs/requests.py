@@ -39,7 +39,7 @@ from costage.model.paths import get_job_output_directory
 from costage.model.records import FileFailure
 from costage.model.segments import SegmentKind
 from costage.model.state import Change
-from costage.model.tasks import count_finished_tasks, count_tasks, list_unfinished_tasks
+from costage.model.tasks import count_finished_tasks, count_tasks, list_unfinished_tasks, reopen_tasks
 from costage.protocol.admin_api import SetJobPriority
 from costage.protocol.job_api import (
     CancelJob,
@@ -290,7 +290,7 @@ class JobRequests:
             )
         self._check_queue_length(job.user)
         last_attempt = self._find_last_saving_attempt(job)
-        status = reopen_shared_tasks(self._context.namespace, job, status)
+        status = reopen_shared_tasks(self._context.namespace, job, reopen_tasks(job, status, status.removed_tasks))
         job, status = update_replaced_inputs(self._context.namespace, job, status)
         if request.exclude:
             job, status = exclude_files(self._context.namespace, identity, job, status, request.exclude)

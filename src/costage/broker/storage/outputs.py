@@ -7,6 +7,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from costage.broker.context import BrokerContext, Handlers
+from costage.broker.storage.shared_files import record_removed_results
 from costage.model.errors import (
     AccessDeniedError,
     ConflictError,
@@ -199,6 +200,7 @@ class OutputNames:
         self._require_unused(outputs)
         for output in outputs:
             self.check_task_overwrite(identity, task_index, output)
+        record_removed_results(self._context, now, identity, outputs)
         for output in outputs:
             self._delete_output(now, output, f"{identity.user} has removed it")
 
@@ -218,6 +220,9 @@ class OutputNames:
         if replaced:
             task_index = output.task_index if request.task_index is None else request.task_index
             self.check_task_overwrite(identity, task_index, replaced)
+        if (parse_job_output_path(new_path)[0] or 0) != output.job_id:
+            record_removed_results(self._context, now, identity, [output])
+        if replaced:
             self.retire_output(now, identity, replaced)
         self._move_output(now, output, new_path)
 

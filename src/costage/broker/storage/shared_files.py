@@ -1,6 +1,7 @@
 """Tracks whose data an appended or updated output has. One task's part cannot be removed from such a file."""
 
 import math
+from collections import defaultdict
 
 from msgspec.structs import replace
 
@@ -58,16 +59,21 @@ def _has_other_writers(output: Output, job_id: int) -> bool:
     return any(each.job_id != job_id for each in output.task_runs) if output.task_runs else output.job_id != job_id
 
 
+def _find_counted_tasks(state: ClusterState, run: TaskRuns, job: Job, status: JobStatus) -> bytes:
+    # A retry after a restore can repeat the number of an attempt that followed the backup.
+    precedes_restore = run.saved_at < state.recovered_at <= (status.started_at or math.inf)
+    attempt = min(run.attempt, status.attempt - 1) if precedes_restore else run.attempt
+    counted_tasks = subtract_task_set(run.tasks, encode_task_set(job.excluded_tasks))
+    for rerun_attempt, tasks in status.rerun_tasks.items():
+        counted_tasks = subtract_task_set(counted_tasks, tasks) if rerun_attempt > attempt else counted_tasks
+    return counted_tasks
+
+
 def _find_superseded_tasks(state: ClusterState, runs: tuple[TaskRuns, ...], job_id: int) -> bytes:
     """Return the job's tasks that have a run in `runs` which does not count."""
-    status, superseded_tasks = state.job_statuses[job_id], b""
+    superseded_tasks = b""
     for run in (run for run in runs if run.job_id == job_id):
-        # A retry after a restore can repeat the number of an attempt that followed the backup.
-        precedes_restore = run.saved_at < state.recovered_at <= (status.started_at or math.inf)
-        attempt = min(run.attempt, status.attempt - 1) if precedes_restore else run.attempt
-        counted_tasks = subtract_task_set(run.tasks, encode_task_set(state.jobs[job_id].excluded_tasks))
-        for rerun_attempt, tasks in status.rerun_tasks.items():
-            counted_tasks = subtract_task_set(counted_tasks, tasks) if rerun_attempt > attempt else counted_tasks
+        counted_tasks = _find_counted_tasks(state, run, state.jobs[job_id], state.job_statuses[job_id])
         superseded_tasks = unite_task_sets(superseded_tasks, subtract_task_set(run.tasks, counted_tasks))
     return superseded_tasks
 
@@ -127,6 +133,22 @@ def record_shared_file(context: BrokerContext, output: Output, replaced: Output)
             context.apply(replace(status, coupled_tasks=unite_task_sets(status.coupled_tasks, tasks)))
     elif (tasks := _collect_tasks(output.task_runs, output.job_id)) and _is_shared(output.task_runs, output.job_id):
         _record_appends(context, output.job_id, output.path, tasks)
+
+
+def record_removed_results(context: BrokerContext, now: float, identity: Identity, outputs: list[Output]) -> None:
+    """Call this before `outputs` lose their names. A retry of their unfinished jobs must save them again."""
+    state, runs_by_job = context.state, defaultdict(list)
+    for run in (run for output in outputs if output.size for run in _list_runs(state, output)):
+        if run.job_id not in (0, identity.job_id):
+            runs_by_job[run.job_id].append(run)
+    for job, status in list(filter(None, map(context.namespace.find_job, runs_by_job))):
+        tasks = status.removed_tasks
+        for run in runs_by_job[job.job_id] if may_run_again(now, status) else ():
+            tasks = unite_task_sets(tasks, _find_counted_tasks(state, run, job, status))
+        if tasks != status.removed_tasks:
+            if job.job_id not in state.jobs:
+                context.apply(job)
+            context.apply(replace(status, removed_tasks=tasks))
 
 
 def reopen_shared_tasks(namespace: Namespace, job: Job, status: JobStatus) -> JobStatus:
