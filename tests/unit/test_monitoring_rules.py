@@ -2,8 +2,11 @@
 
 import json
 import subprocess
+from types import SimpleNamespace
 
 from costage.agent.monitoring.job_rates import JobRates
+from costage.agent.monitoring.problems import list_problems
+from costage.agent.monitoring.snapshot import Snapshot
 from costage.cli.main import run_command_line
 from costage.protocol.monitoring_api import WorkerTotals
 from tests.programs import require_programs
@@ -65,3 +68,9 @@ def test_rate_falls_to_zero_when_reads_stop_and_is_unknown_when_reports_stop():
     assert rates.get_measurements(31)[7].samples[-1] == (31, 0)
     assert rates.totals == (2000, 5, 30)
     assert not rates.get_measurements(50)
+
+
+def test_agent_that_does_not_follow_etcd_is_a_problem():
+    telemetry = {site: SimpleNamespace(is_following=site == "east", host_warnings=[]) for site in ("east", "west")}
+    problems = list_problems(Snapshot(None, None, SimpleNamespace(sites=[]), telemetry, {}, {}, {}))
+    assert [problem.subject for problem in problems if problem.kind == "agent"] == ["west"]

@@ -94,7 +94,9 @@ class AgentService:
         )
         uploads = self._uploads = UploadIssuer(config, follower, self._output_pool)
         gate = AttemptGate(follower, self._jobs, self._handle_request)
-        self._meter = SiteMeter(config, process, self._reconciler, self._jobs.job_rates)
+        self._meter = SiteMeter(
+            config, process, self._reconciler, self._jobs.job_rates, lambda: self._follower.is_etcd_reachable
+        )
         monitor = Monitor(lambda: self._jobs.config, follower, self._broker, gate)
         self._follower = follower
         self._handlers: dict[type, RequestHandler] = {

@@ -114,6 +114,8 @@ class SiteTelemetry(msgspec.Struct, frozen=True):
     """By server, over the last seconds."""
     busy_times: dict[str, float]
     """By server, the disk seconds since its start."""
+    is_following: bool = True
+    """Whether the agent receives the state from etcd."""
 
 
 class GetSiteTelemetry(Request[SiteTelemetry], frozen=True):

@@ -65,6 +65,8 @@ def _check_processes(snapshot: Snapshot) -> Iterator[Problem]:
             yield Problem("agent", site, f"the agent of {site} is unreachable")
         elif site in silent_sites:
             yield Problem("agent", site, f"the agent of {site} runs, but does not reach the active broker")
+        elif snapshot.status and not telemetry.is_following:
+            yield Problem("agent", site, f"the agent of {site} does not follow etcd, so it starts no job and no repair")
         for message in telemetry.host_warnings if telemetry else ():
             yield Problem("host", site, f"on the agent's host at {site}, {message}")
     for name, error in snapshot.gateway_errors.items():

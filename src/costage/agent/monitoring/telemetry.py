@@ -24,8 +24,14 @@ _SAMPLE_COUNT = 3
 
 class SiteMeter:
     def __init__(
-        self, config: ClusterConfig, agent: ProcessConfig, reconciler: StorageReconciler, job_rates: JobRates
+        self,
+        config: ClusterConfig,
+        agent: ProcessConfig,
+        reconciler: StorageReconciler,
+        job_rates: JobRates,
+        is_following: Callable[[], bool],
     ) -> None:
+        self._is_following = is_following
         self._config = config
         self._host = split_address(agent.address)[0]
         self._reconciler = reconciler
@@ -80,4 +86,5 @@ class SiteMeter:
             busy_times={name: status.busy_time for name, status in statuses.items()},
             busy_fractions=self._compute_rates(lambda name, status: {name: status.busy_time}),
             host_warnings=list(self._check_host()),
+            is_following=self._is_following(),
         )
