@@ -25,7 +25,6 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | T5-3 | One process has two appends to a file open, closes one and dies. The job completes without the other. | `test_unclosed_append_fails_its_job_after_another_append_of_its_process` |
 | K15 | A worker of `reserve()` reaches no agent until after the release. It raises its error, but the reservation completes. | `test_reservation_does_not_complete_after_an_isolated_worker_has_failed` |
 | K10 | With `--output`, a data file that is named by its absolute path is edited after the submission. Tasks read the edit. | `test_data_file_with_an_absolute_path_is_read_as_submitted` |
-| K16 | A process reaches no agent after a catalog replacement. It reopens the old version. | `test_process_without_an_agent_does_not_reopen_a_replaced_file` |
 | K12 | An HTTP client's FIN is in transit at the commit. The change takes effect after the client has gone. | |
 | control 15 | A delta is held in the network across an etcd election, and the only lookups come from an agent that has just connected, or follow a held heartbeat. It can commit up to 20 s after the election. | |
 | physicist 12 | A background process has the working directory `/` and no file of its job open. It is killed as a daemon, and the job completes. | |

@@ -3,6 +3,7 @@ import hashlib
 import json
 import sqlite3
 import subprocess
+from concurrent import futures
 from pathlib import Path
 
 import fsspec
@@ -12,7 +13,7 @@ import costage
 from costage.model.errors import ConflictError
 from costage.testbed import ArchiveFile, Server, Site, Tape, Topology, wait_until
 from costage.testbed.interfaces import GatewayConnection, run_mount
-from tests.programs import require_programs
+from tests.programs import pause_processes, require_programs
 
 
 @pytest.fixture(scope="module")
@@ -156,6 +157,33 @@ def test_no_interface_serves_the_old_content_of_a_replaced_file(testbed, tmp_pat
         import_dump(testbed, write_to_tape(testbed, tmp_path / "imported", path, "newer"))
         (tmp_path / "replaced").touch()
         assert reader.wait_for_result(60) == [b"old"] * 3 + [b"newer"] * 3
+
+
+@require_programs("fusermount3")
+def test_process_without_an_agent_does_not_reopen_a_replaced_file(testbed, tmp_path):
+    def read_versions():
+        mounted_path = Path(f"{tmp_path}/mount{path}")
+        readers = [lambda: costage.open(path).size, lambda: mounted_path.stat().st_size, mounted_path.read_bytes]
+        assert [read() for read in readers] == [3, 3, b"old"]
+        (tmp_path / "read").touch()
+        wait_until((tmp_path / "paused").exists, 120)
+        with futures.ThreadPoolExecutor() as executor:
+            results = list(map(executor.submit, readers))
+            futures.wait(results, timeout=12)  # Longer than a lookup's timeout.
+            (tmp_path / "waited").touch()
+            return [result.result() for result in results]
+
+    path = "/data/outage/a"
+    import_dump(testbed, write_to_tape(testbed, tmp_path / "imported", path, "old"))
+    with run_mount(testbed, "east", tmp_path / "mount"):
+        reader = testbed.start_function("east", read_versions)
+        wait_until((tmp_path / "read").exists, 60)
+        assert import_dump(testbed, write_to_tape(testbed, tmp_path / "imported", path, "newer")).returncode == 0
+        with pause_processes(testbed, testbed.list_processes("agent")):
+            (tmp_path / "paused").touch()
+            wait_until((tmp_path / "waited").exists, 60)
+        assert reader.wait_for_result(60) == [5, 5, b"newer"]
+    testbed.wait_until_ready()
 
 
 def test_read_of_a_repacked_file_waits_for_the_import(testbed, tmp_path):

@@ -294,6 +294,8 @@ def test_archive_entries_are_verified_and_follow_the_catalog(testbed, mounts):
     testbed.run_function("east", read_entry)
     with pause_processes(testbed, testbed.list_processes("agent")):
         time.sleep(ARCHIVE_LOOKUP_LIFETIME)
-        assert check_entry()
+        assert testbed.run_function("east", os.path.isdir, mounts[0] / "data")
+        lookup = testbed.start_function("east", os.path.exists, mounts[0] / "data/wrong")
+    assert lookup.wait_for_result(60)
     testbed.run_command("east", ["costage", "admin", "catalog", "remove", "/data/wrong"], user="admin", check=True)
     wait_until(lambda: not check_entry(), 30)

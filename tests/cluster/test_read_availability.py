@@ -3,7 +3,7 @@
 import random
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from pathlib import Path
 from threading import Thread
 
@@ -29,14 +29,14 @@ def sizes(testbed):
     return stage_dataset(testbed, ["east", "west"], file_count=4, file_size=9_000_001)
 
 
-def read_until_stopped(sizes, directory):
+def read_until_stopped(sizes, directory, open_file=lambda index, path: costage.open(path)):
     """Run one thread for each of `PATTERNS`. Each appends a byte to its progress file for each verified file."""
 
     def read_files(index):
         load, generator = Load(sizes, 1, 0, 0, PATTERNS[index], 400_000), random.Random(index)
         with (directory / f"progress-{index}").open("wb", buffering=0) as progress:
             while not (directory / "stop").exists():
-                with costage.open(generator.choice(sorted(sizes))) as file:
+                with open_file(index, generator.choice(sorted(sizes))) as file:
                     for ranges in iterate_requests(load, file.size, generator):
                         expected = [generate_content(file.name, offset, length) for offset, length in ranges]
                         assert read_request(load, file, ranges) == expected
@@ -48,7 +48,7 @@ def read_until_stopped(sizes, directory):
 
 
 @contextmanager
-def run_readers(testbed, sizes, directory):
+def run_readers(testbed, sizes, directory, read_files=read_until_stopped):
     """Yield a function that waits until each reader has verified one more whole file."""
 
     def count_files():
@@ -60,7 +60,7 @@ def run_readers(testbed, sizes, directory):
         wait_until(lambda: all(new >= old + 2 for old, new in zip(initial, count_files(), strict=True)), timeout)
 
     directory.mkdir(exist_ok=True)
-    call = testbed.start_function("east", read_until_stopped, sizes, directory)
+    call = testbed.start_function("east", read_files, sizes, directory)
     try:
         wait_for_progress()
         yield wait_for_progress
@@ -93,7 +93,22 @@ def test_reads_continue_from_parity_and_then_from_another_site(testbed, sizes, t
 
 
 def test_isolated_site_reads_without_its_agent_broker_etcd_and_one_server(testbed, sizes, tmp_path):
-    with run_readers(testbed, sizes, tmp_path) as wait_for_progress:
+    def read_files(sizes, directory):
+        """Each pattern reopens a reservation's inputs in one thread, and reads open best-effort files in another."""
+
+        def open_file(index, path):
+            if index % 2:
+                return costage.open(path, **reservation.storage_options)
+            files[index, path].seek(0)
+            return nullcontext(files[index, path])
+
+        files = {(index, path): costage.open(path) for index in range(0, len(PATTERNS), 2) for path in sizes}
+        with costage.Client().reserve(sorted(sizes), site="east", workers=1, rate="1MB/s", time="10m") as reservation:
+            for path in sizes:
+                open_file(1, path).close()
+            read_until_stopped(sizes, directory, open_file)
+
+    with run_readers(testbed, sizes, tmp_path, read_files) as wait_for_progress:
         testbed.faults.partition_network("east")
         for process in testbed.list_processes():
             if process.role in ("agent", "broker", "etcd") or process.name == EAST_SERVERS[0]:

@@ -6,9 +6,7 @@ from pathlib import Path
 import pytest
 
 import costage
-from costage.model.segments import ArchiveFile
 from costage.testbed import wait_until
-from costage.testbed.archiving import register_entries
 from tests.known_bugs.support import (
     DATASET,
     TIMEOUT,
@@ -108,28 +106,6 @@ def test_result_of_a_job_after_the_backup_stays_complete(testbed, tmp_path):
     assert run_costage(testbed, "cat", "--allow-incomplete", pattern) == "1\n"
     result = testbed.run_command("east", ["costage", "cat", pattern], timeout=TIMEOUT)
     check_promise(result.returncode == 0, result.stderr)
-
-
-@mark_known_bug("K16")
-def test_process_without_an_agent_does_not_reopen_a_replaced_file(testbed, tmp_path):
-    def read_twice():
-        assert len(costage.open(DATASET[0]).read()) == 1000
-        (tmp_path / "started").touch()
-        wait_until((tmp_path / "resumed").exists, TIMEOUT)
-        try:
-            return costage.open(DATASET[0], timeout=15).size
-        except costage.CostageTimeoutError:
-            return None
-
-    reader = testbed.start_function("east", read_twice)
-    wait_until((tmp_path / "started").exists, TIMEOUT)
-    entries = [ArchiveFile(DATASET[0], 2000, "adler32:024d0127")]
-    testbed.run_function("east", register_entries, testbed.config, entries, user="admin")
-    assert testbed.run_function("east", lambda: costage.Client().stat(DATASET[0]).size) == 2000
-    with pause_processes(testbed, testbed.list_processes("agent")):
-        (tmp_path / "resumed").touch()
-        size = reader.wait_for_result()
-    check_promise(size in (None, 2000), f"the reopened file has the previous size {size}")
 
 
 @mark_known_bug("K15")

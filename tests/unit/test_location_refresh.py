@@ -1,7 +1,8 @@
 """A client's location cache against an agent's lookup service."""
 
 import asyncio
-import threading
+import math
+import queue
 import time
 from types import SimpleNamespace
 from unittest.mock import MagicMock
@@ -14,12 +15,21 @@ from costage.agent.lookups import LookupService
 from costage.client.read.locations import Locator, RemoteFile
 from costage.model.errors import UnavailableError
 from costage.model.identity import Identity
-from costage.model.records import FileInfo, Replica, ReplicaState, Server, ServerState
+from costage.model.records import (
+    Capability,
+    ClusterMap,
+    FileInfo,
+    FileLocation,
+    Replica,
+    ReplicaState,
+    Server,
+    ServerState,
+)
 from costage.model.state import ClusterState
 from costage.model.striping.domains import build_layout
 from costage.protocol.capabilities import load_authority
 from costage.protocol.pki import create_security_directory
-from costage.protocol.user_api import Locations
+from costage.protocol.user_api import LocatedFile, Locations
 from costage.testbed import wait_until
 
 FILE = FileInfo(0, "/data/a", 2**30, 7, "adler32:00000001", "T1")
@@ -82,17 +92,27 @@ def test_location_expires_early_while_the_local_replica_is_unreachable(state, lo
         assert started_at <= file.expires_at - expected_age <= time.monotonic()
 
 
-def test_open_waits_for_its_confirmation_again_after_an_outage(monkeypatch):
+def test_open_needs_a_successful_lookup_that_was_sent_within_the_lookup_lifetime(monkeypatch):
     def call_agent(request, timeout):
-        may_fail.acquire()
-        raise UnavailableError("no agent answers")
+        if (reply_time := reply_times.get()) is None:
+            raise UnavailableError("no agent answers")
+        clock.monotonic = lambda: reply_time
+        located = LocatedFile(FILE.path, "", FileLocation(1, 1, b"", ()), is_reserved=False)
+        return Locations([located], ClusterMap({}, {}), Capability(b"", b"", math.inf))
 
-    may_fail, clock = threading.Semaphore(), SimpleNamespace(monotonic=lambda: 0.0)
+    def open_file(opened_at, reply_time):
+        clock.monotonic = lambda: opened_at
+        file = locator.start_lookup([FILE.path], 0.0)
+        assert not locator.wait_for_answer(file, opened_at, 0)
+        reply_times.put(reply_time)
+        wait_until(lambda: not locator._queues)
+        return file
+
+    reply_times, clock = queue.SimpleQueue(), SimpleNamespace(time=time.time)
     monkeypatch.setattr("costage.client.read.locations.time", clock)
     locator = Locator(SimpleNamespace(site="east", job_id=None, call=call_agent), MagicMock(), MagicMock(), MagicMock())
-    locator._cache[FILE.path] = RemoteFile(FILE.path, is_located=True, is_reserved=False)
-    assert locator.wait_for_answer(locator.start_lookup([FILE.path], 0.0), 30)
-    wait_until(lambda: not locator._queues)
-    clock.monotonic = lambda: 3600.0
-    assert not locator.wait_for_answer(locator.start_lookup([FILE.path], 0.0), 0)
-    may_fail.release()
+    assert locator.wait_for_answer(open_file(0.0, 0.0), 0.0, 0)
+    for opened_at in (10.0, 10.5, 20.0):
+        assert not open_file(opened_at, None).is_confirmed(opened_at)
+    assert locator.wait_for_answer(open_file(30.0, 40.0), 30.0, 0)
+    assert locator.wait_for_answer(open_file(40.0, 40.0), 40.0, 0)

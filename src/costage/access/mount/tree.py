@@ -77,7 +77,7 @@ class Tree:
             return node.entry
         if entry := self._input_entries.get(path):
             return entry
-        if node and not is_output_path(path):
+        if node and node.entry.is_directory and not is_output_path(path):
             return self._confirm_entry(node.entry)
         if self.aliases.is_alias(path):
             with contextlib.suppress(PathNotFoundError):
@@ -92,7 +92,7 @@ class Tree:
             return Entry(path, is_directory=True)
 
     def _confirm_entry(self, entry: Entry) -> Entry:
-        """Return the present entry of a known archive path. Like an open, this does not wait out an outage."""
+        """Return a known archive directory, also in an outage. Its listing and its files wait for an agent."""
         if time.monotonic() < self._next_confirmation_at:
             return entry
         try:

@@ -188,13 +188,14 @@ class InputFile(io.BufferedIOBase):
         file_order, paths = read_ahead.file_order, [self.name]
         if not all(map(context.locator.get_cached_file, paths + file_order.list_next_paths(self.name, 32))):
             paths += file_order.list_lookup_paths(self.name, LOOKUP_BATCH_SIZE - 1)
-        deadline = math.inf if self._timeout is None else time.monotonic() + self._timeout
+        opened_at = time.monotonic()
+        deadline = math.inf if self._timeout is None else opened_at + self._timeout
         file = context.locator.start_lookup(paths, deadline, self._file.lease if self._state else None)
         call = ReadCall(context, file, self._timeout)
-        call.wait_until(lambda timeout: context.locator.wait_for_answer(file, timeout))
+        call.wait_until(lambda timeout: context.locator.wait_for_answer(file, opened_at, timeout))
         if file.is_located and isinstance(file.error, ConflictError) and not is_output_path(self.name):
             return self._attach_to_process()  # The cached version is gone, and the locator now drops it.
-        if (error := file.error) is not None and not (file.is_located and file.source.replicas):
+        if (error := file.error) and not (file.is_located and file.source.replicas and file.is_confirmed(opened_at)):
             call.raise_failure(error)
         if self.content_id not in (None, file.source.content_id):
             call.raise_failure(ConflictError(f"{self.name} was replaced after it was opened"))

@@ -34,7 +34,6 @@ _MAX_LOCATION_AGE = 60.0
 _MAX_PROVISIONAL_LOCATION_AGE = 5.0
 _MAX_CACHED_LAYOUT_COUNT = 128
 _LOOKUP_TIMEOUT = 10.0
-_CONFIRMATION_TIMEOUT = 3.0
 _MIN_REFRESH_DELAY = 0.1
 _MAX_REFRESH_DELAY = 2.0
 _BLOCKED_TIME = 1.0
@@ -69,7 +68,13 @@ class RemoteFile:
     reservation_version: int = -1
     expires_at: float = math.inf
     looked_up_at: float = -math.inf
+    confirmed_at: float = -math.inf
+    """The send time of the latest lookup that returned this version."""
     refresh_delay: float = _MIN_REFRESH_DELAY
+
+    def is_confirmed(self, opened_at: float) -> bool:
+        """The catalog may have replaced the file. For an input of the job, that would have ended the job."""
+        return self.is_reserved or opened_at <= self.confirmed_at + ARCHIVE_LOOKUP_LIFETIME
 
     def describe_wait(self) -> str:
         if not self.wait_reason:
@@ -103,8 +108,6 @@ class Locator:
         """Each has a thread. Separate queues keep a lookup that waits for etcd or the broker from delaying others."""
         self._layouts: dict[int, tuple[int, Layout]] = {}
         """By id, with the digest. Replaced and never changed, so that a lookup keeps the layouts that it names."""
-        self._unconfirmed_since = math.inf
-        self._failed_at = -math.inf
         if locations := _read_launch_locations(session):
             self._cache_layouts(locations)
             self._loop.call_soon_threadsafe(self._update_reader, locations)
@@ -129,21 +132,18 @@ class Locator:
             for file in files:
                 if not file.is_located:
                     self._enqueue_file(file, queue_key=files[0])
-            self._confirm_old_lookup(files[0])
         return files[0]
 
-    def _confirm_old_lookup(self, file: RemoteFile) -> None:
-        """The catalog may have replaced the file. For an input of the job, that would have ended the job."""
-        if not file.is_reserved and (now := time.monotonic()) > file.looked_up_at + ARCHIVE_LOOKUP_LIFETIME:
-            file.has_answer.clear()
-            is_outage = "confirmations" in self._queues or now < self._failed_at + _CONFIRMATION_TIMEOUT
-            self._unconfirmed_since = min(self._unconfirmed_since, now) if is_outage else now
-            self._enqueue_file(file, queue_key="confirmations")
-
-    def wait_for_answer(self, file: RemoteFile, timeout: float) -> bool:
-        """Return whether an open of `file` may continue. While no agent answers, an old lookup suffices."""
-        may_use_old_lookup = file.is_located and time.monotonic() > self._unconfirmed_since + _CONFIRMATION_TIMEOUT
-        return may_use_old_lookup or file.has_answer.wait(timeout)
+    def wait_for_answer(self, file: RemoteFile, opened_at: float, timeout: float) -> bool:
+        """Return whether `file` has an error, or a lookup that is recent enough for an open at `opened_at`."""
+        if file.is_reserved and not file.has_answer.wait(timeout):  # Also a file that is not located yet.
+            return False
+        if not (file.error or file.is_confirmed(opened_at)):
+            with self._lock:
+                file.has_answer.clear()
+                self._enqueue_file(file, queue_key="confirmations")
+            file.has_answer.wait(timeout)
+        return bool(file.error) or file.is_confirmed(opened_at)
 
     def check_freshness(self, file: RemoteFile) -> None:
         if file.reservation_version != self._monitor.version or time.monotonic() >= file.expires_at:
@@ -189,7 +189,7 @@ class Locator:
             with self._lock:
                 for file in files:
                     file.is_queued = False
-                    if not file.has_answer.is_set() and time.monotonic() < file.lookup_deadline:
+                    if not (file.is_located or file.has_answer.is_set()) and time.monotonic() < file.lookup_deadline:
                         self._enqueue_file(file, queue_key=file)
 
     def _locate_files(self, files: list[RemoteFile]) -> None:
@@ -207,17 +207,14 @@ class Locator:
         # The first attempt ends before the caller's timeout, so that the timeout's message can name the cause.
         remaining_times = [file.lookup_deadline - time.monotonic() for file in files if file.looked_up_at == -math.inf]
         timeout = min([_LOOKUP_TIMEOUT, *(0.9 * remaining for remaining in remaining_times if remaining > 0)])
+        sent_at = time.monotonic()
         try:
             locations = self._session.call(request, timeout=timeout)
         except UnavailableError as error:
-            self._failed_at = time.monotonic()
             for file in files:
                 file.wait_reason, file.estimated_wait, file.looked_up_at = str(error), None, time.monotonic()
                 file.requires_current_state = False
-                if file.is_located:
-                    file.has_answer.set()
         except CostageError as error:
-            self._unconfirmed_since = math.inf
             if len(files) == 1:
                 is_removed = files[0].is_located and isinstance(error, PathNotFoundError)
                 _finish_lookup(files[0], _build_replacement_error(files[0]) if is_removed else error)
@@ -225,14 +222,16 @@ class Locator:
                 self._locate_files(files[: len(files) // 2])
                 self._locate_files(files[len(files) // 2 :])
         else:
-            self._unconfirmed_since = math.inf
             self._cache_layouts(locations)
             for layout_id, (_, layout) in known_layouts.items():
                 locations.cluster_map.layouts.setdefault(layout_id, layout)
             self._loop.call_soon_threadsafe(self._update_reader, locations)
             for file, located in zip(files, locations.files, strict=True):
                 file.reservation_version = version
-                _finish_lookup(file, self._update_file(file, located, locations))
+                file.error = self._update_file(file, located, locations)
+                if file.source.content_id == located.location.content_id:
+                    file.confirmed_at = sent_at
+                _finish_lookup(file, file.error)
 
     def _cache_layouts(self, locations: Locations) -> None:
         layouts = locations.cluster_map.layouts
