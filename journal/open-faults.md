@@ -21,14 +21,14 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | clients 11 | Outside a job, a shell's wildcard on the mount matches no alias of an unfinished job, as in `*/?/x`. That job is omitted. | `test_shell_wildcard_does_not_skip_a_failed_job` |
 | T4-3 | An output's blocks are on servers that are late for a restore. Listings and datasets omit it. | `test_listing_after_a_restore_does_not_omit_an_output_of_late_servers` |
 | K6 | All control state is lost, and the backup has an output that was removed over 7 days ago. It is listed, and its reads wait. | `test_removal_with_expired_markers_survives_the_loss_of_all_control_state` |
-| K8 | A program skips a request that never reached a gateway, or that timed out in an outage under 10 s. The job completes. | `test_job_that_skips_an_unreachable_gateway_does_not_complete` |
+| L9 | A program under `reserve()`, or behind a proxy, skips an HTTPS request that reached no gateway. Its job completes; [no costage process sees the request](bug-k8-requests-that-reach-no-gateway.md). | |
 | T5-3 | One process has two appends to a file open, closes one and dies. The job completes without the other. | `test_unclosed_append_fails_its_job_after_another_append_of_its_process` |
 | K15 | A worker of `reserve()` reaches no agent until after the release. It raises its error, but the reservation completes. | `test_reservation_does_not_complete_after_an_isolated_worker_has_failed` |
 | K10 | With `--output`, a data file that is named by its absolute path is edited after the submission. Tasks read the edit. | `test_data_file_with_an_absolute_path_is_read_as_submitted` |
 | K12 | An HTTP client's FIN is in transit at the commit. The change takes effect after the client has gone. | |
 | control 15 | A delta is held in the network across an etcd election, and the only lookups come from an agent that has just connected, or follow a held heartbeat. It can commit up to 20 s after the election. | |
 | physicist 12 | A background process has the working directory `/` and no file of its job open. It is killed as a daemon, and the job completes. | |
-| physicist 15, T5-5 | A program ignores a refused `O_RDWR` open of an existing file, or a refused `MOVE`. The job completes. | |
+| physicist 15 | A program ignores a refused `O_RDWR` open of an existing file. The job completes. | |
 
 ## Failures and hangs
 

@@ -114,6 +114,104 @@ def test_gateway_that_is_down_from_the_start_fails_its_reader(testbed, tmp_path,
         restart_gateway(testbed, site)
 
 
+def submit_plain_reader(testbed, directory, sites, timeout=TIMEOUT):
+    """Submit an HTTPS client that computes the address of each site's gateway, and waits for `continue`."""
+    program = """if True:
+        import contextlib, http.client, os, pathlib, ssl, sys, time
+        directory, timeout = pathlib.Path(sys.argv[1]), float(sys.argv[2])
+        headers = {"Authorization": "Bearer " + pathlib.Path(os.environ["BEARER_TOKEN_FILE"]).read_text()}
+        (directory / "started").touch()
+        while not (directory / "continue").exists():
+            time.sleep(0.02)
+        for text in sys.argv[3:]:
+            context = ssl._create_unverified_context()
+            connection = http.client.HTTPSConnection(text[::-1], context=context, timeout=timeout)
+            with contextlib.suppress(OSError), contextlib.closing(connection):
+                connection.request("GET", "/data/a", headers=headers)
+                connection.getresponse().read()
+        (directory / "finished").touch()
+    """
+    addresses = [gateway.address[::-1] for site in sites for gateway in testbed.config.gateways if gateway.site == site]
+    directory.mkdir(exist_ok=True)
+    command = [sys.executable, "-c", program, str(directory), str(timeout), *addresses]
+    job_id = testbed.run_function("east", lambda: costage.Client().submit("/data/a", command, rate="1MB/s").id)
+    wait_until((directory / "started").exists, TIMEOUT)
+    return job_id
+
+
+def test_refused_connection_to_a_computed_address_fails_its_job(testbed, tmp_path):
+    (tmp_path / "continue").touch()
+    testbed.faults.kill_process("gateway-west")
+    try:
+        check_read_error(wait_for_end(testbed, submit_reader(testbed, tmp_path, "west")), "gateway-west")
+        job_id = submit_plain_reader(testbed, tmp_path, ["east", "west"])
+        check_read_error(wait_for_end(testbed, job_id), "gateway-west")
+        job_id = submit_plain_reader(testbed, tmp_path / "unaffected", ["east"])
+        assert "gateway-west" in str(testbed.run_command("east", ["costage", "admin", "status"], user="admin"))
+        (tmp_path / "unaffected/continue").touch()
+        assert wait_for_end(testbed, job_id).state == "completed"
+    finally:
+        restart_gateway(testbed, "west")
+
+
+def test_short_pause_fails_only_the_job_whose_request_timed_out(testbed, tmp_path):
+    timeouts = {tmp_path / "long": TIMEOUT, tmp_path / "short": 3}
+    job_ids = [submit_plain_reader(testbed, directory, ["west"], timeout) for directory, timeout in timeouts.items()]
+    with pause_processes(testbed, [testbed.get_process("gateway-west")]):
+        for directory in timeouts:
+            (directory / "continue").touch()
+        wait_until((tmp_path / "short/finished").exists, TIMEOUT)
+    assert wait_for_end(testbed, job_ids[0]).state == "completed"
+    check_read_error(wait_for_end(testbed, job_ids[1]), "timed out")
+
+
+def test_timeout_during_the_body_fails_the_job(testbed, tmp_path):
+    program = """if True:
+        import contextlib, os, pathlib
+        from costage.testbed import wait_until
+        from costage.testbed.interfaces import GatewayConnection
+        connection = GatewayConnection(60)
+        connection.request("GET", "/data/long", headers={"Authorization": connection.authorization})
+        response = connection.getresponse()
+        pathlib.Path("started").touch()
+        wait_until(pathlib.Path("continue").exists, 60)
+        connection.sock.settimeout(2)
+        with contextlib.suppress(TimeoutError):
+            response.read()
+    """
+    testbed.archive_files([ArchiveFile("/data/long", 150 * 10**6)])
+    command, options = [sys.executable, "-c", program], {"rate": "1MB/s", "directory": tmp_path}
+    job_id = testbed.run_function("east", lambda: costage.Client().submit("/data/long", command, **options).id)
+    wait_until((tmp_path / "started").exists, TIMEOUT)
+    with pause_processes(testbed, testbed.list_processes("blockserver")):
+        (tmp_path / "continue").touch()
+        check_read_error(wait_for_end(testbed, job_id), "/data/long")
+    testbed.wait_until_ready()
+
+
+@pytest.mark.parametrize("method", ["MOVE", "COPY"])
+def test_refused_destination_fails_the_job_and_a_third_party_copy_does_not(testbed, method):
+    program = """if True:
+        import os, sys
+        from costage.testbed.interfaces import GatewayConnection
+        connection, path = GatewayConnection(), os.environ["COSTAGE_OUTPUT_DIRECTORY"] + "/temporary"
+        requests = [(sys.argv[1], {"Destination": os.path.expandvars(each)}) for each in sys.argv[2:]]
+        for method, headers in [("PUT", {}), *requests]:
+            connection.request(method, path, b"", headers | {"Authorization": connection.authorization})
+            connection.getresponse().read()
+    """
+
+    def run_job(*destinations):
+        command = [sys.executable, "-c", program, method, *destinations]
+        return costage.Client().submit("/data/a", command, rate="1MB/s").wait(TIMEOUT)
+
+    status = testbed.run_function("east", run_job, "/outputs/other/result")
+    assert (status.state, status.reason_code) == ("failed", "output_failed")
+    assert "/outputs/other/result" in status.reason
+    destinations = ["https://elsewhere.invalid/result", "$COSTAGE_OUTPUT_DIRECTORY/result"]
+    assert testbed.run_function("east", run_job, *destinations).state == "completed"
+
+
 def test_timeout_fails_the_job_and_a_missing_file_does_not(testbed, tmp_path):
     (tmp_path / "continue").touch()
     assert wait_for_end(testbed, submit_reader(testbed, tmp_path, "east", "/data/missing")).state == "completed"

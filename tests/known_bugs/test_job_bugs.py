@@ -59,20 +59,3 @@ def test_script_reads_a_neighbor_of_the_submit_directory(testbed, tmp_path):
     status = run_script(testbed, "cp ../cuts.txt result", source, output="result")
     assert status.state == "completed" or status.reason_code == "worker_failed"
     check_promise(status.state == "completed", status.reason)
-
-
-@mark_known_bug("K8")
-def test_job_that_skips_an_unreachable_gateway_does_not_complete(testbed, tmp_path):
-    (tmp_path / "read.py").write_text(
-        "import http.client, pathlib, costage\n"
-        "from costage.testbed.interfaces import get_gateway_address\n"
-        "address = get_gateway_address(costage.Client().session.config, 'west')\n"
-        "try:\n"
-        "    http.client.HTTPSConnection(address, timeout=5).request('GET', '/data/run/0')\n"
-        "except (ConnectionError, TimeoutError):\n"
-        "    pathlib.Path('skipped').touch()\n"
-    )
-    testbed.faults.kill_process("gateway-west")
-    job_id = submit_script(testbed, f"{sys.executable} read.py", tmp_path)
-    wait_until((tmp_path / "skipped").exists, TIMEOUT)
-    check_promise(wait_for_job(testbed, job_id).state != "completed", "completed without its input")

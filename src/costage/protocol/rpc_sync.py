@@ -4,7 +4,9 @@ import collections
 import contextlib
 import http.client
 import os
+import socket
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
@@ -28,7 +30,12 @@ class TransportError(UnavailableError):
 class RpcClient:
     """Thread-safe and fork-safe: it has no lock, and a process reuses only the connections that it opened."""
 
-    def __init__(self, security_directory: str | Path) -> None:
+    def __init__(
+        self,
+        security_directory: str | Path,
+        connect_socket: Callable[[tuple[str, int], float], socket.socket] | None = None,
+    ) -> None:
+        self._connect_socket = connect_socket
         self.ssl_context = create_client_context(security_directory)
         self.revisions = RevisionCache()
         self._pools: dict[tuple[int, str], collections.deque[tuple[http.client.HTTPSConnection, float]]] = {}
@@ -50,7 +57,7 @@ class RpcClient:
                 cleanup.callback(connection.close)
                 try:
                     if not is_reused:
-                        _open_connection(connection, min(timeout, CONNECT_TIMEOUT))
+                        self._open_connection(connection, min(timeout, CONNECT_TIMEOUT))
                     connection.timeout = timeout + request.get_poll_timeout()
                     connection.sock.settimeout(connection.timeout)
                     connection.request("POST", rpc_base.PATH_PREFIX + name, body, rpc_base.build_headers(token))
@@ -70,6 +77,16 @@ class RpcClient:
                 self.revisions.record_revision(get_boot_time(), msgspec.json.decode(header, type=Revision))
             return rpc_base.decode_reply(request, response.status, reply_body)
 
+    def _open_connection(self, connection: http.client.HTTPSConnection, timeout: float) -> None:
+        connection.timeout = timeout
+        if self._connect_socket:
+            connection.sock = self._connect_socket((connection.host, connection.port), timeout)
+            connection.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            connection.sock = self.ssl_context.wrap_socket(connection.sock, server_hostname=connection.host)
+        else:
+            connection.connect()
+        rpc_base.set_acknowledgement_timeout(connection.sock)
+
     def close(self) -> None:
         """Close the idle connections. The client stays usable."""
         for pool in list(self._pools.values()):
@@ -81,9 +98,3 @@ class RpcClient:
 def get_boot_time() -> float:
     """Unlike `time.monotonic`, this clock advances while the machine is suspended."""
     return time.clock_gettime(time.CLOCK_BOOTTIME)
-
-
-def _open_connection(connection: http.client.HTTPSConnection, timeout: float) -> None:
-    connection.timeout = timeout
-    connection.connect()
-    rpc_base.set_acknowledgement_timeout(connection.sock)

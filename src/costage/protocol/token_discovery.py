@@ -9,6 +9,8 @@ from costage.model.errors import AuthenticationError
 _TOKEN_PATTERN = re.compile(r"[A-Za-z0-9._~+/-]+=*")
 TASK_SEPARATOR = "~"
 """Valid in a bearer token and in a URL, but not in a JSON Web Token."""
+TASK_TOKEN_SUFFIX, LIBRARY_COPY_SUFFIX = ".task-token", ".library"
+"""The library reads a copy of a task's token file, so that a read of the original identifies an HTTPS client."""
 
 
 def split_task_token(token: str) -> tuple[str, int | None]:
@@ -26,6 +28,12 @@ def validate_token_syntax(token: str, source: str) -> str:
 def _read_candidates() -> Iterator[tuple[str, str]]:
     yield "$BEARER_TOKEN", os.environ.get("BEARER_TOKEN", "")
     explicit_path = os.environ.get("BEARER_TOKEN_FILE")
+    if (
+        explicit_path
+        and explicit_path.endswith(TASK_TOKEN_SUFFIX)
+        and os.path.exists(explicit_path + LIBRARY_COPY_SUFFIX)
+    ):
+        explicit_path += LIBRARY_COPY_SUFFIX
     directories = filter(None, (os.environ.get("XDG_RUNTIME_DIR"), "/tmp"))
     for path in filter(None, (explicit_path, *(f"{directory}/bt_u{os.geteuid()}" for directory in directories))):
         try:

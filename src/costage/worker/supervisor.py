@@ -95,7 +95,8 @@ class WorkerSupervisor:
         if directory.gateways_path.exists():
             from costage.worker.gateways import GatewayMonitor  # Imports TLS and the configuration.
 
-            self._gateway_monitor = GatewayMonitor(directory, launch)
+            reaper_ids = {index: worker.reaper_id for index, worker in self._workers.items()}
+            self._gateway_monitor = GatewayMonitor(directory, launch, self._tokens, reaper_ids)
 
     def run_tasks(self) -> None:
         signal.signal(signal.SIGALRM, self._handle_grace_expiry)

@@ -13,6 +13,8 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from costage.access.gateway.context import CLIENT, IDENTITY, get_path, run_query
+from costage.access.gateway.tls_transport import TlsTransport
+from costage.access.gateway.webdav import get_destination
 from costage.client import queries
 from costage.client.reservation_monitor import get_monitor
 from costage.client.session import Session, decode_reservation_claim
@@ -25,7 +27,7 @@ from costage.protocol.worker_api import ReportGatewayUse
 _READ_METHODS = ("GET", "HEAD", "PROPFIND")
 _NON_FAILURES = (web.HTTPException, errors.PathNotFoundError, errors.PathIsDirectoryError, errors.UsageError)
 _MIN_CLIENT_TIMEOUT = 1.0
-"""A client that disconnects sooner, or during the body, has cancelled its request."""
+"""A client that disconnects after a shorter wait for data has cancelled its request."""
 _MAX_ATTEMPT_COUNT = 100_000
 
 
@@ -33,7 +35,7 @@ class _Attempt(msgspec.Struct):
     failures: dict[int | None, tuple[float, str]]
     """By task index, the monotonic time and the cause of the latest failed read. None stands for every task."""
     unsaved_paths: dict[str, set[int | None]] = msgspec.field(default_factory=dict)
-    """By path, the tasks whose latest PUT of it has not succeeded."""
+    """By path, the tasks whose latest PUT, MOVE or COPY to it has not succeeded."""
     reported_token: str = ""
     """After a restore of the control state, another job can have the same id."""
     request_indexes: set[int] = msgspec.field(default_factory=set)
@@ -102,10 +104,11 @@ class JobReads:
             with self._lock:
                 body = msgspec.msgpack.encode(attempt.get_last_failure(received_at, session.get_task_index()))
             return web.Response(body=body, content_type=rpc_base.CONTENT_TYPE)
-        if request.method in ("PUT", "DELETE"):
+        if request.method in ("PUT", "DELETE", "MOVE", "COPY"):
             return await self._track_change(request, handler, attempt)
         if request.method not in _READ_METHODS:
             return await handler(request)
+        transport = request.transport
         try:
             with self._assign_worker(attempt, session):
                 await self._report_use(request, attempt)
@@ -113,7 +116,10 @@ class JobReads:
         except _NON_FAILURES:
             raise
         except asyncio.CancelledError:
-            if not request.writer.output_size and (wait_time := time.monotonic() - received_at) > _MIN_CLIENT_TIMEOUT:
+            wait_time = time.monotonic() - received_at
+            if request.writer.output_size:
+                wait_time = transport.final_wait_time if isinstance(transport, TlsTransport) else 0.0
+            if wait_time > _MIN_CLIENT_TIMEOUT:
                 message = f"{request.path}: the HTTP client disconnected after a wait of {wait_time:.0f} s"
                 await self._record_failure(request, errors.CostageTimeoutError(message))
             raise
@@ -128,11 +134,17 @@ class JobReads:
             attempt.reported_token = token
 
     async def _track_change(self, request: web.Request, handler: Handler, attempt: _Attempt) -> web.StreamResponse:
-        """An output is unsaved from the start of its PUT until the task saves or removes it, or a condition fails."""
+        """An output is unsaved from its request's start until the task saves or removes it, or a condition fails."""
         path, task_index, is_resolved = request.rel_url.raw_path, request[CLIENT].session.get_task_index(), False
-        with contextlib.suppress(errors.UsageError, web.HTTPException):  # The handler refuses an invalid name.
-            path = get_path(request)
-        if request.method == "PUT":
+        has_destination = request.method in ("MOVE", "COPY")
+        path = request.headers.get("Destination", path).partition("?")[0] if has_destination else path
+        try:
+            path = get_destination(request) if has_destination else get_path(request)
+        except errors.UsageError:  # The handler refuses an invalid name.
+            path = path.encode(errors="backslashreplace").decode()
+        except web.HTTPNotImplemented:  # After a refused third-party copy, clients stream the file.
+            return await handler(request)
+        if request.method != "DELETE":
             with self._lock:
                 attempt.unsaved_paths.setdefault(path, set()).add(task_index)
             await self._report_use(request, attempt)

@@ -8,7 +8,9 @@ import asyncio
 import contextlib
 import contextvars
 import itertools
+import math
 import socket
+import time
 from collections import deque
 from collections.abc import Generator
 from pathlib import Path
@@ -57,6 +59,9 @@ class TlsTransport(asyncio.Transport):
         self._unsent: deque[bytes | memoryview] = deque()
         self._is_closing = self._is_closed = False
         self._sender: asyncio.Future[None] | None = None
+        self._waiting_since = math.inf
+        self.final_wait_time = 0.0
+        """For how long `send_from_thread` had been waiting for a chunk when the connection ended."""
         self._timer = self._loop.call_later(HANDSHAKE_TIMEOUT, self.abort)
         protocol.connection_made(self)
         self.resume_reading()
@@ -91,10 +96,13 @@ class TlsTransport(asyncio.Transport):
             self._socket.setblocking(True)
             try:
                 for chunk in itertools.chain(unsent, chunks):
+                    self._waiting_since = math.inf
                     self._tls.sendall(chunk)
+                    self._waiting_since = time.monotonic()
             except SSL.Error as error:
                 raise ConnectionResetError(f"cannot send the reply: {error}") from None
             finally:
+                self._waiting_since = math.inf
                 # Closing may wait for a read, which would deadlock if the garbage collector ran it in the I/O thread.
                 chunks.close()
             self._socket.setblocking(False)
@@ -128,6 +136,7 @@ class TlsTransport(asyncio.Transport):
     def abort(self) -> None:
         if not self._is_closed:
             self._is_closing = self._is_closed = True
+            self.final_wait_time = max(0.0, time.monotonic() - self._waiting_since)
             self._timer.cancel()
             self._unsent.clear()
             self._loop.remove_reader(self._socket.fileno())

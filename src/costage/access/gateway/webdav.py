@@ -88,7 +88,7 @@ async def handle_delete(request: web.Request) -> web.Response:
             return web.Response(status=204)
 
 
-def _get_destination(request: web.Request) -> str:
+def get_destination(request: web.Request) -> str:
     reject_fragment(request.headers.get("Destination", ""))
     try:
         url = URL(request.headers.get("Destination", ""), encoded=True)
@@ -102,7 +102,7 @@ def _get_destination(request: web.Request) -> str:
 
 async def handle_move_or_copy(request: web.Request) -> web.Response:
     """Transfer a collection file by file. Unlike in RFC 4918, other files at the destination are never deleted."""
-    client, path, new_path = request[CLIENT], get_path(request), _get_destination(request)
+    client, path, new_path = request[CLIENT], get_path(request), get_destination(request)
     if is_within(new_path, path) or is_within(path, new_path):
         raise web.HTTPForbidden(text=f"the destination {new_path} overlaps {path}\n")
     content_id = await fetch_expected_content_id(request)

@@ -9,6 +9,7 @@ from typing import NamedTuple
 from costage.model.config import ClusterConfig, EtcdConfig, ProcessConfig, split_address
 from costage.model.errors import AuthenticationError, UnavailableError
 from costage.protocol.admin_api import ClusterStatus, GetClusterStatus
+from costage.protocol.gateway_api import connect_probe
 from costage.protocol.monitoring_api import GetOverview, GetSiteTelemetry, Overview, SiteTelemetry
 from costage.protocol.rpc_async import BrokerClient
 from costage.protocol.rpc_base import ReplyT
@@ -52,7 +53,7 @@ async def get_if_available(call: Awaitable[ReplyT]) -> ReplyT | None:
 async def _probe_address(process: ProcessConfig) -> str:
     try:
         async with asyncio.timeout(COLLECT_TIMEOUT):
-            (await asyncio.open_connection(*split_address(process.address)))[1].close()
+            await asyncio.to_thread(lambda: connect_probe(split_address(process.address), COLLECT_TIMEOUT).close())
     except OSError as error:
         return os.strerror(error.errno).lower() if (error.errno or 0) > 0 and error.errno else "no connection"
     return ""
