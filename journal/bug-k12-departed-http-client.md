@@ -10,3 +10,12 @@
 cannot be known by any server; that client has no reply, so its outcome is unknown, as after a timeout.
 
 **Test.** `tests/cluster/test_late_requests.py`, `test_gateway_detects_a_client_that_closed_behind_a_partition`.
+
+**Why no further fix is possible.** Take a run in which the client waits and the change commits, as some must. Now let
+the client close just before the commit, by less than the network's delay. The gateway has received the same packets up
+to the commit, so it commits again. A further probe only moves that moment, and undoing the commit would take back a
+version that readers may have seen.
+
+**Why no answer is wrong.** That client has no reply, so either outcome is allowed. The commit quotes a revision from
+before the last probe, and the broker refuses it after any later change of the name. So it never undoes a save that
+followed the client's departure by more than the 1 s for which the gateway trusts received data.

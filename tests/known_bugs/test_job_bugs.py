@@ -5,15 +5,12 @@ import sys
 import pytest
 
 import costage
-from costage.testbed import wait_until
 from tests.known_bugs.support import (
-    TIMEOUT,
     archive_dataset,
     check_promise,
     mark_known_bug,
     read_output,
     run_script,
-    submit_script,
     wait_for_job,
 )
 

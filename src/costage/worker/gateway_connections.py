@@ -41,7 +41,7 @@ class GatewayConnections:
 
     @functools.cached_property
     def _endpoints(self) -> dict[tuple[str, int], ProcessConfig]:
-        endpoints = {}
+        endpoints: dict[tuple[str, int], ProcessConfig] = {}
         for gateway in self._gateways:
             host, port = split_address(gateway.address)
             with contextlib.suppress(OSError):

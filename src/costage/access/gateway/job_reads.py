@@ -40,8 +40,19 @@ class _Attempt(msgspec.Struct):
     """After a restore of the control state, another job can have the same id."""
     request_indexes: set[int] = msgspec.field(default_factory=set)
     """Of the reads in progress."""
+    downloads: dict[TlsTransport, tuple[int | None, str]] = msgspec.field(default_factory=dict)
+    """The task index and the path of each."""
+
+    def record_abandoned_body(self, transport: TlsTransport) -> None:
+        if (wait_time := transport.measure_abandoned_wait()) > _MIN_CLIENT_TIMEOUT:
+            task_index, path = self.downloads[transport]
+            message = f"{path}: the HTTP client disconnected while the body stalled for {wait_time:.0f} s"
+            self.failures[task_index] = time.monotonic(), message
+            del self.downloads[transport]
 
     def get_last_failure(self, now: float, task_index: int | None) -> GatewayFailure:
+        for transport in list(self.downloads):
+            self.record_abandoned_body(transport)
         failed_at, message = max(self.failures[index] for index in (None, task_index) if index in self.failures)
         paths = (path for path, indexes in self.unsaved_paths.items() if indexes & {None, task_index})
         return GatewayFailure(now - failed_at, message, next(paths, ""))
@@ -95,6 +106,20 @@ class JobReads:
             current_worker.reset(previous)
             attempt.request_indexes.remove(index)
 
+    @contextlib.contextmanager
+    def _watch_body(self, request: web.Request, attempt: _Attempt) -> Iterator[None]:
+        """No event reports a disconnection while a thread sends the body."""
+        if isinstance(transport := request.transport, TlsTransport):
+            with self._lock:
+                attempt.downloads[transport] = request[CLIENT].session.get_task_index(), request.path
+        try:
+            yield
+        finally:
+            with self._lock:
+                if isinstance(transport, TlsTransport) and transport in attempt.downloads:
+                    attempt.record_abandoned_body(transport)
+                    attempt.downloads.pop(transport, None)
+
     @web.middleware
     async def track_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         if request[IDENTITY].job_id is None:
@@ -108,18 +133,14 @@ class JobReads:
             return await self._track_change(request, handler, attempt)
         if request.method not in _READ_METHODS:
             return await handler(request)
-        transport = request.transport
         try:
-            with self._assign_worker(attempt, session):
+            with self._assign_worker(attempt, session), self._watch_body(request, attempt):
                 await self._report_use(request, attempt)
                 return await handler(request)
         except _NON_FAILURES:
             raise
         except asyncio.CancelledError:
-            wait_time = time.monotonic() - received_at
-            if request.writer.output_size:
-                wait_time = transport.final_wait_time if isinstance(transport, TlsTransport) else 0.0
-            if wait_time > _MIN_CLIENT_TIMEOUT:
+            if not request.writer.output_size and (wait_time := time.monotonic() - received_at) > _MIN_CLIENT_TIMEOUT:
                 message = f"{request.path}: the HTTP client disconnected after a wait of {wait_time:.0f} s"
                 await self._record_failure(request, errors.CostageTimeoutError(message))
             raise

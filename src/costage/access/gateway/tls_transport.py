@@ -9,6 +9,7 @@ import contextlib
 import contextvars
 import itertools
 import math
+import select
 import socket
 import time
 from collections import deque
@@ -60,8 +61,7 @@ class TlsTransport(asyncio.Transport):
         self._is_closing = self._is_closed = False
         self._sender: asyncio.Future[None] | None = None
         self._waiting_since = math.inf
-        self.final_wait_time = 0.0
-        """For how long `send_from_thread` had been waiting for a chunk when the connection ended."""
+        self._abandoned_wait_time = 0.0
         self._timer = self._loop.call_later(HANDSHAKE_TIMEOUT, self.abort)
         protocol.connection_made(self)
         self.resume_reading()
@@ -96,13 +96,13 @@ class TlsTransport(asyncio.Transport):
             self._socket.setblocking(True)
             try:
                 for chunk in itertools.chain(unsent, chunks):
-                    self._waiting_since = math.inf
+                    self._end_wait()
                     self._tls.sendall(chunk)
                     self._waiting_since = time.monotonic()
             except SSL.Error as error:
                 raise ConnectionResetError(f"cannot send the reply: {error}") from None
             finally:
-                self._waiting_since = math.inf
+                self._end_wait()
                 # Closing may wait for a read, which would deadlock if the garbage collector ran it in the I/O thread.
                 chunks.close()
             self._socket.setblocking(False)
@@ -122,6 +122,19 @@ class TlsTransport(asyncio.Transport):
         self._sender = None
         self.resume_reading()
 
+    def measure_abandoned_wait(self) -> float:
+        """If the client left while `send_from_thread` waited for a chunk, return that wait's duration. Thread-safe."""
+        if (wait_time := time.monotonic() - self._waiting_since) > 0 and (descriptor := self._socket.fileno()) >= 0:
+            poller = select.poll()
+            poller.register(descriptor, select.POLLRDHUP)
+            if poller.poll(0):
+                self._abandoned_wait_time = max(self._abandoned_wait_time, wait_time)
+        return self._abandoned_wait_time
+
+    def _end_wait(self) -> None:
+        self.measure_abandoned_wait()
+        self._waiting_since = math.inf
+
     def close(self) -> None:
         if self._sender is not None:
             self.abort()
@@ -136,7 +149,6 @@ class TlsTransport(asyncio.Transport):
     def abort(self) -> None:
         if not self._is_closed:
             self._is_closing = self._is_closed = True
-            self.final_wait_time = max(0.0, time.monotonic() - self._waiting_since)
             self._timer.cancel()
             self._unsent.clear()
             self._loop.remove_reader(self._socket.fileno())
